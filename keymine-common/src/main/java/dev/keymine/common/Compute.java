@@ -1,0 +1,40 @@
+package dev.keymine.common;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/**
+ * One job's share of the compute threads. Tasks are CPU work of tens of milliseconds at most, and
+ * never wait for the network or for another task. The waiting methods are for virtual threads.
+ */
+public interface Compute {
+  /** Tasks that are awaited together. A running task may add more. */
+  interface TaskGroup {
+    void submit(Runnable task);
+
+    /** Waits for all tasks. After a failure or an interrupt, drops queued tasks and throws. */
+    void await();
+  }
+
+  TaskGroup createGroup();
+
+  int getThreadCount();
+
+  /** Runs {@code task} for every index below {@code count}, and waits. */
+  default void runAll(int count, IntConsumer task) {
+    TaskGroup group = createGroup();
+    for (int i = 0; i < count; i++) {
+      int index = i;
+      group.submit(() -> task.accept(index));
+    }
+    group.await();
+  }
+
+  /** Runs one task and waits for its result. */
+  default <T> T call(Supplier<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runAll(1, _ -> result.complete(task.get()));
+    return result.join();
+  }
+}

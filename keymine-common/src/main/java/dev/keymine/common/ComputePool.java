@@ -1,0 +1,199 @@
+package dev.keymine.common;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed set of threads shared fairly between accounts: the next task comes from the account that
+ * has used the least CPU time for its weight, and its task groups take turns.
+ */
+public final class ComputePool implements AutoCloseable {
+  /**
+   * Charged when a task starts and corrected when it ends, so that threads spread over accounts.
+   */
+  private static final long ESTIMATED_TASK_NANOS = 1_000_000;
+
+  private final int threadCount;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition taskAvailable = lock.newCondition();
+
+  // All fields below, and those of Account and Group, are guarded by lock.
+  private final Map<String, Account> activeAccounts = new HashMap<>();
+  private long virtualTime;
+  private int startedThreadCount;
+  private int idleThreadCount;
+  private boolean closed;
+
+  public ComputePool(int threadCount) {
+    this.threadCount = threadCount;
+  }
+
+  /** Returns a view whose tasks are charged to {@code accountName} at 1 / {@code weight}. */
+  public Compute getShare(String accountName, int weight) {
+    return new Compute() {
+      @Override
+      public TaskGroup createGroup() {
+        return new Group(accountName, weight);
+      }
+
+      @Override
+      public int getThreadCount() {
+        return threadCount;
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      taskAvailable.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void runTasks() {
+    lock.lock();
+    try {
+      while (true) {
+        Account account = findNextAccount();
+        if (account != null) {
+          runNextTask(account);
+        } else if (closed) {
+          startedThreadCount--;
+          return;
+        } else {
+          idleThreadCount++;
+          taskAvailable.awaitUninterruptibly();
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable Account findNextAccount() {
+    Account next = null;
+    for (Account account : activeAccounts.values()) {
+      if (!account.readyGroups.isEmpty() && (next == null || account.usedTime < next.usedTime)) {
+        next = account;
+      }
+    }
+    return next;
+  }
+
+  private void runNextTask(Account account) {
+    Group group = account.readyGroups.removeFirst();
+    Runnable task = group.queuedTasks.removeFirst();
+    if (!group.queuedTasks.isEmpty()) {
+      account.readyGroups.addLast(group);
+    }
+    virtualTime = Math.max(virtualTime, account.usedTime);
+    account.usedTime += ESTIMATED_TASK_NANOS / group.weight;
+    boolean skipped = group.failure != null;
+    Throwable failure = null;
+    lock.unlock();
+    long startNanos = System.nanoTime();
+    try {
+      if (!skipped) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    } finally {
+      lock.lock();
+    }
+    account.usedTime += (System.nanoTime() - startNanos - ESTIMATED_TASK_NANOS) / group.weight;
+    if (group.failure == null) {
+      group.failure = failure;
+    }
+    if (--account.pendingCount == 0) {
+      activeAccounts.remove(group.accountName);
+    }
+    if (--group.pendingCount == 0) {
+      group.finished.signalAll();
+    }
+  }
+
+  private static final class Account {
+    final Deque<Group> readyGroups = new ArrayDeque<>();
+    long usedTime;
+    int pendingCount;
+
+    Account(long usedTime) {
+      this.usedTime = usedTime;
+    }
+  }
+
+  private final class Group implements Compute.TaskGroup {
+    final String accountName;
+    final int weight;
+    final Deque<Runnable> queuedTasks = new ArrayDeque<>();
+    final Condition finished = lock.newCondition();
+    int pendingCount;
+    @Nullable Throwable failure;
+
+    Group(String accountName, int weight) {
+      this.accountName = accountName;
+      this.weight = weight;
+    }
+
+    @Override
+    public void submit(Runnable task) {
+      lock.lock();
+      try {
+        Account account =
+            activeAccounts.computeIfAbsent(accountName, _ -> new Account(virtualTime));
+        if (queuedTasks.isEmpty()) {
+          account.readyGroups.addLast(this);
+        }
+        queuedTasks.addLast(task);
+        pendingCount++;
+        account.pendingCount++;
+        if (idleThreadCount > 0 && !closed) {
+          idleThreadCount--;
+          taskAvailable.signal();
+        } else if (startedThreadCount < threadCount) {
+          Thread.ofPlatform()
+              .daemon()
+              .name("compute-" + startedThreadCount++)
+              .start(ComputePool.this::runTasks);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    @Override
+    public void await() {
+      boolean interrupted = false;
+      lock.lock();
+      try {
+        // Running tasks use the caller's buffers, so an interrupted caller still waits for them.
+        while (pendingCount > 0) {
+          try {
+            finished.await();
+          } catch (InterruptedException e) {
+            interrupted = true;
+            failure = e;
+          }
+        }
+        if (failure != null) {
+          throw KeymineException.from(failure);
+        }
+      } finally {
+        lock.unlock();
+        if (interrupted) {
+          Thread.currentThread().interrupt();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keymine.common;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Blocking helpers for virtual threads. An interrupt becomes {@link ErrorCode#CANCELLED}. */
+public final class Futures {
+  private Futures() {}
+
+  /** Waits for {@code future}, and cancels it if the calling thread is interrupted. */
+  public static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      future.cancel(true);
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } catch (ExecutionException | CancellationException e) {
+      throw KeymineException.from(e);
+    }
+  }
+
+  public static void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    }
+  }
+
+  /**
+   * Applies a blocking {@code function} to every input on up to {@code concurrency} virtual
+   * threads, and returns the results in input order. The first failure interrupts the other calls
+   * and is thrown once they have returned.
+   */
+  public static <T, R> List<R> mapConcurrently(
+      List<T> inputs, int concurrency, Function<T, R> function) {
+    if (inputs.size() == 1) {
+      return List.of(function.apply(inputs.getFirst()));
+    }
+    List<R> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicInteger remainingCount = new AtomicInteger(inputs.size());
+    CompletableFuture<List<R>> outcome =
+        inputs.isEmpty() ? CompletableFuture.completedFuture(results) : new CompletableFuture<>();
+    Runnable lane =
+        () -> {
+          try {
+            for (int i = nextIndex.getAndIncrement();
+                i < inputs.size() && !outcome.isDone();
+                i = nextIndex.getAndIncrement()) {
+              results.set(i, function.apply(inputs.get(i)));
+              if (remainingCount.decrementAndGet() == 0) {
+                outcome.complete(results);
+              }
+            }
+          } catch (RuntimeException | Error e) {
+            outcome.completeExceptionally(e);
+          }
+        };
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < Math.min(concurrency, inputs.size()); i++) {
+        executor.execute(lane);
+      }
+      try {
+        return await(outcome);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keymine.engine.encoding;
+
+/**
+ * The exact codes of one shard, in chunks of rows in file order. Within a column of one encoding,
+ * two values are equal exactly if their codes are, and NULL alone has {@link #NULL_CODE}.
+ * Thread-safe; reads throw {@code STATE_LOST} if the stored codes are corrupt.
+ */
+public interface EncodedShard {
+  long NULL_CODE = 0;
+  int MAX_CODE_BITS = 56;
+  int MAX_CHUNK_ROW_COUNT = 1 << 16;
+
+  int getChunkCount();
+
+  int getRowCount(int chunkIndex);
+
+  /** Writes the code of every row of a chunk to the start of {@code codes}. */
+  void readCodes(int chunkIndex, int columnIndex, long[] codes);
+
+  /** Writes the code of row {@code rowIndexes[i]} to {@code codes[i]}, for {@code i < count}. */
+  void gatherCodes(int chunkIndex, int columnIndex, int[] rowIndexes, int count, long[] codes);
+}

@@ -1,0 +1,16 @@
+package dev.keymine.engine.job;
+
+import dev.keymine.storage.Snapshot;
+
+/**
+ * What a driver runs.
+ *
+ * @param remainingMillis the rest of the job's timeout, or 0 for none
+ * @param driverMemoryBytes the memory for the negative cover, the candidates and the result
+ */
+public record JobSpecification(
+    JobTag tag,
+    Snapshot snapshot,
+    JobOptions options,
+    long remainingMillis,
+    long driverMemoryBytes) {}

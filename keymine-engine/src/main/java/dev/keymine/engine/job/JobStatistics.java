@@ -1,0 +1,23 @@
+package dev.keymine.engine.job;
+
+import java.util.List;
+import java.util.Map;
+
+/** The work of a job so far. */
+public record JobStatistics(
+    long rowCount,
+    long shuffleCount,
+    long shuffledBytes,
+    long validatedCandidateCount,
+    Map<String, Long> receivedBytesByWorker,
+    List<Phase> phases) {
+  /**
+   * The cost of one phase. CPU time is summed over the worker processes; memory is their maximum.
+   */
+  public record Phase(
+      String name,
+      double elapsedSeconds,
+      double cpuSeconds,
+      long peakMemoryBytes,
+      long shuffledBytes) {}
+}
