@@ -1,0 +1,21 @@
+package dev.keymine.cli;
+
+import java.io.IOException;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "completion",
+    description = "Print the completion script for bash and zsh.",
+    footerHeading = "%nExample:%n",
+    footer = "  source <(keymine completion)")
+final class CompletionCommand extends BaseCommand {
+  @Override
+  public Integer call() throws IOException {
+    CommandLine root = new CommandLine(getCommandLine().getParent().<Object>getCommand());
+    Main.listSubcommands().forEach((name, factory) -> root.addSubcommand(name, factory.get()));
+    getEnvironment().printLine(AutoComplete.bash("keymine", root));
+    return ExitStatus.SUCCESS;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.keymine.cli;
+
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code keymine} command. */
+@Command(
+    name = "keymine",
+    version = "keymine 0.1.0",
+    description = "Finds every minimal key and functional dependency of a sharded table.",
+    synopsisSubcommandLabel = "COMMAND",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  keymine profile shipments.csv",
+      "  keymine explain shipments.csv --lhs postcode --rhs city",
+      "  keymine job submit shipments-2027-01-07 --wait",
+      "",
+      "Exit status: 0 success, 1 failure, 2 bad usage or input, 3 partial result.",
+      "Run 'keymine COMMAND --help' for the options of a command."
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  private final ProcessEnvironment environment;
+
+  private Main(ProcessEnvironment environment) {
+    this.environment = environment;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(execute(ProcessEnvironment.createDefault(), arguments));
+  }
+
+  /** Runs one command line and returns its exit status. */
+  public static int execute(ProcessEnvironment environment, String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main(environment));
+    Map<String, Supplier<Object>> subcommands = listSubcommands();
+    // Picocli inspects each registered command by reflection, so only the named one is registered.
+    if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
+      subcommands.keySet().retainAll(Set.of(arguments[0]));
+    }
+    subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
+    ErrorReporter errorReporter = new ErrorReporter(environment);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOut(new PrintWriter(environment.standardOutput(), true, StandardCharsets.UTF_8))
+        .setErr(environment.standardError())
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter)
+        .execute(arguments);
+  }
+
+  /** Returns the factories of the subcommands, in the order of the help text. */
+  static Map<String, Supplier<Object>> listSubcommands() {
+    // A constructor reference would load its class at once; a lambda loads it when it is called.
+    Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
+    subcommands.put("completion", () -> new CompletionCommand());
+    return subcommands;
+  }
+
+  ProcessEnvironment getEnvironment() {
+    return environment;
+  }
+}
