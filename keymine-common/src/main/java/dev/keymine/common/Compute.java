@@ -13,6 +13,9 @@ public interface Compute {
   interface TaskGroup {
     void submit(Runnable task);
 
+    /** Adds a task that runs before the queued ones, so that a recursion proceeds depth first. */
+    void fork(Runnable task);
+
     /** Waits for all tasks. After a failure or an interrupt, drops queued tasks and throws. */
     void await();
   }

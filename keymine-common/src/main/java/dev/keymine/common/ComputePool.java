@@ -147,6 +147,15 @@ public final class ComputePool implements AutoCloseable {
 
     @Override
     public void submit(Runnable task) {
+      enqueue(task, false);
+    }
+
+    @Override
+    public void fork(Runnable task) {
+      enqueue(task, true);
+    }
+
+    private void enqueue(Runnable task, boolean first) {
       lock.lock();
       try {
         Account account =
@@ -154,7 +163,11 @@ public final class ComputePool implements AutoCloseable {
         if (queuedTasks.isEmpty()) {
           account.readyGroups.addLast(this);
         }
-        queuedTasks.addLast(task);
+        if (first) {
+          queuedTasks.addFirst(task);
+        } else {
+          queuedTasks.addLast(task);
+        }
         pendingCount++;
         account.pendingCount++;
         if (idleThreadCount > 0 && !closed) {

@@ -1,0 +1,257 @@
+package dev.keymine.lattice;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of the prefix trie of candidates, highest bit first. Children are built on first use, so
+ * the parts that no rows reach cost nothing. Thread-safe.
+ *
+ * <p>Two rows that agree on the node's path can violate a descendant only if the columns of {@link
+ * #getOpenColumns} on which they agree weigh at least {@link #getThreshold}.
+ */
+public final class CandidateTrie {
+  /** Nodes with at most this many descendants are searched linearly. */
+  private static final int MAX_LINEAR_ITEM_COUNT = 12;
+
+  private static final long[] NO_ITEMS = {};
+
+  private final ColumnWeights weights;
+  private final int wordCount;
+  private final int column;
+  private final ColumnSet pathClosure;
+  private final int pathWeight;
+
+  /** Three sets: the node's own RHS, the descendants' RHS, and the open columns. */
+  private final long[] sets;
+
+  private final int itemCount;
+  private final int threshold;
+
+  /** Per descendant, three sets and a weight: LHS, RHS, the closure of the LHS, and its weight. */
+  private long[] items;
+
+  private volatile CandidateTrie @Nullable [] children;
+  private int[] childColumns = {};
+
+  /** Validation state that is derived from the node. Races only repeat work. */
+  private @Nullable Object attachment;
+
+  /** Builds the root. */
+  public static CandidateTrie create(ItemBlock candidates, ColumnWeights weights) {
+    int wordCount = candidates.wordCount();
+    int stride = getStride(wordCount);
+    long[] items = new long[candidates.size() * stride];
+    long[] determining = new long[wordCount];
+    for (int bit = 1; bit < weights.weights().length; bit++) {
+      determining[bit >>> 6] |= weights.closures().get(bit).size() > 1 ? 1L << bit : 0;
+    }
+    for (int w = 0; w < wordCount; w++) {
+      for (int i = 0, offset = 0; offset < items.length; i++, offset += stride) {
+        long lhs = candidates.lhs()[w][i];
+        items[offset + w] = lhs;
+        items[offset + wordCount + w] = candidates.rhs()[w][i];
+        items[offset + 2 * wordCount + w] |= lhs;
+        for (long rest = lhs & determining[w]; rest != 0; rest &= rest - 1) {
+          long[] closure =
+              weights.closures().get(w * Long.SIZE + Long.numberOfTrailingZeros(rest)).words();
+          for (int v = 0; v <= w; v++) {
+            items[offset + 2 * wordCount + v] |= closure[v];
+          }
+        }
+      }
+    }
+    for (int w = 0; w < wordCount; w++) {
+      for (int offset = 0; offset < items.length; offset += stride) {
+        items[offset + 3 * wordCount] += weights.weighWord(items[offset + 2 * wordCount + w], w);
+      }
+    }
+    return new CandidateTrie(
+        weights, wordCount * Long.SIZE, new ColumnSet(new long[wordCount]), items);
+  }
+
+  /** Takes over {@code items}, whose left-hand sides all start with the path. */
+  private CandidateTrie(ColumnWeights weights, int column, ColumnSet pathClosure, long[] items) {
+    this.weights = weights;
+    this.wordCount = pathClosure.words().length;
+    this.column = column;
+    this.pathClosure = pathClosure;
+    this.pathWeight = weights.weigh(pathClosure);
+    this.sets = new long[3 * wordCount];
+    int stride = getStride(wordCount);
+    int end = items.length;
+    for (int offset = 0; offset < end; offset += stride) {
+      if (findNextColumn(items, offset) == ItemBlock.KEY_BIT) {
+        System.arraycopy(items, offset + wordCount, sets, 0, wordCount);
+        end -= stride;
+        System.arraycopy(items, end, items, offset, stride);
+        break;
+      }
+    }
+    for (int w = 0; w < wordCount; w++) {
+      long rhs = 0;
+      long closure = 0;
+      for (int offset = 0; offset < end; offset += stride) {
+        rhs |= items[offset + wordCount + w];
+        closure |= items[offset + 2 * wordCount + w];
+      }
+      sets[wordCount + w] = rhs;
+      sets[2 * wordCount + w] = closure & ~pathClosure.words()[w];
+    }
+    long minWeight = Integer.MAX_VALUE;
+    for (int offset = 0; offset < end; offset += stride) {
+      minWeight = Math.min(minWeight, items[offset + 3 * wordCount]);
+    }
+    this.threshold = (int) minWeight - pathWeight;
+    this.itemCount = end / stride;
+    this.items = items;
+  }
+
+  /** Returns the last column of the path. */
+  public int getColumn() {
+    return column;
+  }
+
+  /** Returns the weight of the path and of the columns that it determines. */
+  public int getPathWeight() {
+    return pathWeight;
+  }
+
+  /**
+   * Returns the right-hand sides of the candidate whose LHS is the path; empty if there is none.
+   */
+  public ColumnSet getOwnRhs() {
+    return new ColumnSet(Arrays.copyOf(sets, wordCount));
+  }
+
+  public ColumnSet getOpenColumns() {
+    return new ColumnSet(Arrays.copyOfRange(sets, 2 * wordCount, 3 * wordCount));
+  }
+
+  public int getThreshold() {
+    return threshold;
+  }
+
+  public int getDescendantCount() {
+    return itemCount;
+  }
+
+  public @Nullable Object getAttachment() {
+    return attachment;
+  }
+
+  public void setAttachment(Object attachment) {
+    this.attachment = attachment;
+  }
+
+  public CandidateTrie[] getChildren() {
+    CandidateTrie[] built = children;
+    return built != null ? built : buildChildren();
+  }
+
+  /** Returns whether {@code agreeSet} passes the weight test, which most pairs of rows fail. */
+  public boolean reachesThreshold(long[] agreeSet) {
+    int weight = weights.weighWord(agreeSet[0] & sets[2 * wordCount], 0);
+    for (int w = 1; w < wordCount; w++) {
+      weight += weights.weighWord(agreeSet[w] & sets[2 * wordCount + w], w);
+    }
+    return weight >= threshold;
+  }
+
+  /**
+   * Returns whether {@code agreeSet}, which contains the path, refutes the node's own candidate.
+   */
+  public boolean refutesOwn(long[] agreeSet) {
+    return lacksAny(agreeSet, sets, 0);
+  }
+
+  /** Returns whether {@code agreeSet}, which contains the path, refutes a descendant. */
+  public boolean refutesDescendant(long[] agreeSet) {
+    if (!lacksAny(agreeSet, sets, wordCount)) {
+      return false;
+    }
+    if (itemCount <= MAX_LINEAR_ITEM_COUNT) {
+      int stride = getStride(wordCount);
+      for (int offset = 0; offset < itemCount * stride; offset += stride) {
+        if (!lacksAny(agreeSet, items, offset) && lacksAny(agreeSet, items, offset + wordCount)) {
+          return true;
+        }
+      }
+      return false;
+    }
+    CandidateTrie[] nodes = getChildren();
+    for (int i = nodes.length - 1; i >= 0; i--) {
+      int bit = childColumns[i];
+      if ((agreeSet[bit >>> 6] >>> bit & 1) != 0) {
+        CandidateTrie child = nodes[i];
+        if (child.refutesOwn(agreeSet)
+            || (child.reachesThreshold(agreeSet) && child.refutesDescendant(agreeSet))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean lacksAny(long[] agreeSet, long[] source, int offset) {
+    long missing = source[offset] & ~agreeSet[0];
+    for (int w = 1; w < wordCount; w++) {
+      missing |= source[offset + w] & ~agreeSet[w];
+    }
+    return missing != 0;
+  }
+
+  private synchronized CandidateTrie[] buildChildren() {
+    CandidateTrie[] built = children;
+    if (built != null) {
+      return built;
+    }
+    int stride = getStride(wordCount);
+    int[] lengths = new int[column];
+    int childCount = 0;
+    for (int offset = 0; offset < itemCount * stride; offset += stride) {
+      int bit = findNextColumn(items, offset);
+      childCount += lengths[bit] == 0 ? 1 : 0;
+      lengths[bit] += stride;
+    }
+    long[][] groups = new long[column][];
+    for (int offset = 0; offset < itemCount * stride; offset += stride) {
+      int bit = findNextColumn(items, offset);
+      if (groups[bit] == null) {
+        groups[bit] = new long[lengths[bit]];
+      }
+      lengths[bit] -= stride;
+      System.arraycopy(items, offset, groups[bit], lengths[bit], stride);
+    }
+    built = new CandidateTrie[childCount];
+    childColumns = new int[childCount];
+    for (int bit = 0, i = 0; bit < column; bit++) {
+      if (groups[bit] != null) {
+        childColumns[i] = bit;
+        built[i++] =
+            new CandidateTrie(
+                weights, bit, pathClosure.union(weights.closures().get(bit)), groups[bit]);
+      }
+    }
+    if (itemCount > MAX_LINEAR_ITEM_COUNT) {
+      items = NO_ITEMS;
+    }
+    children = built;
+    return built;
+  }
+
+  /** Returns the highest LHS column after the path, or the key bit, which no LHS has. */
+  private int findNextColumn(long[] source, int offset) {
+    for (int w = (column - 1) >>> 6; w >= 0; w--) {
+      long word = source[offset + w] & ColumnSet.maskBelow(column, w);
+      if (word != 0) {
+        return w * Long.SIZE + 63 - Long.numberOfLeadingZeros(word);
+      }
+    }
+    return ItemBlock.KEY_BIT;
+  }
+
+  private static int getStride(int wordCount) {
+    return 3 * wordCount + 1;
+  }
+}

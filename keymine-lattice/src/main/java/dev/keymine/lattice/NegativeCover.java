@@ -1,0 +1,65 @@
+package dev.keymine.lattice;
+
+import dev.keymine.common.Compute;
+
+/**
+ * The known agree sets. A set refutes {@code X -> A} if it contains X and not A. Not thread-safe.
+ */
+public final class NegativeCover {
+  private static final int MIN_COMPACTION_SIZE = 64;
+
+  private final ColumnSet rhs;
+  private SetList sets;
+  private int compactedSize;
+  private long version;
+
+  /** Creates an empty cover that keeps what refutes the right-hand sides {@code rhs}. */
+  public NegativeCover(ColumnSet rhs) {
+    this.rhs = rhs;
+    this.sets = new SetList(rhs.words().length);
+  }
+
+  /**
+   * Adds word-major {@code agreeSets}. Redundant sets are removed each time the cover has doubled.
+   */
+  public void addAll(long[][] agreeSets, Compute compute) {
+    if (agreeSets[0].length == 0) {
+      return;
+    }
+    version++;
+    sets.addAll(agreeSets, agreeSets[0].length);
+    if (sets.size() >= Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize)) {
+      AgreeSetCollector distinct = new AgreeSetCollector(agreeSets.length);
+      distinct.addAll(sets.getWords(), sets.size());
+      long[][] maximal = MaximalSetFilter.retainMaximal(distinct.toArrays(), rhs, compute);
+      compactedSize = maximal[0].length;
+      sets = new SetList(maximal.length);
+      sets.addAll(maximal, compactedSize);
+    }
+  }
+
+  /** Returns the right-hand sides that no known pair of rows refutes for {@code lhs}. */
+  public ColumnSet findUnrefuted(ColumnSet lhs) {
+    long[] unrefuted = rhs.words().clone();
+    for (int i = 0; i < sets.size(); i++) {
+      if (SetList.countMissing(sets.getWords(), i, lhs.words()) == 0
+          && !SetList.retainMembers(sets.getWords(), i, unrefuted)) {
+        break;
+      }
+    }
+    return new ColumnSet(unrefuted).minus(lhs);
+  }
+
+  public ColumnSet getRhs() {
+    return rhs;
+  }
+
+  public SetList getSets() {
+    return sets;
+  }
+
+  /** Returns a number that changes whenever sets are added. */
+  public long getVersion() {
+    return version;
+  }
+}

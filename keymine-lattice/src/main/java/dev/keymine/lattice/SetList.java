@@ -1,0 +1,124 @@
+package dev.keymine.lattice;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A growable list of bit sets in word-major layout: word {@code w} of set {@code i} is {@code
+ * words[w][i]}. Loops run over the sets of one word, so a single word costs no inner loop.
+ */
+public final class SetList {
+  private final long[][] words;
+  private int size;
+
+  public SetList(int wordCount) {
+    words = new long[wordCount][0];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the backing arrays, which may be longer than the list. */
+  public long[][] getWords() {
+    return words;
+  }
+
+  public void add(long[] set) {
+    ensureCapacity(size + 1);
+    for (int w = 0; w < words.length; w++) {
+      words[w][size] = set[w];
+    }
+    size++;
+  }
+
+  /** Appends the first {@code count} sets of a word-major list. */
+  public void addAll(long[][] sets, int count) {
+    ensureCapacity(size + count);
+    for (int w = 0; w < words.length; w++) {
+      System.arraycopy(sets[w], 0, words[w], size, count);
+    }
+    size += count;
+  }
+
+  public long[][] toArrays() {
+    long[][] copy = new long[words.length][];
+    for (int w = 0; w < words.length; w++) {
+      copy[w] = Arrays.copyOf(words[w], size);
+    }
+    return copy;
+  }
+
+  /** Concatenates {@code lists} with a single copy. */
+  public static long[][] concatenate(int wordCount, List<SetList> lists) {
+    SetList all = new SetList(wordCount);
+    int size = 0;
+    for (SetList list : lists) {
+      size += list.size;
+    }
+    all.resize(size);
+    for (SetList list : lists) {
+      all.addAll(list.words, list.size);
+    }
+    return all.words;
+  }
+
+  /**
+   * Copies the sets of a range whose {@code bit} equals {@code expected} to {@code target}, which
+   * has room for one more set than it receives, and returns their end index.
+   */
+  static int copyMatching(
+      long[][] source,
+      int start,
+      int end,
+      int bit,
+      long expected,
+      long[][] target,
+      int targetStart) {
+    long[] test = source[bit >>> 6];
+    int targetEnd = targetStart;
+    for (int w = 0; w < source.length; w++) {
+      long[] from = source[w];
+      long[] to = target[w];
+      targetEnd = targetStart;
+      for (int i = start; i < end; i++) {
+        to[targetEnd] = from[i];
+        targetEnd += (int) (~(test[i] >>> bit ^ expected) & 1);
+      }
+    }
+    return targetEnd;
+  }
+
+  /** Returns how many members of {@code mask} set {@code index} lacks. */
+  static int countMissing(long[][] sets, int index, long[] mask) {
+    int count = Long.bitCount(mask[0] & ~sets[0][index]);
+    for (int w = 1; w < mask.length; w++) {
+      count += Long.bitCount(mask[w] & ~sets[w][index]);
+    }
+    return count;
+  }
+
+  /**
+   * Removes from {@code mask} what set {@code index} lacks, and returns whether anything is left.
+   */
+  static boolean retainMembers(long[][] sets, int index, long[] mask) {
+    long remaining = 0;
+    for (int w = 0; w < mask.length; w++) {
+      mask[w] &= sets[w][index];
+      remaining |= mask[w];
+    }
+    return remaining != 0;
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (capacity > words[0].length) {
+      resize(Math.max(capacity, 16 + size + size / 2));
+    }
+  }
+
+  private void resize(int capacity) {
+    for (int w = 0; w < words.length; w++) {
+      words[w] = Arrays.copyOf(words[w], capacity);
+    }
+  }
+}
