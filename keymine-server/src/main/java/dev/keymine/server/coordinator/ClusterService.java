@@ -1,0 +1,93 @@
+package dev.keymine.server.coordinator;
+
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations that users have on a cluster, with their authorization. Methods block, and are
+ * linearizable unless they say otherwise.
+ *
+ * <p>On a coordinator that is not the leader, all methods but {@link #getNodeStatus} and {@link
+ * #getMetrics} throw {@link LeaderRedirectException}. Other failures are {@code KeymineException}s.
+ * After {@code UNAVAILABLE} a change may or may not have been made.
+ */
+public interface ClusterService {
+  /** Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. */
+  User authenticate(String token);
+
+  /** Adds {@code user} and returns the new token, of which only a hash is stored. Admins only. */
+  String addUser(User caller, User user);
+
+  /** Invalidates the token of {@code userName}, whose jobs and snapshots stay. Admins only. */
+  void revokeUser(User caller, String userName);
+
+  /** Admins only. */
+  List<User> listUsers(User caller);
+
+  SnapshotView getSnapshot(String name);
+
+  /** Returns the snapshots in name order. */
+  List<SnapshotView> listSnapshots();
+
+  /** For the owner and admins. Throws {@code CONFLICT} while a job that is not final uses it. */
+  void deleteSnapshot(User caller, String name);
+
+  /**
+   * Queues a job. A {@code requestId} that the caller has used before returns the same job, or
+   * throws {@code CONFLICT} if the snapshot or the options differ.
+   */
+  JobView submitJob(
+      User caller, String snapshotName, JobOptions options, @Nullable String requestId);
+
+  JobView getJob(String jobId);
+
+  /** Returns the job as soon as its state is final, or as it is after {@code timeout}. */
+  JobView waitForJob(String jobId, Duration timeout);
+
+  /** Returns up to {@code limit} jobs, newest first. A null filter matches every job. */
+  List<JobView> listJobs(@Nullable String owner, @Nullable JobState state, int limit);
+
+  /** For the owner and admins. Returns the job, which is unchanged if it was already final. */
+  JobView cancelJob(User caller, String jobId);
+
+  /** For the owner and admins. Deletes a final job with its result, or throws {@code CONFLICT}. */
+  void deleteJob(User caller, String jobId);
+
+  /**
+   * Returns the local result file of a complete or partial job, verified against its checksum.
+   * Throws {@code CONFLICT} for a job in any other state.
+   */
+  Path getResultFile(String jobId);
+
+  /**
+   * Checks a key ({@code rhs} is null) or a dependency on all rows. The witness rows have no values
+   * unless the caller may read the snapshot.
+   */
+  Explanation explain(
+      User caller,
+      String snapshotName,
+      List<String> lhs,
+      @Nullable String rhs,
+      boolean nullsDistinct);
+
+  /** Returns the registered workers in id order. */
+  List<WorkerView> listWorkers();
+
+  /** Stops or resumes the assignment of new drivers to a worker. Admins only. */
+  void setWorkerDraining(User caller, String workerId, boolean draining);
+
+  /** Unregisters a stopped worker, or throws {@code CONFLICT} if it is alive. Admins only. */
+  void removeWorker(User caller, String workerId);
+
+  List<CoordinatorView> listCoordinators();
+
+  /** Returns this coordinator's own state, without contacting another node. */
+  NodeStatus getNodeStatus();
+
+  /** Returns this coordinator's own figures, without contacting another node. */
+  ClusterMetrics getMetrics();
+}

@@ -1,0 +1,20 @@
+package dev.keymine.server.coordinator;
+
+/** The life cycle of a job. */
+public enum JobState {
+  QUEUED,
+  RUNNING,
+  /** Waiting for shards that have no reachable copy. */
+  HELD,
+  COMPLETE,
+  PARTIAL,
+  FAILED,
+  CANCELLED;
+
+  public boolean isFinal() {
+    return switch (this) {
+      case QUEUED, RUNNING, HELD -> false;
+      case COMPLETE, PARTIAL, FAILED, CANCELLED -> true;
+    };
+  }
+}

@@ -1,0 +1,20 @@
+package dev.keymine.server.coordinator;
+
+import org.jspecify.annotations.Nullable;
+
+/** Thrown by a coordinator that is not the leader. The request was not executed. */
+public final class LeaderRedirectException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final @Nullable String leaderUrl;
+
+  public LeaderRedirectException(@Nullable String leaderUrl) {
+    super(leaderUrl == null ? "The cluster has no leader" : "The leader is " + leaderUrl);
+    this.leaderUrl = leaderUrl;
+  }
+
+  /** Returns the base URL of the leader's HTTP API, or null if no leader is known. */
+  public @Nullable String getLeaderUrl() {
+    return leaderUrl;
+  }
+}

@@ -1,0 +1,12 @@
+package dev.keymine.server.coordinator;
+
+import dev.keymine.storage.Snapshot;
+import java.util.List;
+
+/**
+ * A stored snapshot.
+ *
+ * @param readers who may read row values, beside the owner and admins; {@code *} is every user
+ */
+public record SnapshotView(
+    Snapshot snapshot, String owner, List<String> readers, long createTimeMillis) {}
