@@ -1,0 +1,507 @@
+openapi: 3.1.0
+info:
+  title: Keymine API
+  version: "1"
+  description: |
+    Served by every coordinator. Only the leader executes requests under /api/v1; another
+    coordinator answers 421 with `error.leader_url`, and has not executed the request.
+    A request body is a JSON object of at most 4 MiB. Unknown fields and parameters are refused.
+security:
+  - token: []
+paths:
+  /health:
+    get:
+      summary: Whether the process is running
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+  /ready:
+    get:
+      summary: Whether this coordinator knows a leader
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+        "503": {$ref: "#/components/responses/NodeStatus"}
+  /openapi.yaml:
+    get:
+      summary: This description
+      security: []
+      responses:
+        "200": {description: The description, content: {application/yaml: {}}}
+  /metrics:
+    get:
+      summary: The Prometheus metrics of this coordinator, leader or not
+      responses:
+        "200": {description: Text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/snapshots:
+    get:
+      summary: List the snapshots in name order, without their shards
+      responses:
+        "200":
+          description: The snapshots
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshots]
+                properties:
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Scan the shards and store the manifest; answers when that is done
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/snapshots/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Get a snapshot with its shards
+      responses:
+        "200": {$ref: "#/components/responses/Snapshot"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a snapshot (owner or admin); 409 while a job uses it
+      parameters:
+        - name: id
+          in: query
+          description: Answer 404 unless the snapshot has this id, which makes a retry safe
+          schema: {type: string}
+      responses:
+        "204": {description: Deleted}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/snapshots/{name}/explain:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Check one key (no rhs) or dependency on all rows
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [lhs]
+              properties:
+                lhs: {$ref: "#/components/schemas/Names"}
+                rhs: {type: [string, "null"]}
+                nulls: {enum: [equal, distinct], default: equal}
+      responses:
+        "200":
+          description: The outcome
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs:
+    get:
+      summary: List jobs, newest first
+      parameters:
+        - {name: owner, in: query, schema: {type: string}}
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/JobState"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}}
+      responses:
+        "200":
+          description: The jobs
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Queue a job
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [snapshot]
+              properties:
+                snapshot: {type: string}
+                options: {$ref: "#/components/schemas/JobOptions"}
+                request_id: {$ref: "#/components/schemas/RequestId"}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Get the status and progress of a job
+      parameters:
+        - name: wait_millis
+          in: query
+          description: Answer as soon as the state is final, or after this time
+          schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a final job with its result (owner or admin)
+      responses:
+        "204": {description: Deleted}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    post:
+      summary: Cancel a job (owner or admin); a final job is returned unchanged
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers:
+    get:
+      summary: List the registered workers
+      responses:
+        "200":
+          description: The workers
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [workers]
+                properties:
+                  workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    delete:
+      summary: Unregister a stopped worker (admin); 409 while it is alive
+      responses:
+        "204": {description: Removed}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers/{id}/drain:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      summary: Stop assigning drivers to a worker (admin)
+      responses:
+        "204": {description: Draining}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Resume assigning drivers to a worker (admin)
+      responses:
+        "204": {description: Not draining}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/coordinators:
+    get:
+      summary: List the coordinators
+      responses:
+        "200":
+          description: The coordinators
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [coordinators]
+                properties:
+                  coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/user:
+    get:
+      summary: Get the user who holds the token
+      responses:
+        "200":
+          description: The caller
+          content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/users:
+    get:
+      summary: List the users (admin)
+      responses:
+        "200":
+          description: The users
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [users]
+                properties:
+                  users: {type: array, items: {$ref: "#/components/schemas/User"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Add a user (admin); the token is shown only in this response
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+      responses:
+        "200":
+          description: The new token
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [token]
+                properties:
+                  token: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/users/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      summary: Revoke a user's token (admin); the user's jobs and snapshots stay
+      responses:
+        "204": {description: Revoked}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+  responses:
+    Error:
+      description: A refusal or a failure. After 503 a change may or may not have been made.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    NodeStatus:
+      description: The state of this coordinator
+      content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
+    Snapshot:
+      description: The snapshot
+      content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+    Job:
+      description: The job
+      content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+  schemas:
+    Names: {type: array, items: {type: string}}
+    RequestId:
+      type: [string, "null"]
+      maxLength: 200
+      description: A repeated id returns the same object, or 409 if the request differs
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error:
+          type: object
+          additionalProperties: false
+          required: [code, message]
+          properties:
+            code:
+              enum: [invalid_argument, invalid_input, limit_exceeded, not_found, conflict,
+                     unauthenticated, permission_denied, not_leader, unavailable, shard_unavailable,
+                     state_lost, stale_epoch, memory_exhausted, disk_full, cancelled, internal]
+            message: {type: string}
+            leader_url: {type: [string, "null"], description: With not_leader; null during an election}
+    NodeStatus:
+      type: object
+      additionalProperties: false
+      required: [id, leader, ready, leader_url]
+      properties:
+        id: {type: string}
+        leader: {type: boolean}
+        ready: {type: boolean}
+        leader_url: {type: [string, "null"]}
+    ShardLocation:
+      type: object
+      additionalProperties: false
+      required: [worker, path]
+      properties:
+        worker: {type: string}
+        path: {type: string, description: Relative to the worker's data root}
+    SnapshotRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      description: Has either path or shards
+      properties:
+        name: {type: string}
+        path: {type: [string, "null"], description: A glob that every worker lists under its data root}
+        shards:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [locations]
+            properties:
+              id: {type: [string, "null"]}
+              locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
+        expect_shards: {type: [integer, "null"], minimum: 1}
+        equal_files: {enum: [replicas, distinct, null]}
+        delimiter: {type: [string, "null"]}
+        header: {type: [boolean, "null"]}
+        skip_lines: {type: [integer, "null"], minimum: 0}
+        null_value: {type: [string, "null"]}
+        readers:
+          $ref: "#/components/schemas/Names"
+          description: Who may read row values, beside the owner and admins; * is every user
+        request_id: {$ref: "#/components/schemas/RequestId"}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [id, name, owner, readers, created_at, row_count, size_bytes, shard_count, columns, csv_dialect]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        owner: {type: string}
+        readers: {$ref: "#/components/schemas/Names"}
+        created_at: {type: string, format: date-time}
+        row_count: {type: integer}
+        size_bytes: {type: integer}
+        shard_count: {type: integer}
+        columns:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, type, unsupported_reason]
+            properties:
+              name: {type: string}
+              type: {type: string}
+              unsupported_reason: {type: [string, "null"]}
+        csv_dialect:
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            delimiter: {type: string}
+            header: {type: boolean}
+            skip_lines: {type: integer}
+            null_value: {type: string}
+        shards:
+          type: array
+          description: Absent from lists
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, locations, size_bytes, checksum, row_count]
+            properties:
+              id: {type: string}
+              locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
+              size_bytes: {type: integer}
+              checksum: {type: string}
+              row_count: {type: integer}
+    JobState: {enum: [queued, running, held, complete, partial, failed, cancelled]}
+    JobOptions:
+      type: object
+      additionalProperties: false
+      properties:
+        max_lhs: {type: [integer, "null"], minimum: 0}
+        timeout_millis: {type: [integer, "null"], minimum: 1, description: From submit}
+        columns: {$ref: "#/components/schemas/Names"}
+        exclude_columns: {$ref: "#/components/schemas/Names"}
+        keys_only: {type: boolean, default: false}
+        nulls: {enum: [equal, distinct], default: equal}
+        priority: {enum: [low, normal, high], default: normal}
+        reducers: {type: [integer, "null"], minimum: 1}
+    Job:
+      type: object
+      additionalProperties: false
+      required: [id, snapshot, state, reason, levels_checked, unreachable_shards, key_count,
+                 dependency_count, result_checksum, stats, owner, options, progress]
+      properties:
+        id: {type: string}
+        snapshot: {type: string}
+        state: {$ref: "#/components/schemas/JobState"}
+        reason:
+          type: [string, "null"]
+          description: |
+            Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
+            Of a failed job, an error code.
+        message: {type: [string, "null"], description: Why the job failed}
+        levels_checked: {type: array, items: {type: integer}}
+        unreachable_shards: {$ref: "#/components/schemas/Names"}
+        key_count: {type: integer}
+        dependency_count: {type: integer}
+        result_checksum: {type: [string, "null"]}
+        owner: {type: string}
+        options: {$ref: "#/components/schemas/JobOptions"}
+        queue_position: {type: [integer, "null"], minimum: 1}
+        driver_worker: {type: [string, "null"]}
+        reused_job: {type: [string, "null"], description: The job whose stored result answered this one}
+        submitted_at: {type: [string, "null"], format: date-time}
+        started_at: {type: [string, "null"], format: date-time}
+        finished_at: {type: [string, "null"], format: date-time}
+        progress:
+          type: [object, "null"]
+          description: Null unless a driver is running
+          additionalProperties: false
+          properties:
+            phase: {type: string, description: "encode, seed, search or rank"}
+            finished_pivot_count: {type: integer}
+            pivot_count: {type: integer}
+            levels_checked: {type: array, items: {type: integer}}
+            key_count: {type: integer}
+            dependency_count: {type: integer}
+            remaining_seconds: {type: [number, "null"], description: An estimate}
+        stats:
+          type: object
+          additionalProperties: false
+          required: [row_count, elapsed_seconds, shuffle_count, shuffled_bytes,
+                     validated_candidate_count, received_bytes_by_worker]
+          properties:
+            row_count: {type: integer}
+            elapsed_seconds: {type: number}
+            shuffle_count: {type: integer}
+            shuffled_bytes: {type: integer}
+            validated_candidate_count: {type: integer}
+            received_bytes_by_worker:
+              type: object
+              description: Empty in lists
+              additionalProperties: {type: integer}
+            phases:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                properties:
+                  name: {type: string}
+                  elapsed_seconds: {type: number}
+                  cpu_seconds: {type: number}
+                  peak_memory_bytes: {type: integer}
+                  shuffled_bytes: {type: integer}
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [holds, witness, row_count, violating_group_count, removal_row_count]
+      properties:
+        holds: {type: boolean}
+        row_count: {type: integer}
+        violating_group_count: {type: integer}
+        removal_row_count: {type: integer, description: The fewest rows whose removal makes it hold}
+        witness:
+          type: array
+          description: Two rows that break it, or none
+          items:
+            type: object
+            additionalProperties: false
+            required: [shard, row, values]
+            properties:
+              shard: {type: string}
+              row: {type: integer, description: "From 1, not counting the header"}
+              values:
+                type: object
+                description: By column name; empty unless the caller may read the snapshot
+                additionalProperties: {type: [string, "null"]}
+    Worker:
+      type: object
+      additionalProperties: false
+      required: [id, address, alive, draining, thread_count, memory_bytes, reserved_memory_bytes, driver_count]
+      properties:
+        id: {type: string}
+        address: {type: string}
+        alive: {type: boolean}
+        draining: {type: boolean}
+        thread_count: {type: integer}
+        memory_bytes: {type: integer}
+        reserved_memory_bytes: {type: integer}
+        driver_count: {type: integer}
+    Coordinator:
+      type: object
+      additionalProperties: false
+      required: [id, url, leader]
+      properties:
+        id: {type: string}
+        url: {type: string}
+        leader: {type: boolean}
+    User:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        admin: {type: boolean, default: false}
+        high_priority: {type: boolean, default: false}
