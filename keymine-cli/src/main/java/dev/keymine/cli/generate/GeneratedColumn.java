@@ -1,0 +1,14 @@
+package dev.keymine.cli.generate;
+
+/**
+ * A column of a generated table. Its type names the {@link RowSink} method that gets its values.
+ */
+record GeneratedColumn(String name, Type type) {
+  enum Type {
+    INTEGER,
+    DECIMAL,
+    DATE,
+    TIMESTAMP,
+    TEXT
+  }
+}

@@ -1,0 +1,161 @@
+package dev.keymine.cli.generate;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a shard as Snappy-compressed Parquet with typed columns, on the calling thread. */
+final class ParquetShardWriter implements RowSink {
+  private static final long ROW_GROUP_BYTES = 64L << 20;
+
+  private final ParquetWriter<@Nullable Object[]> writer;
+  private final @Nullable Object[] row;
+  private int columnIndex;
+
+  private ParquetShardWriter(ParquetWriter<@Nullable Object[]> writer, int columnCount) {
+    this.writer = writer;
+    row = new Object[columnCount];
+  }
+
+  static void writeShard(GeneratedTable table, int shardIndex, Path file) throws IOException {
+    String fields =
+        table.getColumns().stream()
+            .map(ParquetShardWriter::describeField)
+            .collect(Collectors.joining());
+    MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
+    try (ParquetWriter<@Nullable Object[]> writer =
+        new Builder(file, schema)
+            .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
+            .withCompressionCodec(CompressionCodecName.SNAPPY)
+            .withRowGroupSize(ROW_GROUP_BYTES)
+            .build()) {
+      RowSink sink = new ParquetShardWriter(writer, schema.getFieldCount());
+      table.writeRows(shardIndex, 0, table.getRowCount(shardIndex), sink);
+    }
+  }
+
+  private static String describeField(GeneratedColumn column) {
+    String name = column.name();
+    return switch (column.type()) {
+      case INTEGER -> "optional int64 " + name + ";";
+      case DECIMAL -> "optional int64 " + name + " (DECIMAL(18,2));";
+      case DATE -> "optional int32 " + name + " (DATE);";
+      case TIMESTAMP -> "optional int64 " + name + " (TIMESTAMP(MILLIS,true));";
+      case TEXT -> "optional binary " + name + " (STRING);";
+    };
+  }
+
+  @Override
+  public void appendNull() {
+    row[columnIndex++] = null;
+  }
+
+  @Override
+  public void appendInteger(long value) {
+    row[columnIndex++] = value;
+  }
+
+  @Override
+  public void appendDecimal(long hundredths) {
+    appendInteger(hundredths);
+  }
+
+  @Override
+  public void appendDate(int epochDay) {
+    row[columnIndex++] = epochDay;
+  }
+
+  @Override
+  public void appendTimestamp(long epochSecond) {
+    appendInteger(epochSecond * 1000);
+  }
+
+  @Override
+  public void appendText(byte[] bytes, int length) {
+    row[columnIndex++] = Binary.fromConstantByteArray(Arrays.copyOf(bytes, length));
+  }
+
+  @Override
+  public void endRow() {
+    columnIndex = 0;
+    try {
+      writer.write(row);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class Builder extends ParquetWriter.Builder<@Nullable Object[], Builder> {
+    private final MessageType schema;
+
+    Builder(Path file, MessageType schema) {
+      super(new LocalOutputFile(file));
+      this.schema = schema;
+    }
+
+    @Override
+    protected Builder self() {
+      return this;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Deprecated, but abstract.
+    protected WriteSupport<@Nullable Object[]> getWriteSupport(Configuration configuration) {
+      return new RowWriteSupport(schema);
+    }
+  }
+
+  private static final class RowWriteSupport extends WriteSupport<@Nullable Object[]> {
+    private final MessageType schema;
+    private @Nullable RecordConsumer recordConsumer;
+
+    RowWriteSupport(MessageType schema) {
+      this.schema = schema;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Deprecated, but abstract.
+    public WriteContext init(Configuration configuration) {
+      return new WriteContext(schema, Map.of());
+    }
+
+    @Override
+    public void prepareForWrite(RecordConsumer consumer) {
+      recordConsumer = consumer;
+    }
+
+    @Override
+    public void write(@Nullable Object[] values) {
+      RecordConsumer consumer = Objects.requireNonNull(recordConsumer);
+      consumer.startMessage();
+      for (int i = 0; i < values.length; i++) {
+        Object value = values[i];
+        if (value != null) {
+          consumer.startField(schema.getFieldName(i), i);
+          switch (value) {
+            case Long number -> consumer.addLong(number);
+            case Integer number -> consumer.addInteger(number);
+            default -> consumer.addBinary((Binary) value);
+          }
+          consumer.endField(schema.getFieldName(i), i);
+        }
+      }
+      consumer.endMessage();
+    }
+  }
+}

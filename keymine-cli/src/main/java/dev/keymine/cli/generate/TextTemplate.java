@@ -1,0 +1,116 @@
+package dev.keymine.cli.generate;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Alphabetic text such as names, streets and e-mail addresses. Each word list consumes low bits of
+ * the id, and one invented word spells the remaining bits as syllables.
+ *
+ * <p>A template is injective if its text can be parsed back: a list before the invented word must
+ * be prefix-free, and a list after it suffix-free.
+ */
+final class TextTemplate implements ValueFormat.TextRenderer {
+  private static final String FIRST_NAMES =
+      "Ada Aiko Alan Amir Ana Ben Carl Chen Dara Eli Emma Eva Finn Gus Hana Hugo Ian Ida Igor Ines"
+          + " Ivan Jan Jose Kai Kim Lara Lea Leo Lina Luis Maya Mei Mia Nia Nils Noah Nora Olga"
+          + " Omar Otto Paul Pia Raj Ravi Rosa Ruth Sam Sara Sven Tara Theo Tom Uma Vera Wei Yara"
+          + " Yuki Zoe Maria Pedro Priya Sofia Tariq Elena";
+  private static final String SURNAME_ENDINGS = "son ng z r ski tti nn va";
+  private static final String DOMAINS = "@example.com @example.org @mail.example.net @post.example";
+
+  /** A consonant run and a vowel run each, so a word splits into syllables in one way only. */
+  private static final byte[][] SYLLABLES =
+      Arrays.stream(
+              "b c d f g h j k l m n p r s t v w y z br ch dr fl gr kr pl pr sl sh st th tr"
+                  .split(" "))
+          .flatMap(onset -> Stream.of("a", "e", "i", "o", "u", "ai", "ea", "ou").map(onset::concat))
+          .map(syllable -> syllable.getBytes(StandardCharsets.UTF_8))
+          .toArray(byte[][]::new);
+
+  static final ValueFormat PERSON =
+      create(true, FIRST_NAMES.replace(" ", "_ ") + "_", SURNAME_ENDINGS);
+  static final ValueFormat COMPANY =
+      create(
+          true,
+          "",
+          "x n l s r k m t",
+          "_Ltd _Trading _GmbH _Retail _Industries _Imports _Supply _Group");
+  static final ValueFormat EMAIL =
+      create(false, FIRST_NAMES.toLowerCase(Locale.ROOT).replace(" ", ". ") + ".", DOMAINS);
+  static final ValueFormat STREET =
+      create(
+          true,
+          IntStream.rangeClosed(1, 64).mapToObj(n -> n + "_").collect(Collectors.joining(" ")),
+          "_Street _Road _Avenue _Lane _Way _Drive _Square _Quay");
+  static final ValueFormat CITY = create(true, "", "ton by rg ham ck ville rd n_Bay");
+  static final ValueFormat PRODUCT =
+      create(
+          true,
+          "",
+          "_red _blue _oak _tin _mini _pro _soft _dry",
+          "_lamp _pump _desk _tea _belt _fan _rug _saw _cup _hose _tile _bolt _coat _pan _toy _wire");
+  static final ValueFormat INSTRUCTION =
+      create(
+          true, "Leave_with_ Ask_for_ Ring_at_ Call_", "_first _at_the_gate _next_door _by_noon");
+
+  private final boolean capitalized;
+  private final byte[][] prefixes;
+  private final List<byte[][]> suffixLists;
+  private final int listBitCount;
+
+  private TextTemplate(boolean capitalized, byte[][] prefixes, List<byte[][]> suffixLists) {
+    this.capitalized = capitalized;
+    this.prefixes = prefixes;
+    this.suffixLists = suffixLists;
+    listBitCount =
+        countBits(prefixes) + suffixLists.stream().mapToInt(TextTemplate::countBits).sum();
+  }
+
+  /** Splits at spaces. An underscore stands for a space within a word. */
+  static byte[][] splitWords(String words) {
+    return Arrays.stream(words.split(" "))
+        .map(word -> word.replace('_', ' ').getBytes(StandardCharsets.UTF_8))
+        .toArray(byte[][]::new);
+  }
+
+  private static ValueFormat create(boolean capitalized, String prefixes, String... suffixLists) {
+    List<byte[][]> suffixes = Arrays.stream(suffixLists).map(TextTemplate::splitWords).toList();
+    return ValueFormat.text(new TextTemplate(capitalized, splitWords(prefixes), suffixes));
+  }
+
+  private static int countBits(byte[][] words) {
+    if (Integer.bitCount(words.length) != 1) {
+      throw new IllegalArgumentException("Word count is not a power of two: " + words.length);
+    }
+    return Integer.numberOfTrailingZeros(words.length);
+  }
+
+  @Override
+  public void render(long id, AsciiBuffer output) {
+    long choices = appendWord(prefixes, id, output);
+    int wordOffset = output.getLength();
+    long syllables = id >>> listBitCount;
+    do {
+      syllables = appendWord(SYLLABLES, syllables, output);
+    } while (syllables != 0);
+    if (capitalized) {
+      output.getBytes()[wordOffset] &= (byte) ~0x20;
+    }
+    for (byte[][] suffixes : suffixLists) {
+      choices = appendWord(suffixes, choices, output);
+    }
+  }
+
+  /** Appends the word that the low bits of {@code choices} select, and returns the other bits. */
+  private static long appendWord(byte[][] words, long choices, AsciiBuffer output) {
+    byte[] word = words[(int) choices & (words.length - 1)];
+    output.append(word, word.length);
+    return choices >>> Integer.numberOfTrailingZeros(words.length);
+  }
+}
