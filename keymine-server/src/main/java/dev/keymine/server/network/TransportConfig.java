@@ -1,0 +1,23 @@
+package dev.keymine.server.network;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/**
+ * The settings of a {@link SocketTransport}.
+ *
+ * @param bindAddress port 0 selects a free port
+ * @param tlsOnLoopback whether loopback connections are encrypted too; all others always are
+ * @param silenceTimeout after which a silent peer's outstanding requests fail
+ * @param idleTimeout after which a connection without requests is closed
+ */
+public record TransportConfig(
+    String nodeId,
+    InetSocketAddress bindAddress,
+    boolean tlsOnLoopback,
+    Duration silenceTimeout,
+    Duration idleTimeout) {
+  public TransportConfig(String nodeId, InetSocketAddress bindAddress) {
+    this(nodeId, bindAddress, false, Duration.ofSeconds(5), Duration.ofSeconds(60));
+  }
+}
