@@ -1,0 +1,32 @@
+package dev.keymine.report;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+
+/**
+ * Options of a {@link ResultFormat}.
+ *
+ * @param tableName the table or model that the output names
+ * @param filter the items to list; only {@code canonical}, {@code jsonl} and {@code csv} take one
+ * @param top the number of top-ranked keys and dependencies in the other formats, or 0 for the
+ *     format's default
+ */
+public record FormatOptions(String tableName, ItemFilter filter, int top) {
+  public static final int MAX_TOP = 1000;
+  public static final FormatOptions DEFAULT =
+      new FormatOptions("profiled_table", ItemFilter.ALL, 0);
+
+  public FormatOptions {
+    checkTop(top);
+    if (tableName.isEmpty()) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The table name must not be empty");
+    }
+  }
+
+  static void checkTop(int top) {
+    if (top < 0 || top > MAX_TOP) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "top must be 0 (the default) to " + MAX_TOP + ": " + top);
+    }
+  }
+}
