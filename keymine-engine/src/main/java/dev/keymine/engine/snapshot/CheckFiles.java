@@ -1,0 +1,8 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+
+/** Checks that every path is a file under a worker's data root, and no two are the same file. */
+public record CheckFiles(List<String> paths) implements Request<Acknowledgement> {}

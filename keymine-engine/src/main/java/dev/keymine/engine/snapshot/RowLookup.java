@@ -1,0 +1,77 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.SplitSizing;
+import dev.keymine.storage.TableColumn;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes {@link ReadRow}. It parses up to the row, and only checksums the rest of the file. */
+final class RowLookup {
+  private static final SplitSizing SIZING = new SplitSizing(1, 2 << 20);
+
+  private final ReadRow request;
+  private final List<@Nullable String> values = new ArrayList<>();
+  private long parsedRowCount;
+
+  RowLookup(ReadRow request) {
+    this.request = request;
+  }
+
+  ReadRow.Result readRow(Path file, Compute compute) {
+    try (ShardReader reader = ShardReaders.open(file, request.schema(), SIZING)) {
+      boolean searching = true;
+      while (searching) {
+        searching = compute.call(() -> searchSplit(reader));
+      }
+      if (!reader.getChecksum().equals(request.checksum())) {
+        throw createChangedError(null);
+      }
+    } catch (KeymineException e) {
+      // The file was well-formed when the snapshot was created.
+      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
+    }
+    if (values.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has rowCount=%d, but the request has rowIndex=%d"
+              .formatted(request.path(), parsedRowCount, request.rowIndex()));
+    }
+    return new ReadRow.Result(values);
+  }
+
+  private boolean searchSplit(ShardReader reader) {
+    ShardReader.Split split = reader.readSplit();
+    if (split != null && values.isEmpty()) {
+      split.parse(this::searchBatch);
+    }
+    return split != null;
+  }
+
+  private void searchBatch(RowBatch batch) {
+    long batchRowIndex = request.rowIndex() - parsedRowCount;
+    parsedRowCount += batch.getRowCount();
+    if (batchRowIndex >= 0 && batchRowIndex < batch.getRowCount()) {
+      for (TableColumn column : request.schema().columns()) {
+        values.add(
+            column.unsupportedReason() == null
+                ? batch.formatValue(values.size(), (int) batchRowIndex)
+                : null);
+      }
+    }
+  }
+
+  private KeymineException createChangedError(@Nullable Throwable cause) {
+    return new KeymineException(
+        ErrorCode.SHARD_UNAVAILABLE,
+        request.path() + " has changed since the snapshot was created",
+        cause);
+  }
+}

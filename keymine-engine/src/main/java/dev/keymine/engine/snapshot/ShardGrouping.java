@@ -1,0 +1,108 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which scanned files are shards, and which are replicas of each other. */
+final class ShardGrouping {
+  private ShardGrouping() {}
+
+  /** A file with the result of its scan. */
+  record ScannedFile(ShardLocation location, ScanShard.Result scan) {
+    String formatLocation() {
+      return location.workerId() + ":" + location.path();
+    }
+  }
+
+  static List<Shard> groupByManifest(List<ScannedFile> files, SnapshotDefinition definition) {
+    Map<ShardLocation, ScannedFile> filesByLocation = new HashMap<>();
+    for (ScannedFile file : files) {
+      filesByLocation.put(file.location(), file);
+    }
+    List<Shard> shards = new ArrayList<>();
+    for (ManifestShard shard : definition.shards()) {
+      List<ScannedFile> replicas = shard.locations().stream().map(filesByLocation::get).toList();
+      checkReplicas(replicas, "they are replicas of manifest shard '" + shard.id() + "'");
+      shards.add(createShard(shard.id(), replicas));
+    }
+    return shards;
+  }
+
+  static List<Shard> groupByContent(List<ScannedFile> files, EqualFiles equalFiles) {
+    Map<String, List<ScannedFile>> filesByPath = new HashMap<>();
+    Map<String, List<ScannedFile>> groups = new LinkedHashMap<>();
+    for (ScannedFile file : files) {
+      filesByPath.computeIfAbsent(file.location().path(), _ -> new ArrayList<>()).add(file);
+      groups.computeIfAbsent(getGroupKey(file, equalFiles), _ -> new ArrayList<>()).add(file);
+    }
+    if (equalFiles == EqualFiles.REPLICAS) {
+      for (List<ScannedFile> replicas : filesByPath.values()) {
+        checkReplicas(
+            replicas,
+            "--equal-files replicas makes files with one path replicas; if they are distinct shards, pass --manifest");
+      }
+    }
+    boolean pathsIdentifyShards =
+        equalFiles == EqualFiles.REPLICAS || filesByPath.size() == files.size();
+    List<Shard> shards = new ArrayList<>();
+    for (List<ScannedFile> group : groups.values()) {
+      ScannedFile first = group.getFirst();
+      if (equalFiles == EqualFiles.REFUSE && group.size() > 1) {
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT,
+            "%s and %s have equal content; pass --equal-files replicas to count their rows once, or --equal-files distinct to count both"
+                .formatted(first.formatLocation(), group.get(1).formatLocation()));
+      }
+      shards.add(
+          createShard(
+              pathsIdentifyShards ? first.location().path() : first.formatLocation(), group));
+    }
+    return shards;
+  }
+
+  /** Files without rows are all alike, so their content says nothing about being replicas. */
+  private static String getGroupKey(ScannedFile file, EqualFiles equalFiles) {
+    if (equalFiles != EqualFiles.DISTINCT && file.scan().rowCount() > 0) {
+      return "content " + file.scan().checksum();
+    }
+    return "path "
+        + (equalFiles == EqualFiles.REPLICAS ? file.location().path() : file.formatLocation());
+  }
+
+  private static void checkReplicas(List<ScannedFile> replicas, String reason) {
+    ScannedFile first = replicas.getFirst();
+    for (ScannedFile replica : replicas) {
+      if (!replica.scan().checksum().equals(first.scan().checksum())) {
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT,
+            "%s (%d rows) and %s (%d rows) differ, but %s"
+                .formatted(
+                    first.formatLocation(),
+                    first.scan().rowCount(),
+                    replica.formatLocation(),
+                    replica.scan().rowCount(),
+                    reason));
+      }
+    }
+  }
+
+  private static Shard createShard(String id, List<ScannedFile> replicas) {
+    ScanShard.Result scan = replicas.getFirst().scan();
+    return new Shard(
+        id,
+        replicas.stream().map(ScannedFile::location).toList(),
+        scan.sizeBytes(),
+        scan.checksum(),
+        scan.rowCount());
+  }
+}

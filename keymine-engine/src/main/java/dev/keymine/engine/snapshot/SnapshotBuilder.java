@@ -1,0 +1,117 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.TableSchema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/** Creates snapshots. A snapshot is never silently a subset of the table, or a part of it twice. */
+public final class SnapshotBuilder {
+  /** Enough to occupy a worker's cores with small or compressed files. */
+  private static final int MAX_CONCURRENT_SCANS_PER_WORKER = 16;
+
+  private SnapshotBuilder() {}
+
+  /**
+   * Lists the files, decides their schema and scans each of them. Blocks; an interrupt cancels.
+   *
+   * @param workerIds every registered worker, live or not
+   */
+  public static Snapshot build(
+      Transport transport, List<String> workerIds, JobTag tag, SnapshotDefinition definition) {
+    if (workerIds.isEmpty()) {
+      throw new KeymineException(ErrorCode.UNAVAILABLE, "No worker is registered");
+    }
+    WorkerCalls calls = new WorkerCalls(transport, workerIds);
+    boolean hasManifest = !definition.shards().isEmpty();
+    Map<String, List<String>> pathsByWorker =
+        hasManifest
+            ? SnapshotFiles.checkManifest(calls, definition)
+            : SnapshotFiles.listPatterns(calls, definition);
+    TableSchema schema = inferSchema(calls, pathsByWorker, definition.inputOptions());
+    List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
+    List<Shard> shards =
+        hasManifest
+            ? ShardGrouping.groupByManifest(files, definition)
+            : ShardGrouping.groupByContent(files, definition.equalFiles());
+    SnapshotFiles.checkShardCount(definition, shards.size());
+    return new Snapshot(createSnapshotId(), definition.name(), schema, shards);
+  }
+
+  /** The first file with content decides a CSV schema; Parquet types are merged over all files. */
+  private static TableSchema inferSchema(
+      WorkerCalls calls, Map<String, List<String>> pathsByWorker, InputOptions options) {
+    Function<String, InferSchema.Result> inferOnWorker =
+        workerId ->
+            calls.call(
+                workerId,
+                new InferSchema(Objects.requireNonNull(pathsByWorker.get(workerId)), options));
+    Deque<String> remainingIds = new ArrayDeque<>(pathsByWorker.keySet());
+    TableSchema merged = null;
+    while (merged == null && !remainingIds.isEmpty()) {
+      merged = inferOnWorker.apply(remainingIds.removeFirst()).schema();
+    }
+    if (merged == null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT,
+          "The table has no columns: %s and any other file have no content%s"
+              .formatted(
+                  pathsByWorker.values().iterator().next().getFirst(),
+                  options.skipLineCount() > 0
+                      ? " after --skip-lines " + options.skipLineCount()
+                      : ""));
+    }
+    if (merged.csvDialect() == null) {
+      for (InferSchema.Result result : WorkerCalls.mapWorkers(remainingIds, inferOnWorker)) {
+        String workerId = remainingIds.removeFirst();
+        if (result.schema() != null) {
+          merged = ShardReaders.mergeSchemas(merged, result.schema(), "The files of " + workerId);
+        }
+      }
+    }
+    return merged;
+  }
+
+  private static List<ScannedFile> scanFiles(
+      WorkerCalls calls, Map<String, List<String>> pathsByWorker, JobTag tag, TableSchema schema) {
+    Function<String, List<ScannedFile>> scanOnWorker =
+        workerId ->
+            Futures.mapConcurrently(
+                Objects.requireNonNull(pathsByWorker.get(workerId)),
+                MAX_CONCURRENT_SCANS_PER_WORKER,
+                path ->
+                    new ScannedFile(
+                        new ShardLocation(workerId, path),
+                        calls.call(workerId, new ScanShard(tag, path, schema))));
+    List<ScannedFile> files = new ArrayList<>();
+    for (List<ScannedFile> workerFiles :
+        WorkerCalls.mapWorkers(pathsByWorker.keySet(), scanOnWorker)) {
+      files.addAll(workerFiles);
+    }
+    return files;
+  }
+
+  /** Time and 64 random bits. {@code UUID.randomUUID} would load the security providers. */
+  private static String createSnapshotId() {
+    return HexFormat.of().toHexDigits(System.currentTimeMillis(), 12)
+        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+}

@@ -1,0 +1,37 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/** Sends requests to workers, and names the worker in a failure if there are several. */
+record WorkerCalls(Transport transport, List<String> workerIds) {
+  private static final int MAX_CONCURRENT_WORKER_COUNT = 1024;
+
+  <R> R call(String workerId, Request<R> request) {
+    try {
+      return transport.call(workerId, request);
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.UNAVAILABLE) {
+        throw new KeymineException(
+            e.getCode(),
+            "Worker %s did not answer, so the snapshot could lack its shards; start it, or retire it with 'cluster remove-worker' (%s)"
+                .formatted(workerId, e.getMessage()),
+            e);
+      }
+      throw workerIds.size() == 1
+          ? e
+          : new KeymineException(e.getCode(), workerId + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Applies {@code function} to the given workers concurrently. */
+  static <R> List<R> mapWorkers(Collection<String> workerIds, Function<String, R> function) {
+    return Futures.mapConcurrently(List.copyOf(workerIds), MAX_CONCURRENT_WORKER_COUNT, function);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.keymine.storage;
+
+/**
+ * How a reader divides a file.
+ *
+ * @param threadCount the threads that the splits of this file should keep busy
+ * @param maxSplitBytes the memory of one unparsed split; exceeded only by a single larger row
+ */
+public record SplitSizing(int threadCount, int maxSplitBytes) {
+  public static final SplitSizing DEFAULT = new SplitSizing(1, 8 << 20);
+}

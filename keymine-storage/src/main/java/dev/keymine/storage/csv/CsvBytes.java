@@ -1,0 +1,110 @@
+package dev.keymine.storage.csv;
+
+import dev.keymine.storage.ColumnValues;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Byte searches on CSV text, eight bytes at a time. Buffers end in {@link #PADDING_BYTES}. */
+final class CsvBytes {
+  static final byte QUOTE = '"';
+  static final int BLOCK_BYTES = Long.SIZE;
+  static final int PADDING_BYTES = BLOCK_BYTES + ColumnValues.PADDING_BYTES;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long LOW_BITS = 0x7f * ONES;
+  private static final long HIGH_BITS = ~LOW_BITS;
+  private static final long QUOTES = QUOTE * ONES;
+
+  /** Sets the high bit of every seven-bit byte above CR when added. */
+  private static final long ABOVE_CR = (0x7f - '\r') * ONES;
+
+  /** Moves the high bits of a word's bytes to its top byte when multiplied. */
+  private static final long GATHER = 0x0002040810204081L;
+
+  private CsvBytes() {}
+
+  static boolean isLineBreak(int value) {
+    return value == '\n' || value == '\r';
+  }
+
+  /** Returns the offset after the line break (LF, CR or CRLF) at {@code offset}. */
+  static int skipLineBreak(byte[] data, int offset, int end) {
+    return data[offset] == '\r' && offset + 1 < end && data[offset + 1] == '\n'
+        ? offset + 2
+        : offset + 1;
+  }
+
+  static int countLineBreaks(byte[] data, int start, int end) {
+    int count = 0;
+    for (int i = start; i < end; ) {
+      if (isLineBreak(data[i])) {
+        count++;
+        i = skipLineBreak(data, i, end);
+      } else {
+        i++;
+      }
+    }
+    return count;
+  }
+
+  /** Returns whether the range holds only spaces and tabs. */
+  static boolean isBlank(byte[] data, int start, int end) {
+    for (int i = start; i < end; i++) {
+      if (data[i] != ' ' && data[i] != '\t') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns a bit for each of 64 bytes that is a quote, the ASCII delimiter, or at most CR. */
+  static long findSpecialBytes(byte[] data, int offset, byte delimiter) {
+    long delimiters = delimiter * ONES;
+    long mask = 0;
+    for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
+      long word = (long) WORD.get(data, offset + i);
+      long low = word & LOW_BITS;
+      long ordinary =
+          ((low ^ delimiters) + LOW_BITS) & ((low ^ QUOTES) + LOW_BITS) & (low + ABOVE_CR);
+      mask = mask >>> 8 | (~(ordinary | word) & HIGH_BITS) * GATHER & 0xffL << 56;
+    }
+    return mask;
+  }
+
+  /** Returns the offset of the first quote in the range, or a value of at least {@code end}. */
+  static int findQuote(byte[] data, int start, int end) {
+    for (int i = start; i < end; i += Long.BYTES) {
+      long matches = matchQuotes(data, i);
+      if (matches != 0) {
+        return i + (Long.numberOfTrailingZeros(matches) >>> 3);
+      }
+    }
+    return end;
+  }
+
+  /** Returns the offset of the last quote below {@code end}, or -1. */
+  static int findLastQuote(byte[] data, int end) {
+    int i = end;
+    while (i >= 32
+        && (matchQuotes(data, i - 8)
+                | matchQuotes(data, i - 16)
+                | matchQuotes(data, i - 24)
+                | matchQuotes(data, i - 32))
+            == 0) {
+      i -= 32;
+    }
+    do {
+      i--;
+    } while (i >= 0 && data[i] != QUOTE);
+    return i;
+  }
+
+  /** Returns zero if the word has no quote. Otherwise the lowest set bit is in its first quote. */
+  private static long matchQuotes(byte[] data, int offset) {
+    long difference = (long) WORD.get(data, offset) ^ QUOTES;
+    return (difference - ONES) & ~difference & HIGH_BITS;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keymine.storage.csv;
+
+import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.CsvDialect;
+import dev.keymine.storage.RowBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Parses chunks into batches of field offsets. One thread uses an instance at a time. */
+final class CsvParser implements RowBatch {
+  /** A batch's offsets and text together fit in an L2 cache of 1 MiB. */
+  private static final int BATCH_FIELD_COUNT = 32 << 10;
+
+  private static final int MIN_BATCH_ROW_COUNT = 64;
+  private static final int MAX_BATCH_ROW_COUNT = 4096;
+
+  private final byte delimiter;
+  private final byte[] nullToken;
+  private final int[] fieldIndexes;
+  private final int batchRowCount;
+
+  // By field index, then row index.
+  private final int[][] starts;
+  private final int[][] lengths;
+
+  private byte[] data = new byte[0];
+  private int rowCount;
+
+  /** Column {@code i} of the schema is field {@code fieldIndexes[i]} of each record. */
+  CsvParser(CsvDialect dialect, int[] fieldIndexes) {
+    this.delimiter = (byte) dialect.delimiter().charAt(0);
+    this.nullToken = dialect.nullValue().getBytes(StandardCharsets.UTF_8);
+    this.fieldIndexes = fieldIndexes;
+    batchRowCount =
+        Math.clamp(
+            BATCH_FIELD_COUNT / fieldIndexes.length, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
+    starts = new int[fieldIndexes.length][batchRowCount];
+    lengths = new int[fieldIndexes.length][batchRowCount];
+  }
+
+  void parse(CsvChunker.Chunk chunk, Consumer<RowBatch> consumer) {
+    data = chunk.data();
+    int offset = 0;
+    while (offset < chunk.end()) {
+      rowCount = 0;
+      while (offset < chunk.end() && rowCount < batchRowCount) {
+        offset = parseRecord(offset, chunk.end());
+      }
+      if (nullToken.length > 0) {
+        applyNullToken();
+      }
+      if (rowCount > 0) {
+        consumer.accept(this);
+      }
+    }
+  }
+
+  /** Appends the record at {@code recordStart} to the batch, and returns the offset after it. */
+  private int parseRecord(int recordStart, int end) {
+    byte[] text = data;
+    int rowIndex = rowCount;
+    int fieldIndex = 0;
+    int fieldStart = recordStart;
+    int blockStart = recordStart;
+    long mask = CsvBytes.findSpecialBytes(text, blockStart, delimiter);
+    while (true) {
+      while (mask == 0) {
+        blockStart += CsvBytes.BLOCK_BYTES;
+        mask = CsvBytes.findSpecialBytes(text, blockStart, delimiter);
+      }
+      int offset = blockStart + Long.numberOfTrailingZeros(mask);
+      mask &= mask - 1;
+      byte value = text[offset];
+      int length = offset - fieldStart;
+      length |= (length - 1) >> 31;
+      if (value != delimiter) {
+        if (value == CsvBytes.QUOTE && offset == fieldStart) {
+          long field = QuotedField.unquote(text, fieldStart++, end, delimiter);
+          length = (int) (field >>> 32);
+          offset = (int) field;
+          value = text[offset];
+          if (offset - blockStart < CsvBytes.BLOCK_BYTES) {
+            mask &= -2L << (offset - blockStart);
+          } else {
+            mask = 0;
+            blockStart = offset + 1 - CsvBytes.BLOCK_BYTES;
+          }
+        } else if (!CsvBytes.isLineBreak(value)) {
+          continue;
+        }
+      }
+      if (fieldIndex < starts.length) {
+        starts[fieldIndex][rowIndex] = fieldStart;
+        lengths[fieldIndex][rowIndex] = length;
+      }
+      fieldIndex++;
+      if (value != delimiter) {
+        finishRecord(recordStart, offset, fieldIndex);
+        return CsvBytes.skipLineBreak(text, offset, end);
+      }
+      fieldStart = offset + 1;
+    }
+  }
+
+  private void finishRecord(int start, int end, int fieldCount) {
+    if (fieldCount == starts.length) {
+      rowCount++;
+    } else if (fieldCount > 1 || !CsvBytes.isBlank(data, start, end)) {
+      throw new MalformedRecordException(
+          start,
+          "the row has %d %s, expected %d; if the delimiter is not %s, pass --delimiter, and if the file starts with a title, pass --skip-lines"
+              .formatted(
+                  fieldCount,
+                  fieldCount == 1 ? "field" : "fields",
+                  starts.length,
+                  Delimiters.formatDelimiter(delimiter)));
+    }
+  }
+
+  /** Makes the unquoted token NULL in place of the unquoted empty field. */
+  private void applyNullToken() {
+    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
+      int[] fieldLengths = lengths[fieldIndex];
+      for (int i = 0; i < rowCount; i++) {
+        int start = starts[fieldIndex][i];
+        int length = Math.max(0, fieldLengths[i]);
+        boolean isNull =
+            length == nullToken.length
+                && Arrays.equals(data, start, start + length, nullToken, 0, length)
+                && (start == 0 || data[start - 1] != CsvBytes.QUOTE);
+        fieldLengths[i] = isNull ? -1 : length;
+      }
+    }
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public ColumnValues getColumn(int columnIndex) {
+    int fieldIndex = fieldIndexes[columnIndex];
+    return new ColumnValues.Bytes(data, starts[fieldIndex], lengths[fieldIndex]);
+  }
+
+  @Override
+  public @Nullable String formatValue(int columnIndex, int rowIndex) {
+    int fieldIndex = fieldIndexes[columnIndex];
+    int length = lengths[fieldIndex][rowIndex];
+    return length < 0
+        ? null
+        : new String(data, starts[fieldIndex][rowIndex], length, StandardCharsets.UTF_8);
+  }
+}
