@@ -3,14 +3,19 @@ package dev.keymine.engine.job;
 import java.util.List;
 import java.util.Map;
 
-/** The work of a job so far. */
+/**
+ * The work of a job so far.
+ *
+ * @param counters how often each mechanism of the search ran, by name; for diagnosis only
+ */
 public record JobStatistics(
     long rowCount,
     long shuffleCount,
     long shuffledBytes,
     long validatedCandidateCount,
     Map<String, Long> receivedBytesByWorker,
-    List<Phase> phases) {
+    List<Phase> phases,
+    Map<String, Long> counters) {
   /**
    * The cost of one phase. CPU time is summed over the worker processes; memory is their maximum.
    */
