@@ -20,4 +20,8 @@ public record TransportConfig(
   public TransportConfig(String nodeId, InetSocketAddress bindAddress) {
     this(nodeId, bindAddress, false, Duration.ofSeconds(5), Duration.ofSeconds(60));
   }
+
+  long getIdleTimeoutTicks() {
+    return idleTimeout.multipliedBy(EventLoop.TICKS_PER_SILENCE_TIMEOUT).dividedBy(silenceTimeout);
+  }
 }
