@@ -1,5 +1,6 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.generate.GenerateCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -71,6 +72,7 @@ public final class Main {
   static Map<String, Supplier<Object>> listSubcommands() {
     // A constructor reference would load its class at once; a lambda loads it when it is called.
     Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
+    subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("completion", () -> new CompletionCommand());
     return subcommands;
   }

@@ -49,14 +49,19 @@ final class CsvRowSink implements RowSink {
   }
 
   @Override
-  public void appendText(byte[] bytes, int length) {
-    if (needsQuotes(bytes, length)) {
-      String text = new String(bytes, 0, length, StandardCharsets.UTF_8);
-      byte[] quoted = ('"' + text.replace("\"", "\"\"") + '"').getBytes(StandardCharsets.UTF_8);
-      output.append(quoted, quoted.length);
-    } else {
-      output.append(bytes, length);
-    }
+  public void appendText(String text) {
+    String field = needsQuotes(text) ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    output.append(field.getBytes(StandardCharsets.UTF_8));
+    output.append(',');
+  }
+
+  @Override
+  public AsciiBuffer beginPlainText() {
+    return output;
+  }
+
+  @Override
+  public void endPlainText() {
     output.append(',');
   }
 
@@ -66,14 +71,12 @@ final class CsvRowSink implements RowSink {
     output.append('\n');
   }
 
-  private static boolean needsQuotes(byte[] bytes, int length) {
-    for (int i = 0; i < length; i++) {
-      byte next = bytes[i];
-      if (next == ',' || next == '"' || next == '\n' || next == '\r') {
-        return true;
-      }
-    }
-    return length == 0;
+  private static boolean needsQuotes(String text) {
+    return text.isEmpty()
+        || text.contains(",")
+        || text.contains("\"")
+        || text.contains("\n")
+        || text.contains("\r");
   }
 
   /** Appends a minus sign if {@code value} is negative, and returns its magnitude. */
@@ -92,8 +95,6 @@ final class CsvRowSink implements RowSink {
   }
 
   private void appendTwoDigits(char separator, long value) {
-    output.append(separator);
-    output.append((char) ('0' + value / 10));
-    output.append((char) ('0' + value % 10));
+    output.appendPacked(separator | (('0' + value / 10) << 8) | (('0' + value % 10) << 16), 3);
   }
 }

@@ -1,46 +1,54 @@
 package dev.keymine.cli.generate;
 
-import java.util.function.LongUnaryOperator;
-
 /**
- * A distribution of value ids.
- *
- * @param size every sampled id is below it
- * @param sampler maps 64 uniform bits to an id or {@link #NULL_ID}, identically on every JVM
+ * A distribution of value ids below {@code size}, in which {@code specialShare} of the samples are
+ * replaced with {@code specialId}.
  */
-record Distribution(long size, LongUnaryOperator sampler) {
+record Distribution(Shape shape, long size, double logSize, long specialId, double specialShare) {
   static final long NULL_ID = -1;
 
+  enum Shape {
+    UNIFORM,
+    /** Low ids are more frequent: the first quarter of the ids has half of the rows. */
+    SKEWED,
+    /** Zipf's law with exponent 1, with the ranks scattered over the ids. */
+    ZIPF
+  }
+
   static Distribution uniform(long size) {
-    return new Distribution(size, bits -> Math.unsignedMultiplyHigh(bits, size));
+    return new Distribution(Shape.UNIFORM, size, 0, 0, 0);
   }
 
-  /** Low ids are more frequent: the first quarter of the ids has half of the rows. */
   static Distribution skewed(long size) {
-    return new Distribution(
-        size, bits -> Math.unsignedMultiplyHigh(Math.unsignedMultiplyHigh(bits, bits), size));
+    return new Distribution(Shape.SKEWED, size, 0, 0, 0);
   }
 
-  /** Zipf's law with exponent 1, with the ranks scattered over the ids. */
   static Distribution zipf(long size) {
-    double logSize = StrictMath.log((double) size + 1);
-    return new Distribution(
-        size,
-        bits -> {
-          // Math.exp may differ between the interpreter and compiled code, which would break rules.
-          long rank = (long) StrictMath.exp(toFraction(bits) * logSize);
-          return Mixing.permute(size, Math.min(rank, size) - 1, size);
-        });
+    return new Distribution(Shape.ZIPF, size, StrictMath.log((double) size + 1), 0, 0);
   }
 
   Distribution withNulls(double share) {
     return withValue(NULL_ID, share);
   }
 
-  /** Replaces {@code share} of the samples with {@code id}. */
   Distribution withValue(long id, double share) {
-    return new Distribution(
-        size, bits -> toFraction(Mixing.hash(id, bits)) < share ? id : sampler.applyAsLong(bits));
+    return new Distribution(shape, size, logSize, id, share);
+  }
+
+  /** Maps 64 uniform bits to an id or {@link #NULL_ID}, identically on every JVM. */
+  long sampleId(long bits) {
+    if (specialShare > 0 && toFraction(Mixing.hash(specialId, bits)) < specialShare) {
+      return specialId;
+    }
+    return switch (shape) {
+      case UNIFORM -> Math.unsignedMultiplyHigh(bits, size);
+      case SKEWED -> Math.unsignedMultiplyHigh(Math.unsignedMultiplyHigh(bits, bits), size);
+      case ZIPF -> {
+        // Math.exp may differ between the interpreter and compiled code, which would break rules.
+        long rank = (long) StrictMath.exp(toFraction(bits) * logSize);
+        yield Mixing.permute(size, Math.min(rank, size) - 1, size);
+      }
+    };
   }
 
   private static double toFraction(long bits) {

@@ -25,6 +25,7 @@ final class ParquetShardWriter implements RowSink {
 
   private final ParquetWriter<@Nullable Object[]> writer;
   private final @Nullable Object[] row;
+  private final AsciiBuffer plainText = new AsciiBuffer(64);
   private int columnIndex;
 
   private ParquetShardWriter(ParquetWriter<@Nullable Object[]> writer, int columnCount) {
@@ -86,8 +87,20 @@ final class ParquetShardWriter implements RowSink {
   }
 
   @Override
-  public void appendText(byte[] bytes, int length) {
-    row[columnIndex++] = Binary.fromConstantByteArray(Arrays.copyOf(bytes, length));
+  public void appendText(String text) {
+    row[columnIndex++] = Binary.fromString(text);
+  }
+
+  @Override
+  public AsciiBuffer beginPlainText() {
+    plainText.truncate(0);
+    return plainText;
+  }
+
+  @Override
+  public void endPlainText() {
+    row[columnIndex++] =
+        Binary.fromConstantByteArray(Arrays.copyOf(plainText.getBytes(), plainText.getLength()));
   }
 
   @Override

@@ -68,25 +68,24 @@ final class PlantedTable implements GeneratedTable {
   public void writeRows(int shardIndex, long startRow, long endRow, RowSink sink) {
     long shardStart = ranges.getStartRow(shardIndex);
     long[] ids = new long[columns.length];
-    AsciiBuffer scratch = new AsciiBuffer(128);
     Long nextNearMiss = nearMisses.ceilingKey(shardStart + startRow);
     for (long row = shardStart + startRow; row < shardStart + endRow; row++) {
       if (nextNearMiss != null && nextNearMiss == row) {
-        writeRow(Objects.requireNonNull(nearMisses.get(row)).ids(), scratch, sink);
+        writeRow(Objects.requireNonNull(nearMisses.get(row)).ids(), sink);
         nextNearMiss = nearMisses.higherKey(row);
       } else {
         model.computeIds(row, ids);
-        writeRow(ids, scratch, sink);
+        writeRow(ids, sink);
       }
     }
   }
 
-  private void writeRow(long[] ids, AsciiBuffer scratch, RowSink sink) {
+  private void writeRow(long[] ids, RowSink sink) {
     for (int i = 0; i < ids.length; i++) {
       if (ids[i] == Distribution.NULL_ID) {
         sink.appendNull();
       } else {
-        columns[i].format().writer().write(ids[i], scratch, sink);
+        columns[i].format().writeValue(ids[i], sink);
       }
     }
     sink.endRow();

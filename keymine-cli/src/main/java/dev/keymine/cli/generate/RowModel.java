@@ -49,25 +49,25 @@ final class RowModel {
    */
   Column addColumn(String name, ValueFormat format, Distribution distribution, Column... lhs) {
     Column column = declareColumn(name, format, distribution.size());
-    int index = column.index();
-    long seed = seeds.nextLong();
-    int[] inputs = toIndexes(List.of(lhs));
-    var sampler = distribution.sampler();
-    if (lhs.length == 0) {
-      steps.add((rowIndex, ids) -> ids[index] = sampler.applyAsLong(Mixing.hash(seed, rowIndex)));
-    } else {
-      steps.add((_, ids) -> ids[index] = sampler.applyAsLong(hashIds(seed, ids, inputs)));
-      rules.add(new RuleSet.Rule(toMask(List.of(lhs)), 1L << index));
+    steps.add(
+        new SampleStep(seeds.nextLong(), toIndexes(List.of(lhs)), distribution, column.index()));
+    if (lhs.length > 0) {
+      rules.add(new RuleSet.Rule(toMask(List.of(lhs)), 1L << column.index()));
     }
     return column;
   }
 
   /** Declares a column that determines {@code source}, and that {@code source} determines. */
   void addEquivalentColumn(String name, ValueFormat format, Column source) {
-    int index = declareColumn(name, format, source.domainSize()).index();
-    long seed = seeds.nextLong();
+    Column column = declareColumn(name, format, source.domainSize());
+    int index = column.index();
     steps.add(
-        (_, ids) -> ids[index] = Mixing.permute(seed, ids[source.index()], source.domainSize()));
+        new PermutationStep(
+            seeds.nextLong(),
+            new int[0],
+            new Column[] {source},
+            new Column[] {column},
+            source.domainSize()));
     rules.add(new RuleSet.Rule(1L << source.index(), 1L << index));
     rules.add(new RuleSet.Rule(1L << index, 1L << source.index()));
   }
@@ -94,7 +94,7 @@ final class RowModel {
       capacity = Math.multiplyExact(capacity, domainSize);
     }
     steps.add(
-        new KeyStep(
+        new PermutationStep(
             seeds.nextLong(),
             toIndexes(shared),
             source.toArray(Column[]::new),
@@ -104,8 +104,18 @@ final class RowModel {
     return added;
   }
 
-  private record KeyStep(long seed, int[] shared, Column[] source, Column[] parts, long capacity)
+  private record SampleStep(long seed, int[] lhs, Distribution distribution, int index)
       implements Step {
+    @Override
+    public void computeIds(long rowIndex, long[] ids) {
+      ids[index] =
+          distribution.sampleId(
+              lhs.length == 0 ? Mixing.hash(seed, rowIndex) : hashIds(seed, ids, lhs));
+    }
+  }
+
+  private record PermutationStep(
+      long seed, int[] shared, Column[] source, Column[] parts, long capacity) implements Step {
     @Override
     public void computeIds(long rowIndex, long[] ids) {
       long number = source.length == 0 ? rowIndex : 0;

@@ -13,8 +13,12 @@ interface RowSink {
 
   void appendTimestamp(long epochSecond);
 
-  /** Appends the first {@code length} bytes, which are UTF-8. The caller may reuse the array. */
-  void appendText(byte[] bytes, int length);
+  void appendText(String text);
+
+  /** Starts a non-empty text without commas, quotes or line ends, to be appended to the buffer. */
+  AsciiBuffer beginPlainText();
+
+  void endPlainText();
 
   void endRow();
 }

@@ -1,8 +1,5 @@
 package dev.keymine.cli.generate;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,7 +12,7 @@ import java.util.stream.Stream;
  * <p>A template is injective if its text can be parsed back: a list before the invented word must
  * be prefix-free, and a list after it suffix-free.
  */
-final class TextTemplate implements ValueFormat.TextRenderer {
+final class TextTemplate implements ValueFormat.Text {
   private static final String FIRST_NAMES =
       "Ada Aiko Alan Amir Ana Ben Carl Chen Dara Eli Emma Eva Finn Gus Hana Hugo Ian Ida Igor Ines"
           + " Ivan Jan Jose Kai Kim Lara Lea Leo Lina Luis Maya Mei Mia Nia Nils Noah Nora Olga"
@@ -25,13 +22,14 @@ final class TextTemplate implements ValueFormat.TextRenderer {
   private static final String DOMAINS = "@example.com @example.org @mail.example.net @post.example";
 
   /** A consonant run and a vowel run each, so a word splits into syllables in one way only. */
-  private static final byte[][] SYLLABLES =
-      Arrays.stream(
-              "b c d f g h j k l m n p r s t v w y z br ch dr fl gr kr pl pr sl sh st th tr"
-                  .split(" "))
-          .flatMap(onset -> Stream.of("a", "e", "i", "o", "u", "ai", "ea", "ou").map(onset::concat))
-          .map(syllable -> syllable.getBytes(StandardCharsets.UTF_8))
-          .toArray(byte[][]::new);
+  private static final WordList SYLLABLES =
+      new WordList(
+          Stream.of(
+                  "b c d f g h j k l m n p r s t v w y z br ch dr fl gr kr pl pr sl sh st th tr"
+                      .split(" ", -1))
+              .flatMap(
+                  onset -> Stream.of("a", "e", "i", "o", "u", "ai", "ea", "ou").map(onset::concat))
+              .collect(Collectors.joining(" ")));
 
   static final ValueFormat PERSON =
       create(true, FIRST_NAMES.replace(" ", "_ ") + "_", SURNAME_ENDINGS);
@@ -60,39 +58,31 @@ final class TextTemplate implements ValueFormat.TextRenderer {
           true, "Leave_with_ Ask_for_ Ring_at_ Call_", "_first _at_the_gate _next_door _by_noon");
 
   private final boolean capitalized;
-  private final byte[][] prefixes;
-  private final List<byte[][]> suffixLists;
+  private final WordList prefixes;
+  private final WordList[] suffixLists;
   private final int listBitCount;
 
-  private TextTemplate(boolean capitalized, byte[][] prefixes, List<byte[][]> suffixLists) {
+  private TextTemplate(boolean capitalized, String prefixes, String[] suffixLists) {
     this.capitalized = capitalized;
-    this.prefixes = prefixes;
-    this.suffixLists = suffixLists;
+    this.prefixes = new WordList(prefixes);
+    this.suffixLists = Stream.of(suffixLists).map(WordList::new).toArray(WordList[]::new);
     listBitCount =
-        countBits(prefixes) + suffixLists.stream().mapToInt(TextTemplate::countBits).sum();
-  }
-
-  /** Splits at spaces. An underscore stands for a space within a word. */
-  static byte[][] splitWords(String words) {
-    return Arrays.stream(words.split(" "))
-        .map(word -> word.replace('_', ' ').getBytes(StandardCharsets.UTF_8))
-        .toArray(byte[][]::new);
+        countBits(this.prefixes)
+            + Stream.of(this.suffixLists).mapToInt(TextTemplate::countBits).sum();
   }
 
   private static ValueFormat create(boolean capitalized, String prefixes, String... suffixLists) {
-    List<byte[][]> suffixes = Arrays.stream(suffixLists).map(TextTemplate::splitWords).toList();
-    return ValueFormat.text(new TextTemplate(capitalized, splitWords(prefixes), suffixes));
+    return ValueFormat.text(new TextTemplate(capitalized, prefixes, suffixLists));
   }
 
-  private static int countBits(byte[][] words) {
-    if (Integer.bitCount(words.length) != 1) {
-      throw new IllegalArgumentException("Word count is not a power of two: " + words.length);
+  private static int countBits(WordList words) {
+    if (Integer.bitCount(words.getSize()) != 1) {
+      throw new IllegalArgumentException("Word count is not a power of two: " + words.getSize());
     }
-    return Integer.numberOfTrailingZeros(words.length);
+    return Integer.numberOfTrailingZeros(words.getSize());
   }
 
-  @Override
-  public void render(long id, AsciiBuffer output) {
+  void render(long id, AsciiBuffer output) {
     long choices = appendWord(prefixes, id, output);
     int wordOffset = output.getLength();
     long syllables = id >>> listBitCount;
@@ -102,15 +92,14 @@ final class TextTemplate implements ValueFormat.TextRenderer {
     if (capitalized) {
       output.getBytes()[wordOffset] &= (byte) ~0x20;
     }
-    for (byte[][] suffixes : suffixLists) {
+    for (WordList suffixes : suffixLists) {
       choices = appendWord(suffixes, choices, output);
     }
   }
 
   /** Appends the word that the low bits of {@code choices} select, and returns the other bits. */
-  private static long appendWord(byte[][] words, long choices, AsciiBuffer output) {
-    byte[] word = words[(int) choices & (words.length - 1)];
-    output.append(word, word.length);
-    return choices >>> Integer.numberOfTrailingZeros(words.length);
+  private static long appendWord(WordList words, long choices, AsciiBuffer output) {
+    words.appendWord((int) choices & (words.getSize() - 1), output);
+    return choices >>> Integer.numberOfTrailingZeros(words.getSize());
   }
 }

@@ -11,7 +11,6 @@ import io.trino.tpch.Supplier;
 import io.trino.tpch.SupplierColumn;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -140,10 +139,7 @@ final class TpchTable implements GeneratedTable {
       case INTEGER -> sink.appendInteger(column.getInteger(entity));
       case DOUBLE -> sink.appendDecimal(Math.round(column.getDouble(entity) * 100));
       case DATE -> sink.appendDate(column.getDate(entity));
-      case VARCHAR -> {
-        byte[] bytes = column.getString(entity).getBytes(StandardCharsets.UTF_8);
-        sink.appendText(bytes, bytes.length);
-      }
+      case VARCHAR -> sink.appendText(column.getString(entity));
     }
   }
 }

@@ -1,83 +1,98 @@
 package dev.keymine.cli.generate;
 
 import dev.keymine.cli.generate.GeneratedColumn.Type;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns value ids into values. Every format is injective on all non-negative ids, also beyond the
  * column's domain, so rows agree on a column exactly when their ids are equal.
+ *
+ * @param firstValue the number that id 0 stands for, unless the type is text
+ * @param text null unless the type is text
  */
-record ValueFormat(Type type, Writer writer) {
+record ValueFormat(Type type, long firstValue, @Nullable Text text) {
   private static final long FIRST_EPOCH_DAY = LocalDate.of(2023, 1, 1).toEpochDay();
   private static final String BASE32_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
-  /** Writes the value of {@code id}; {@code scratch} is an empty buffer for its text. */
-  interface Writer {
-    void write(long id, AsciiBuffer scratch, RowSink sink);
-  }
+  /** The shape of a text value. */
+  sealed interface Text permits Code, Token, Label, TextTemplate {}
 
-  /** Appends the text of {@code id}. */
-  interface TextRenderer {
-    void render(long id, AsciiBuffer output);
-  }
+  private record Code(WordList prefix, int digitCount) implements Text {}
+
+  private record Token() implements Text {}
+
+  private record Label(WordList words) implements Text {}
 
   static ValueFormat integer(long firstValue) {
-    return new ValueFormat(Type.INTEGER, (id, _, sink) -> sink.appendInteger(firstValue + id));
+    return new ValueFormat(Type.INTEGER, firstValue, null);
   }
 
   static ValueFormat decimal(long firstHundredths) {
-    return new ValueFormat(Type.DECIMAL, (id, _, sink) -> sink.appendDecimal(firstHundredths + id));
+    return new ValueFormat(Type.DECIMAL, firstHundredths, null);
   }
 
   static ValueFormat date() {
-    return new ValueFormat(
-        Type.DATE, (id, _, sink) -> sink.appendDate(Math.toIntExact(FIRST_EPOCH_DAY + id)));
+    return new ValueFormat(Type.DATE, FIRST_EPOCH_DAY, null);
   }
 
   static ValueFormat timestamp() {
-    return new ValueFormat(
-        Type.TIMESTAMP, (id, _, sink) -> sink.appendTimestamp(FIRST_EPOCH_DAY * 86_400 + id));
+    return new ValueFormat(Type.TIMESTAMP, FIRST_EPOCH_DAY * 86_400, null);
   }
 
   /** A prefix and at least {@code digitCount} digits. */
   static ValueFormat code(String prefix, int digitCount) {
-    byte[] prefixBytes = prefix.getBytes(StandardCharsets.UTF_8);
-    return text((id, output) -> {
-      output.append(prefixBytes, prefixBytes.length);
-      output.appendDigits(id, digitCount);
-    });
+    return text(new Code(new WordList(prefix), digitCount));
   }
 
   /** Thirteen random-looking letters and digits. */
   static ValueFormat token() {
-    return text((id, output) -> {
-      long bits = Mixing.hash(0, id);
-      for (int shift = 0; shift < Long.SIZE; shift += 5) {
-        output.append(BASE32_DIGITS.charAt((int) (bits >>> shift) & 31));
-      }
-    });
+    return text(new Token());
   }
 
   /** One of the space-separated {@code labels}; an id beyond them gets a numeric suffix. */
   static ValueFormat label(String labels) {
-    byte[][] words = TextTemplate.splitWords(labels);
-    return text((id, output) -> {
-      byte[] word = words[id < words.length ? (int) id : 0];
-      output.append(word, word.length);
-      if (id >= words.length) {
-        output.appendDigits(id, 1);
-      }
-    });
+    return text(new Label(new WordList(labels)));
   }
 
-  static ValueFormat text(TextRenderer renderer) {
-    return new ValueFormat(
-        Type.TEXT,
-        (id, scratch, sink) -> {
-          renderer.render(id, scratch);
-          sink.appendText(scratch.getBytes(), scratch.getLength());
-          scratch.truncate(0);
-        });
+  static ValueFormat text(Text text) {
+    return new ValueFormat(Type.TEXT, 0, text);
+  }
+
+  // Switches instead of polymorphism: a virtual call per value dominated the generator's time.
+  void writeValue(long id, RowSink sink) {
+    switch (type) {
+      case INTEGER -> sink.appendInteger(firstValue + id);
+      case DECIMAL -> sink.appendDecimal(firstValue + id);
+      case DATE -> sink.appendDate(Math.toIntExact(firstValue + id));
+      case TIMESTAMP -> sink.appendTimestamp(firstValue + id);
+      case TEXT -> {
+        renderText(id, sink.beginPlainText());
+        sink.endPlainText();
+      }
+    }
+  }
+
+  private void renderText(long id, AsciiBuffer output) {
+    switch (Objects.requireNonNull(text)) {
+      case TextTemplate template -> template.render(id, output);
+      case Code code -> {
+        code.prefix().appendWord(0, output);
+        output.appendDigits(id, code.digitCount());
+      }
+      case Label(WordList words) -> {
+        words.appendWord(id < words.getSize() ? (int) id : 0, output);
+        if (id >= words.getSize()) {
+          output.appendDigits(id, 1);
+        }
+      }
+      case Token _ -> {
+        long bits = Mixing.hash(0, id);
+        for (int shift = 0; shift < Long.SIZE; shift += 5) {
+          output.append(BASE32_DIGITS.charAt((int) (bits >>> shift) & 31));
+        }
+      }
+    }
   }
 }

@@ -1,0 +1,117 @@
+package dev.keymine.testing.reference;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference result, by brute force over all row pairs. It shares no code with the product.
+ *
+ * <p>X -> A holds exactly if every two rows that differ on A also differ somewhere in X, and X is a
+ * key exactly if every two rows differ somewhere in X. The minimal X are therefore the minimal
+ * hitting sets of those pairs' difference sets.
+ */
+public final class ReferenceProfiler {
+  private ReferenceProfiler() {}
+
+  /** Returns the minimal keys and dependencies among {@code columns}, in canonical order. */
+  public static List<Item> profile(
+      List<List<@Nullable String>> rows, List<Integer> columns, boolean nullsDistinct) {
+    List<BitSet> differenceSets = findDifferenceSets(numberValues(rows, columns, nullsDistinct));
+    return IntStream.range(Item.ROW_IDENTITY, columns.size())
+        .parallel()
+        .boxed()
+        .flatMap(target ->
+            findMinimalHittingSets(differenceSets, target).stream()
+                .map(lhs ->
+                    new Item(
+                        lhs.stream().mapToObj(columns::get).toList(),
+                        target == Item.ROW_IDENTITY ? target : columns.get(target))))
+        .map(item -> Map.entry(item.toString(), item))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Replaces each value with the index of the first row that has an equal one in its column. */
+  private static int[][] numberValues(
+      List<List<@Nullable String>> rows, List<Integer> columns, boolean nullsDistinct) {
+    int[][] numbers = new int[rows.size()][columns.size()];
+    for (int column = 0; column < columns.size(); column++) {
+      Map<@Nullable String, Integer> firstRows = new HashMap<>();
+      for (int row = 0; row < rows.size(); row++) {
+        String value = rows.get(row).get(columns.get(column));
+        Integer firstRow = firstRows.putIfAbsent(value, row);
+        numbers[row][column] =
+            firstRow == null || (value == null && nullsDistinct) ? row : firstRow;
+      }
+    }
+    return numbers;
+  }
+
+  /** Returns the distinct sets of columns on which two rows differ, the smallest first. */
+  private static List<BitSet> findDifferenceSets(int[][] rows) {
+    Set<BitSet> differenceSets = ConcurrentHashMap.newKeySet();
+    IntStream.range(0, rows.length)
+        .parallel()
+        .forEach(first -> {
+          for (int second = 0; second < first; second++) {
+            differenceSets.add(compareRows(rows[first], rows[second]));
+          }
+        });
+    return differenceSets.stream().sorted(Comparator.comparingInt(BitSet::cardinality)).toList();
+  }
+
+  private static BitSet compareRows(int[] first, int[] second) {
+    long[] words = new long[Math.ceilDiv(first.length, Long.SIZE)];
+    for (int column = 0; column < first.length; column++) {
+      words[column / Long.SIZE] |= (first[column] != second[column] ? 1L : 0L) << column;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  /**
+   * Berge's algorithm: adds one difference set at a time, extends each hitting set that misses it
+   * by one of its columns other than {@code target}, and keeps the extensions that are minimal.
+   */
+  private static List<BitSet> findMinimalHittingSets(List<BitSet> differenceSets, int target) {
+    List<BitSet> hittingSets = List.of(new BitSet());
+    for (BitSet differenceSet : differenceSets) {
+      if (target != Item.ROW_IDENTITY && !differenceSet.get(target)) {
+        continue;
+      }
+      List<BitSet> hitting = new ArrayList<>();
+      List<BitSet> missing = new ArrayList<>();
+      for (BitSet set : hittingSets) {
+        (set.intersects(differenceSet) ? hitting : missing).add(set);
+      }
+      hittingSets = new ArrayList<>(hitting);
+      for (BitSet set : missing) {
+        for (int column : differenceSet.stream().filter(index -> index != target).toArray()) {
+          BitSet extended = (BitSet) set.clone();
+          extended.set(column);
+          if (hitting.stream().noneMatch(other -> isSubset(other, extended))) {
+            hittingSets.add(extended);
+          }
+        }
+      }
+    }
+    return hittingSets;
+  }
+
+  private static boolean isSubset(BitSet subset, BitSet superset) {
+    for (int bit = subset.nextSetBit(0); bit >= 0; bit = subset.nextSetBit(bit + 1)) {
+      if (!superset.get(bit)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.keymine.testing;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A small seeded table with the structure that the search has special cases for.
+ *
+ * @param rows NULL is null
+ */
+public record RandomTable(int columnCount, List<List<String>> rows) {
+  private static final int[] DOMAIN_SIZES = {2, 2, 3, 3, 4, 5, 8, 16, 50, 1000};
+
+  /** Values that differ as text, although a reader or an encoder could conflate them. */
+  private static final List<String> CONFUSABLE_VALUES =
+      List.of(
+          "1",
+          "01",
+          "1.0",
+          "1.00",
+          "+1",
+          " 1",
+          "1 ",
+          "",
+          "0",
+          "-0",
+          "00",
+          "a",
+          "A",
+          "a,b",
+          "a\"b",
+          "a\nb",
+          "\u00e9",
+          "e\u0301",
+          "NULL",
+          "2024-01-01",
+          "2024-1-1",
+          "9223372036854775807",
+          "9223372036854775808",
+          "-9223372036854775808",
+          "12345678",
+          "123456789");
+
+  /** Returns a table of up to 10 columns. */
+  public static RandomTable createNarrow(SplittableRandom random, int maximumRowCount) {
+    int rowCount =
+        random.nextInt(12) == 0
+            ? random.nextInt(3)
+            : random.nextInt(2, 3 + (maximumRowCount >> random.nextInt(5)));
+    return create(random, random.nextInt(1, 11), rowCount);
+  }
+
+  /**
+   * Returns a table of 62 to 140 columns that stay distinct classes, with a sparse result. A few
+   * columns are random. Each other one has a single duplicate value, or is a copy or a constant.
+   */
+  public static RandomTable createWide(SplittableRandom random) {
+    int rowCount = random.nextInt(20, 40);
+    RandomTable core = create(random, random.nextInt(2, 7), rowCount);
+    List<List<String>> columns = new ArrayList<>();
+    for (int column = 0; column < core.columnCount(); column++) {
+      int index = column;
+      columns.add(core.rows().stream().map(row -> row.get(index)).toList());
+    }
+    int columnCount = random.nextBoolean() ? random.nextInt(62, 72) : random.nextInt(72, 141);
+    while (columns.size() < columnCount) {
+      List<String> values =
+          IntStream.range(0, rowCount).mapToObj(Integer::toString).collect(Collectors.toList());
+      values.set(random.nextInt(rowCount), values.get(random.nextInt(rowCount)));
+      columns.add(
+          switch (random.nextInt(40)) {
+            case 0 -> columns.get(random.nextInt(columns.size()));
+            case 1 -> Collections.nCopies(rowCount, "x");
+            default -> values;
+          });
+    }
+    Collections.shuffle(columns, random);
+    return new RandomTable(columnCount, transpose(columns, rowCount));
+  }
+
+  /** Returns a table with one column per character of each row. */
+  public static RandomTable parse(String... rows) {
+    return new RandomTable(
+        rows[0].length(), Stream.of(rows).map(row -> List.of(row.split(""))).toList());
+  }
+
+  public static RandomTable create(SplittableRandom random, int columnCount, int rowCount) {
+    List<int[]> idColumns = new ArrayList<>();
+    while (idColumns.size() < columnCount) {
+      idColumns.add(createIds(random, rowCount, idColumns));
+    }
+    List<List<String>> columns =
+        idColumns.stream().map(ids -> formatValues(random, ids)).collect(Collectors.toList());
+    Collections.shuffle(columns, random);
+    List<List<String>> rows = transpose(columns, rowCount);
+    // Duplicates and near-duplicates: the only witnesses against keys that otherwise hold.
+    for (int i = random.nextInt(-3, 4); i > 0 && rowCount > 1; i--) {
+      List<String> copy = new ArrayList<>(rows.get(random.nextInt(rowCount)));
+      for (int changeCount = random.nextInt(4); changeCount > 0; changeCount--) {
+        int column = random.nextInt(columnCount);
+        copy.set(
+            column,
+            random.nextBoolean() ? "fresh" + i : rows.get(random.nextInt(rowCount)).get(column));
+      }
+      rows.set(random.nextInt(rowCount), copy);
+    }
+    return new RandomTable(columnCount, rows);
+  }
+
+  public List<Integer> listColumns() {
+    return IntStream.range(0, columnCount).boxed().toList();
+  }
+
+  /** Writes the rows to CSV shards, of which some may be empty. Column i is named {@code ci}. */
+  public List<Path> writeShards(Path directory, int shardCount, SplittableRandom random)
+      throws IOException {
+    List<String> header = listColumns().stream().map(column -> "c" + column).toList();
+    List<StringBuilder> texts =
+        Stream.generate(() -> new StringBuilder(formatRow(header))).limit(shardCount).toList();
+    int partitioning = random.nextInt(4);
+    int shardingColumn = random.nextInt(columnCount);
+    for (int i = 0; i < rows.size(); i++) {
+      int shard =
+          switch (partitioning) {
+            case 0 -> random.nextInt(shardCount);
+            case 1 -> random.nextInt(1 + random.nextInt(shardCount));
+            case 2 -> i * shardCount / rows.size();
+            default -> Math.floorMod(Objects.hashCode(rows.get(i).get(shardingColumn)), shardCount);
+          };
+      texts.get(shard).append(formatRow(rows.get(i)));
+    }
+    List<Path> files = new ArrayList<>();
+    for (StringBuilder text : texts) {
+      files.add(Files.writeString(directory.resolve("shard-" + files.size() + ".csv"), text));
+    }
+    return files;
+  }
+
+  private static int[] createIds(SplittableRandom random, int rowCount, List<int[]> earlier) {
+    int size = DOMAIN_SIZES[random.nextInt(DOMAIN_SIZES.length)];
+    int[] first =
+        earlier.isEmpty() ? new int[rowCount] : earlier.get(random.nextInt(earlier.size()));
+    int[] second = earlier.isEmpty() ? first : earlier.get(random.nextInt(earlier.size()));
+    long seed = random.nextLong();
+    IntUnaryOperator generator =
+        switch (random.nextInt(16)) {
+          case 0 -> _ -> 0;
+          case 1 -> row -> row;
+          case 2 -> row -> first[row];
+          case 3, 4 -> row -> new SplittableRandom(seed + first[row]).nextInt(size);
+          case 5, 6 ->
+              row -> new SplittableRandom(seed + first[row] * 10_007L + second[row]).nextInt(size);
+          case 7, 8 -> _ -> random.nextInt(10) < 5 ? 0 : random.nextInt(rowCount);
+          case 9 -> _ -> random.nextInt(rowCount);
+          default -> _ -> random.nextInt(size);
+        };
+    return IntStream.range(0, rowCount).map(generator).toArray();
+  }
+
+  private static List<String> formatValues(SplittableRandom random, int[] ids) {
+    int nullId = random.nextInt(-5, 2);
+    int offset = random.nextInt(CONFUSABLE_VALUES.size());
+    IntFunction<String> format =
+        switch (random.nextInt(5)) {
+          case 0 -> id -> "a value that is longer than any fixed-width code " + id;
+          case 1 ->
+              id ->
+                  id < CONFUSABLE_VALUES.size()
+                      ? CONFUSABLE_VALUES.get((id + offset) % CONFUSABLE_VALUES.size())
+                      : "v" + id;
+          case 2 -> id -> Long.toString((id - 2) * 4_294_967_296L);
+          default -> Integer::toString;
+        };
+    return Arrays.stream(ids).mapToObj(id -> id == nullId ? null : format.apply(id)).toList();
+  }
+
+  private static List<List<String>> transpose(List<List<String>> columns, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(row -> columns.stream().map(column -> column.get(row)).toList())
+        .collect(Collectors.toList());
+  }
+
+  private static String formatRow(List<String> values) {
+    return values.stream().map(RandomTable::formatField).collect(Collectors.joining(",", "", "\n"));
+  }
+
+  private static String formatField(String value) {
+    if (value == null) {
+      return "";
+    }
+    return value.matches("[^,\"\n]+") ? value : '"' + value.replace("\"", "\"\"") + '"';
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keymine.testing;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The public tables with known results in {@code ../shared/datasets}, beside the checkout. */
+public final class SharedDatasets {
+  public static final Path CHECKOUT = Path.of(System.getProperty("keymine.root"));
+
+  private static final Path DIRECTORY = CHECKOUT.resolve("../shared/datasets").normalize();
+
+  /** A table, and the SHA-256 of its result in canonical format. */
+  public record Dataset(
+      String name, int rowCount, int columnCount, long dependencyCount, String sha256) {
+    public Path getFile() {
+      return DIRECTORY.resolve(name + ".csv.gz");
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  private SharedDatasets() {}
+
+  /** Returns the datasets, or skips the calling test if they are absent. */
+  public static List<Dataset> listDatasets() throws IOException {
+    Path index = DIRECTORY.resolve("expected.tsv");
+    if (Files.notExists(index)) {
+      System.err.println("Skipping a dataset test: " + index + " is absent");
+    }
+    assumeTrue(Files.exists(index), index + " is absent");
+    return Files.readAllLines(index).stream()
+        .skip(1)
+        .map(line -> line.split("\t"))
+        .map(fields ->
+            new Dataset(
+                fields[0],
+                Integer.parseInt(fields[1]),
+                Integer.parseInt(fields[2]),
+                Long.parseLong(fields[4]),
+                fields[5]))
+        .toList();
+  }
+
+  public static String computeSha256(byte[] bytes) throws NoSuchAlgorithmException {
+    return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+  }
+}
