@@ -76,6 +76,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <keymine.root>${maven.multiModuleProjectDirectory}</keymine.root>
+            <keymine.launcher>${maven.multiModuleProjectDirectory}/bin/keymine</keymine.launcher>
           </systemPropertyVariables>
         </configuration>
       </plugin>
