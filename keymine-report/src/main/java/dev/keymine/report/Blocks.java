@@ -1,6 +1,7 @@
 package dev.keymine.report;
 
 import dev.keymine.lattice.ItemBlock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -63,8 +64,17 @@ final class Blocks {
     return hasBit(block.rhs(), itemIndex, ItemBlock.KEY_BIT);
   }
 
-  static boolean hasDependency(ItemBlock block, int itemIndex) {
-    return countBits(block.rhs(), itemIndex) > (isKey(block, itemIndex) ? 1 : 0);
+  /** Returns the elements of {@code classes} at the LHS bits of one item. */
+  static <T> List<T> listClasses(ItemBlock block, int itemIndex, List<T> classes) {
+    List<T> lhsClasses = new ArrayList<>();
+    for (int classIndex : listBits(block.lhs(), itemIndex)) {
+      lhsClasses.add(classes.get(classIndex));
+    }
+    return lhsClasses;
+  }
+
+  static boolean hasBit(long[] set, int bit) {
+    return (set[bit >> 6] & 1L << bit) != 0;
   }
 
   static boolean hasBit(long[][] sets, int itemIndex, int bit) {

@@ -15,12 +15,18 @@ public record FormatOptions(String tableName, ItemFilter filter, int top) {
   public static final int MAX_TOP = 1000;
   public static final FormatOptions DEFAULT =
       new FormatOptions("profiled_table", ItemFilter.ALL, 0);
+  private static final int DEFAULT_EXPORT_COUNT = 10;
 
   public FormatOptions {
     checkTop(top);
     if (tableName.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The table name must not be empty");
     }
+  }
+
+  /** Returns the number of keys to export as constraints. */
+  int getExportCount() {
+    return top == 0 ? DEFAULT_EXPORT_COUNT : top;
   }
 
   static void checkTop(int top) {

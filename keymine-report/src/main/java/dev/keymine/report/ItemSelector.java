@@ -37,7 +37,7 @@ final class ItemSelector implements BlockSource {
     List<String> requiredNames = new ArrayList<>(filter.columns());
     requiredNames.addAll(filter.lhsColumns());
     if (filter.rhsColumn() == null) {
-      rhsColumn = Item.NO_RHS;
+      rhsColumn = ResultItem.NO_RHS;
     } else {
       rhsColumn = reader.findColumns(List.of(filter.rhsColumn()))[0];
       requiredNames.add(filter.rhsColumn());
@@ -100,7 +100,8 @@ final class ItemSelector implements BlockSource {
     int requiredRhs = rhsColumn;
     for (int column : requiredColumns) {
       if (!Blocks.hasBit(block.lhs(), itemIndex, classIndexes[column])) {
-        if (contains(lhsColumns, column) || (requiredRhs != Item.NO_RHS && requiredRhs != column)) {
+        if (contains(lhsColumns, column)
+            || (requiredRhs != ResultItem.NO_RHS && requiredRhs != column)) {
           return false;
         }
         requiredRhs = column;
@@ -110,7 +111,7 @@ final class ItemSelector implements BlockSource {
     for (int word = 0; word < block.wordCount(); word++) {
       long keyMask = word == 0 ? 1L << ItemBlock.KEY_BIT : 0;
       long mask = (acceptsKeys ? keyMask : 0) | (acceptsDependencies ? ~keyMask : 0);
-      if (requiredRhs != Item.NO_RHS) {
+      if (requiredRhs != ResultItem.NO_RHS) {
         int bit = classIndexes[requiredRhs];
         mask &= bit / Long.SIZE == word ? 1L << bit : 0;
       }
@@ -140,7 +141,7 @@ final class ItemSelector implements BlockSource {
     return acceptsDependencies
         && acceptsLevel(lhs.length)
         && !contains(lhs, rhs)
-        && (rhsColumn == Item.NO_RHS || rhsColumn == rhs);
+        && (rhsColumn == ResultItem.NO_RHS || rhsColumn == rhs);
   }
 
   private boolean acceptsLevel(int level) {

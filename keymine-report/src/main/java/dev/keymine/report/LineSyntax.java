@@ -42,7 +42,7 @@ interface LineSyntax {
     }
   }
 
-  /** One {@link Item} per line. */
+  /** One {@link ResultItem} per line. */
   record JsonLines(List<String> columnNames) implements LineSyntax {
     @Override
     public String formatStart(ItemKind kind) {

@@ -1,5 +1,6 @@
 package dev.keymine.report;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -21,6 +22,10 @@ final class Names {
       plain = Character.isLetterOrDigit(character) || PLAIN_PUNCTUATION.indexOf(character) >= 0;
     }
     return plain ? name : quote(name);
+  }
+
+  static List<String> lookUp(List<String> columnNames, int[] columns) {
+    return Arrays.stream(columns).mapToObj(columnNames::get).toList();
   }
 
   static String displayAll(List<String> names) {

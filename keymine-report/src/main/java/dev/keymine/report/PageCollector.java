@@ -3,7 +3,6 @@ package dev.keymine.report;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ItemCounter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Finds a page by skipping whole blocks and merged items by their expanded counts. */
@@ -13,7 +12,7 @@ final class PageCollector {
   private final ItemCounter counter;
   private final long offset;
   private final int limit;
-  private final List<Item> pageItems = new ArrayList<>();
+  private final List<ResultItem> pageItems = new ArrayList<>();
 
   /** The number of expanded items that precede the next one to be visited. */
   private long position;
@@ -73,11 +72,11 @@ final class PageCollector {
 
   private void visitImplicitDependencies(int level) {
     if (level == 0) {
-      visitProduct(List.of(), items.constantColumns(), items.constantColumns().length);
+      visitExpansion(new Expansion(List.of(), items.constantColumns()));
     } else if (level == 1) {
       for (int column = 0; column < items.getColumnCount(); column++) {
-        int[] rhsColumns = items.equivalentColumns()[column];
-        visitProduct(List.of(new int[] {column}), rhsColumns, rhsColumns.length);
+        visitExpansion(
+            new Expansion(List.of(new int[] {column}), items.equivalentColumns()[column]));
       }
     }
   }
@@ -86,34 +85,20 @@ final class PageCollector {
     for (int i = 0; i < block.size(); i++) {
       long count = Blocks.countBits(block.lhs(), i) == level ? countItems(block, i, kind) : 0;
       if (overlapsPage(count)) {
-        visitProduct(
-            Arrays.stream(Blocks.listBits(block.lhs(), i)).mapToObj(items.classes()::get).toList(),
+        int[] rhsColumns =
             kind == ItemKind.KEY
-                ? new int[] {Item.NO_RHS}
-                : items.listColumns(Blocks.listBits(block.rhs(), i)),
-            count);
+                ? Expansion.KEY_RHS
+                : items.listColumns(Blocks.listBits(block.rhs(), i));
+        visitExpansion(new Expansion(Blocks.listClasses(block, i, items.classes()), rhsColumns));
       } else {
         position = ItemCounter.addSaturated(position, count);
       }
     }
   }
 
-  /** Adds the page's share of the {@code count} combinations, decoding each from its index. */
-  private void visitProduct(List<int[]> lhsClasses, int[] rhsColumns, long count) {
-    for (long index = Math.max(0, offset - position);
-        index < count && pageItems.size() < limit;
-        index++) {
-      long choices = index / rhsColumns.length;
-      int[] lhsColumns = new int[lhsClasses.size()];
-      for (int i = 0; i < lhsColumns.length; i++) {
-        int[] columnClass = lhsClasses.get(i);
-        lhsColumns[i] = columnClass[(int) (choices % columnClass.length)];
-        choices /= columnClass.length;
-      }
-      pageItems.add(
-          Item.create(columnNames, lhsColumns, rhsColumns[(int) (index % rhsColumns.length)]));
-    }
-    position = ItemCounter.addSaturated(position, count);
+  private void visitExpansion(Expansion expansion) {
+    expansion.appendItems(columnNames, Math.max(0, offset - position), pageItems, limit);
+    position = ItemCounter.addSaturated(position, expansion.countItems());
   }
 
   private boolean overlapsPage(long count) {

@@ -30,7 +30,7 @@ final class ResultChecksum {
       }
       rhsValues[i] = sumRhsVariables(classes.get(i));
     }
-    rhsValues[ItemBlock.KEY_BIT] = getVariable(Item.NO_RHS, true);
+    rhsValues[ItemBlock.KEY_BIT] = getVariable(ResultItem.NO_RHS, true);
   }
 
   /** Returns 32 hexadecimal digits. */

@@ -4,14 +4,20 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.BiFunction;
 
 /** The output formats of a result. All are UTF-8 and streamed. */
 public enum ResultFormat {
+  SUMMARY("text/plain", "txt"),
   CANONICAL("text/plain", "txt"),
   JSONL("application/x-ndjson", "jsonl"),
-  CSV("text/csv", "csv");
+  CSV("text/csv", "csv"),
+  SQL("application/sql", "sql"),
+  DBT("application/yaml", "yml"),
+  DECOMPOSITION("application/sql", "sql");
 
   private final String mediaType;
   private final String fileExtension;
@@ -48,17 +54,40 @@ public enum ResultFormat {
    */
   public void write(ResultReader reader, FormatOptions options, OutputStream output)
       throws IOException {
-    ItemLister.writeItems(
-        reader,
-        options.filter(),
-        switch (this) {
-          case CANONICAL -> new LineSyntax.Canonical();
-          case JSONL -> new LineSyntax.JsonLines(reader.getColumnNames());
-          case CSV -> new LineSyntax.Csv(reader.getColumnNames());
-        },
-        Runtime.getRuntime().maxMemory() / 4,
-        output);
+    switch (this) {
+      case CANONICAL -> writeLines(reader, options, new LineSyntax.Canonical(), output);
+      case JSONL ->
+          writeLines(reader, options, new LineSyntax.JsonLines(reader.getColumnNames()), output);
+      case CSV -> writeLines(reader, options, new LineSyntax.Csv(reader.getColumnNames()), output);
+      case SUMMARY -> writeRanked(reader, options, SummaryText::format, output);
+      case SQL -> writeRanked(reader, options, SqlExport::format, output);
+      case DBT -> writeRanked(reader, options, DbtExport::format, output);
+      case DECOMPOSITION -> writeRanked(reader, options, DecompositionExport::format, output);
+    }
     output.flush();
+  }
+
+  private static void writeLines(
+      ResultReader reader, FormatOptions options, LineSyntax syntax, OutputStream output)
+      throws IOException {
+    ItemLister.writeItems(
+        reader, options.filter(), syntax, Runtime.getRuntime().maxMemory() / 4, output);
+  }
+
+  private void writeRanked(
+      ResultReader reader,
+      FormatOptions options,
+      BiFunction<ResultReader, FormatOptions, String> formatter,
+      OutputStream output)
+      throws IOException {
+    if (!options.filter().acceptsAll()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Format "
+              + this
+              + " takes no filter by column, level or kind; use csv, jsonl or canonical");
+    }
+    output.write(formatter.apply(reader, options).getBytes(StandardCharsets.UTF_8));
   }
 
   @Override

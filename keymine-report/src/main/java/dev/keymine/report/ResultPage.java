@@ -10,18 +10,22 @@ import java.util.List;
  *
  * @param totalCount the number of items that the filter accepts
  */
-public record ResultPage(long totalCount, long offset, List<Item> items) {
+public record ResultPage(long totalCount, long offset, List<ResultItem> items) {
   public static final int MAX_LIMIT = 10_000;
 
   /** Reads up to {@code limit} items from {@code offset}, in one scan of the merged items. */
   public static ResultPage read(ResultReader reader, ItemFilter filter, long offset, int limit) {
+    checkRange(offset, limit);
+    return new PageCollector(reader.getColumnNames(), reader.selectItems(filter), offset, limit)
+        .collectPage();
+  }
+
+  static void checkRange(long offset, int limit) {
     if (offset < 0 || limit < 0 || limit > MAX_LIMIT) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "offset must not be negative and limit must be 0 to %d: offset=%d, limit=%d"
               .formatted(MAX_LIMIT, offset, limit));
     }
-    return new PageCollector(reader.getColumnNames(), reader.selectItems(filter), offset, limit)
-        .collectPage();
   }
 }

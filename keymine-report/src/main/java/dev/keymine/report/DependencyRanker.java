@@ -1,0 +1,102 @@
+package dev.keymine.report;
+
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
+final class DependencyRanker {
+  private static final Comparator<Group> BY_REDUNDANCY =
+      Comparator.comparingLong(group -> group.statistics().distinctCount());
+  private static final Comparator<Group> BY_LEVEL = Comparator.comparingInt(Group::getLevel);
+
+  private DependencyRanker() {}
+
+  /**
+   * The minimal dependencies of one LHS.
+   *
+   * @param rhsClasses empty for a class whose columns determine only each other
+   * @param directClasses those of {@code rhsClasses} for which this LHS is the best determinant:
+   *     the smallest, and among those the most redundant
+   */
+  record Group(LhsStatistics statistics, int[] rhsClasses, int[] directClasses) {
+    int getLevel() {
+      return statistics.classIndexes().length;
+    }
+  }
+
+  /** Returns the groups of non-key left-hand sides, by level and then by descending redundancy. */
+  static List<Group> findGroups(ResultReader reader) {
+    ProfileResult header = reader.getHeader();
+    if (header.keysOnly()) {
+      return List.of();
+    }
+    List<LhsStatistics> statistics = header.lhsStatistics();
+    ItemBlock items = findItems(reader.selectItems(ItemFilter.ALL), statistics);
+    List<Group> candidates = new ArrayList<>();
+    for (int i = 0; i < statistics.size(); i++) {
+      if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
+        candidates.add(new Group(statistics.get(i), Blocks.listBits(items.rhs(), i), new int[0]));
+      }
+    }
+    candidates.sort(
+        BY_LEVEL
+            .thenComparing(BY_REDUNDANCY)
+            .thenComparing(group -> group.statistics().classIndexes(), Arrays::compare));
+    BitSet determinedClasses = new BitSet();
+    List<Group> groups = new ArrayList<>();
+    for (Group candidate : candidates) {
+      int[] direct =
+          Arrays.stream(candidate.rhsClasses()).filter(i -> !determinedClasses.get(i)).toArray();
+      Arrays.stream(direct).forEach(determinedClasses::set);
+      groups.add(new Group(candidate.statistics(), candidate.rhsClasses(), direct));
+    }
+    return groups;
+  }
+
+  /**
+   * Returns up to {@code count} groups by descending redundancy. Best determinants are chosen
+   * first, since an entity's columns combine into thousands of accidental left-hand sides that are
+   * as redundant as its identifier.
+   */
+  static List<Group> findTopGroups(ResultReader reader, int count) {
+    return findGroups(reader).stream()
+        .filter(group -> group.rhsClasses().length > 0)
+        .sorted(Comparator.comparing(group -> group.directClasses().length == 0))
+        .limit(count)
+        .sorted(BY_REDUNDANCY.thenComparing(BY_LEVEL))
+        .toList();
+  }
+
+  /** Returns the item of each LHS in {@code statistics}, with an empty RHS where there is none. */
+  private static ItemBlock findItems(ItemSet items, List<LhsStatistics> statistics) {
+    ItemBlock found = Blocks.allocate(items.getWordCount(), statistics.size());
+    for (int i = 0; i < statistics.size(); i++) {
+      for (int classIndex : statistics.get(i).classIndexes()) {
+        found.lhs()[classIndex / Long.SIZE][i] |= 1L << classIndex;
+      }
+    }
+    SubsetIndex index = new SubsetIndex(found);
+    for (ItemBlock block :
+        items.mapBlocks(
+            all -> Blocks.select(all, i -> findIndex(index, all, i) != SubsetIndex.ABSENT))) {
+      for (int i = 0; i < block.size(); i++) {
+        Blocks.copyItems(block, i, found, findIndex(index, block, i), 1);
+      }
+    }
+    return found;
+  }
+
+  private static int findIndex(SubsetIndex index, ItemBlock block, int itemIndex) {
+    long[] lhs = new long[block.wordCount()];
+    for (int word = 0; word < lhs.length; word++) {
+      lhs[word] = block.lhs()[word][itemIndex];
+    }
+    return index.findItem(lhs);
+  }
+}
