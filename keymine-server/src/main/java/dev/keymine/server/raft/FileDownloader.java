@@ -1,0 +1,112 @@
+package dev.keymine.server.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.server.raft.MemberMessages.FileChunk;
+import dev.keymine.server.raft.MemberMessages.ReadFileChunk;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Copies files from other members, for uploads, repairs and catching up. */
+final class FileDownloader {
+  private static final int CHUNKS_IN_FLIGHT = 4;
+
+  private final StoreConfig config;
+  private final LocalFiles localFiles;
+  private final PeerClient peers;
+  private final Map<String, CompletableFuture<Boolean>> downloadsById = new ConcurrentHashMap<>();
+
+  FileDownloader(StoreConfig config, LocalFiles localFiles, PeerClient peers) {
+    this.config = config;
+    this.localFiles = localFiles;
+    this.peers = peers;
+  }
+
+  /**
+   * Returns once this member has a durable copy of {@code file} that matches its checksum. Fails
+   * with {@code STATE_LOST} if every member answered and none has such a copy.
+   */
+  void ensureIntact(FileReference file, @Nullable String preferredSourceId) {
+    CompletableFuture<Boolean> download = new CompletableFuture<>();
+    for (CompletableFuture<Boolean> other;
+        (other = downloadsById.putIfAbsent(file.id(), download)) != null; ) {
+      Futures.await(other.copy());
+    }
+    try {
+      if (!localFiles.isIntact(file)) {
+        downloadFromAnyPeer(file, preferredSourceId);
+      }
+    } finally {
+      downloadsById.remove(file.id(), download);
+      download.complete(true);
+    }
+  }
+
+  private void downloadFromAnyPeer(FileReference file, @Nullable String preferredSourceId) {
+    localFiles.requireFreeSpace(file.sizeBytes());
+    List<String> sourceIds =
+        config.getPeerIds().stream()
+            .sorted(Comparator.comparing(id -> !id.equals(preferredSourceId)))
+            .toList();
+    List<String> unreachableIds = new ArrayList<>();
+    for (String sourceId : sourceIds) {
+      try {
+        localFiles.write(
+            file.id(),
+            output -> copyChunks(file, sourceId, output),
+            actual -> requireEqual(file, actual));
+        return;
+      } catch (KeymineException e) {
+        if (e.getCode() == ErrorCode.DISK_FULL || e.getCode() == ErrorCode.CANCELLED) {
+          throw e;
+        }
+        if (e.getCode() != ErrorCode.STATE_LOST) {
+          unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
+        }
+      }
+    }
+    throw unreachableIds.isEmpty()
+        ? new KeymineException(
+            ErrorCode.STATE_LOST,
+            "File " + file.id() + " is missing or corrupt on every coordinator")
+        : new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "File "
+                + file.id()
+                + " is missing or corrupt, and could not be copied from "
+                + unreachableIds);
+  }
+
+  private void copyChunks(FileReference file, String sourceId, OutputStream output)
+      throws IOException {
+    Deque<CompletableFuture<FileChunk>> requests = new ArrayDeque<>();
+    long offset = 0;
+    while (offset < file.sizeBytes() || !requests.isEmpty()) {
+      if (offset < file.sizeBytes() && requests.size() < CHUNKS_IN_FLIGHT) {
+        requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
+        offset += LocalFiles.CHUNK_BYTES;
+      } else {
+        ByteSlice chunk = Futures.await(requests.removeFirst()).content();
+        output.write(chunk.data(), chunk.offset(), chunk.length());
+      }
+    }
+  }
+
+  private static void requireEqual(FileReference expected, FileReference actual) {
+    if (!actual.equals(expected)) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "Received " + actual + ", expected " + expected);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.keymine.server.raft;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Withdraws the acknowledgements of followers that have restarted. Ratis never lowers a follower's
+ * match index, so it would count entries that the follower has lost, and would never resend them.
+ */
+final class FollowerTracker {
+  private final IncarnationLog incarnations;
+  private final Map<String, Follower> followers = new ConcurrentHashMap<>();
+
+  FollowerTracker(IncarnationLog incarnations) {
+    this.incarnations = incarnations;
+  }
+
+  /** Starts to track the follower of a new leader's {@code appender}. */
+  void addFollower(LogAppender appender) {
+    followers.put(appender.getFollowerId().toString(), new Follower(appender));
+  }
+
+  Follower getFollower(String followerId, long leaderTerm) throws IOException {
+    Follower follower = followers.get(followerId);
+    if (follower == null || follower.term != leaderTerm) {
+      throw new IOException("Leadership of term " + leaderTerm + " has ended");
+    }
+    return follower;
+  }
+
+  /** Fails while a new acknowledgement could complete a quorum with one that is to be withdrawn. */
+  void requireNoPendingReset() throws IOException {
+    for (Follower follower : followers.values()) {
+      if (follower.hasRestarted()) {
+        follower.appender.triggerHeartbeat();
+        throw new IOException(
+            "Match index of " + follower.id + " is not yet reset after its restart");
+      }
+    }
+  }
+
+  /** A follower in one term of this member's leadership. */
+  final class Follower {
+    private final LogAppender appender;
+    private final String id;
+    private final long term;
+    private volatile int incarnationCount;
+
+    private Follower(LogAppender appender) {
+      this.appender = appender;
+      id = appender.getFollowerId().toString();
+      term = appender.getServer().getInfo().getCurrentTerm();
+      incarnationCount = incarnations.getCount(id);
+    }
+
+    boolean hasRestarted() {
+      return incarnations.getCount(id) != incarnationCount;
+    }
+
+    /**
+     * Resets the match index and returns the index to resend from. Only the appender's own thread
+     * calls this, so that no reply from before the restart is being processed concurrently.
+     */
+    long resetProgress() {
+      int currentCount = incarnations.getCount(id);
+      FollowerInfo info = appender.getFollower();
+      RaftServer.Division division = appender.getServer();
+      long nextIndex =
+          Math.min(info.getNextIndex(), division.getRaftLog().getLastCommittedIndex() + 1);
+      // Ratis computes the commit index under this lock.
+      synchronized (division) {
+        // This is the only method that lowers the match index.
+        info.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        info.setNextIndex(nextIndex);
+      }
+      incarnationCount = currentCount;
+      return nextIndex;
+    }
+
+    /** Keeps the leader from stepping down while this follower is reachable but slow. */
+    void recordLiveness() {
+      appender.getFollower().updateLastRpcResponseTime();
+    }
+  }
+}

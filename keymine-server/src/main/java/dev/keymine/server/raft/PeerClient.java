@@ -1,0 +1,87 @@
+package dev.keymine.server.raft;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.server.raft.MemberMessages.GetStatus;
+import dev.keymine.server.raft.MemberMessages.MemberStatus;
+import dev.keymine.server.raft.MemberMessages.RaftCall;
+import dev.keymine.server.raft.MemberMessages.RaftMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Sends requests to the other members without ever blocking the caller, and records the
+ * incarnations that their replies report before it returns a reply.
+ */
+final class PeerClient {
+  private final StoreConfig config;
+  private final Transport transport;
+  private final IncarnationLog incarnations;
+
+  PeerClient(StoreConfig config, Transport transport, IncarnationLog incarnations) {
+    this.config = config;
+    this.transport = transport;
+    this.incarnations = incarnations;
+  }
+
+  /** Sends {@code request} from another thread, because the transport blocks for flow control. */
+  <R> CompletableFuture<R> send(String peerId, Request<R> request) {
+    return CompletableFuture.supplyAsync(
+        () -> transport.call(peerId, request), Thread::startVirtualThread);
+  }
+
+  CompletableFuture<MemberStatus> requestStatus(String peerId) {
+    return send(peerId, new GetStatus(incarnations.getSelf(), incarnations.getCursor(peerId)))
+        .thenApply(status -> {
+          incarnations.applyUpdate(peerId, status.update());
+          return status;
+        });
+  }
+
+  CompletableFuture<byte[]> sendRaftCall(String peerId, RaftMethod method, byte[] payload) {
+    return send(peerId, new RaftCall(method, payload, incarnations.getCursor(peerId)))
+        .thenApply(reply -> {
+          incarnations.applyUpdate(peerId, reply.update());
+          return reply.payload();
+        });
+  }
+
+  /**
+   * Asks every other member for its status. Returns the replies so far once they are {@code
+   * sufficient}, once every request has ended, or after {@code timeout}.
+   */
+  List<MemberStatus> collectStatuses(Predicate<List<MemberStatus>> sufficient, Duration timeout) {
+    List<CompletableFuture<MemberStatus>> requests =
+        config.getPeerIds().stream().map(this::requestStatus).toList();
+    return collectReplies(
+        requests.stream()
+            .map(request -> request.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
+            .toList(),
+        sufficient);
+  }
+
+  /** Returns the successful replies once they are {@code sufficient} or all requests have ended. */
+  static <R> List<R> collectReplies(
+      List<CompletableFuture<R>> requests, Predicate<List<R>> sufficient) {
+    while (true) {
+      CompletableFuture<?>[] pending =
+          requests.stream()
+              .filter(request -> !request.isDone())
+              .toArray(CompletableFuture<?>[]::new);
+      List<R> replies =
+          requests.stream()
+              .filter(request -> request.state() == Future.State.SUCCESS)
+              .map(Future::resultNow)
+              .toList();
+      if (pending.length == 0 || sufficient.test(replies)) {
+        return replies;
+      }
+      Futures.await(CompletableFuture.anyOf(pending).handle((_, _) -> true));
+    }
+  }
+}

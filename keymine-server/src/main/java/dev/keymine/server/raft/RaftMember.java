@@ -1,0 +1,153 @@
+package dev.keymine.server.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.raft.MemberMessages.MemberStatus;
+import dev.keymine.server.raft.MemberMessages.RejoinPhase;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+
+/** Reads and writes through the local Ratis server. */
+final class RaftMember {
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final StoreConfig config;
+  private final RaftServer.Division division;
+  private final StateDirectory directory;
+  private final PeerClient peers;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+
+  RaftMember(
+      StoreConfig config,
+      RaftServer.Division division,
+      StateDirectory directory,
+      PeerClient peers) {
+    this.config = config;
+    this.division = division;
+    this.directory = directory;
+    this.peers = peers;
+  }
+
+  Leadership getLeadership() {
+    // Ratis changes the term and the role under this lock.
+    synchronized (division) {
+      DivisionInfo info = division.getInfo();
+      RaftPeerId leaderId = info.getLeaderId();
+      return new Leadership(
+          info.getCurrentTerm(),
+          leaderId == null ? null : leaderId.toString(),
+          info.isAlive() && info.isLeaderReady());
+    }
+  }
+
+  /** Returns the term that this member leads. */
+  long requireLeadership() {
+    Leadership leadership = getLeadership();
+    if (!leadership.isLeader()) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Coordinator " + config.memberId() + " is not the leader of term " + leadership.term());
+    }
+    return leadership.term();
+  }
+
+  long getCommitIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
+  }
+
+  long getAppliedIndex() {
+    return division.getInfo().getLastAppliedIndex();
+  }
+
+  /**
+   * Confirms with a quorum that no later term has a leader. A leader applies a command before it
+   * replies, so its state then reflects every acknowledged command.
+   *
+   * <p>Ratis's own linearizable read skips this round while the commit index is unchanged, and so
+   * lets a deposed leader answer.
+   */
+  long awaitReadBarrier() {
+    long term = requireLeadership();
+    Predicate<MemberStatus> confirms =
+        status -> status.phase() != RejoinPhase.POLLING && status.term() <= term;
+    Predicate<List<MemberStatus>> isQuorum =
+        statuses -> 1 + statuses.stream().filter(confirms).count() >= config.getQuorumSize();
+    if (!isQuorum.test(peers.collectStatuses(isQuorum, BARRIER_TIMEOUT))) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "No majority confirmed " + config.memberId() + " as the leader of term " + term);
+    }
+    return term;
+  }
+
+  /**
+   * Appends {@code command}. The future ends when it is applied, or when the leadership has ended.
+   */
+  CompletableFuture<RaftClientReply> appendCommand(long term, byte[] command) {
+    if (command.length > ReplicatedStore.MAX_COMMAND_BYTES) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Command of %d bytes exceeds the limit of %d bytes"
+              .formatted(command.length, ReplicatedStore.MAX_COMMAND_BYTES));
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(division.getId())
+            .setGroupId(directory.getGroupId())
+            .setCallId(nextCallId.incrementAndGet())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(RatisStateMachine.encodeEntry(term, command))
+            .build();
+    try {
+      return division.getRaftServer().submitClientRequestAsync(request);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Waits for the result of {@link #appendCommand}, and leaves {@code pendingReply} running. */
+  byte[] awaitOutcome(long term, CompletableFuture<RaftClientReply> pendingReply) {
+    RaftClientReply reply =
+        Futures.await(
+            pendingReply
+                .copy()
+                .orTimeout(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(
+                    failure -> CompletableFuture.failedFuture(createCommitFailure(term, failure))));
+    if (!(reply.getMessage() instanceof RatisStateMachine.Outcome outcome)) {
+      throw createCommitFailure(term, reply.getException());
+    }
+    try {
+      directory.syncLogDirectoryIfChanged(term);
+    } catch (IOException e) {
+      throw createCommitFailure(term, e);
+    }
+    KeymineException failure = outcome.failure();
+    if (failure != null) {
+      throw failure;
+    }
+    return outcome.reply();
+  }
+
+  private KeymineException createCommitFailure(long term, Throwable cause) {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE,
+        "Coordinator " + config.memberId() + " could not confirm a commit in term " + term,
+        cause);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.keymine.server.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.server.raft.MemberMessages.GetStatus;
+import dev.keymine.server.raft.MemberMessages.MemberStatus;
+import dev.keymine.server.raft.MemberMessages.RaftCall;
+import dev.keymine.server.raft.MemberMessages.RaftReply;
+import dev.keymine.server.raft.MemberMessages.RejoinPhase;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/**
+ * Passes to the local Ratis server those RPCs of other members that the {@link RejoinGuard} allows.
+ */
+final class RaftReceiver implements AutoCloseable {
+  private final RaftServer.Division division;
+  private final IncarnationLog incarnations;
+  private final RejoinGuard guard;
+  private final StateDirectory directory;
+
+  /** The transport interrupts cancelled handlers, and an interrupt would close Ratis's files. */
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("raft-receiver-", 0).daemon().factory());
+
+  RaftReceiver(
+      RaftServer.Division division,
+      IncarnationLog incarnations,
+      RejoinGuard guard,
+      StateDirectory directory) {
+    this.division = division;
+    this.incarnations = incarnations;
+    this.guard = guard;
+    this.directory = directory;
+  }
+
+  void registerHandlers(RequestRouter router) {
+    router.register(GetStatus.class, this::getStatus);
+    router.register(
+        RaftCall.class,
+        call -> Futures.await(CompletableFuture.supplyAsync(() -> handleCall(call), executor)));
+  }
+
+  private MemberStatus getStatus(GetStatus request) {
+    if (!division.getInfo().isAlive()) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Coordinator " + division.getId() + " has stopped");
+    }
+    // The order matters: an entry or a vote is either in this status, or is acknowledged by a reply
+    // that reports the sender's restart.
+    incarnations.add(request.sender());
+    RejoinPhase phase = guard.getPhase();
+    boolean hasJoinedBefore = directory.hasJoinedBefore();
+    LogPosition logEnd = LogPosition.of(division.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    LogPosition snapshotEnd = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    return new MemberStatus(
+        getEffectiveTerm(),
+        logEnd.isBehind(snapshotEnd) ? snapshotEnd : logEnd,
+        phase,
+        hasJoinedBefore,
+        incarnations.createUpdate(request.cursor()));
+  }
+
+  private RaftReply handleCall(RaftCall call) {
+    try {
+      RejoinGuard.Fence fence = guard.requireFence();
+      byte[] payload =
+          switch (call.method()) {
+            case REQUEST_VOTE ->
+                requestVote(fence, RequestVoteRequestProto.parseFrom(call.payload())).toByteArray();
+            case APPEND_ENTRIES ->
+                appendEntries(fence, AppendEntriesRequestProto.parseFrom(call.payload()))
+                    .toByteArray();
+            case INSTALL_SNAPSHOT ->
+                installSnapshot(fence, InstallSnapshotRequestProto.parseFrom(call.payload()))
+                    .toByteArray();
+          };
+      return new RaftReply(payload, incarnations.createUpdate(call.cursor()));
+    } catch (IOException e) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, call.method() + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  private RequestVoteReplyProto requestVote(
+      RejoinGuard.Fence fence, RequestVoteRequestProto request) throws IOException {
+    if (!RaftReplies.isVoteAllowed(fence, request)) {
+      return RaftReplies.rejectVote(request, getEffectiveTerm());
+    }
+    RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
+    if (!request.getPreVote()) {
+      directory.syncLogDirectory();
+    }
+    return reply;
+  }
+
+  private AppendEntriesReplyProto appendEntries(
+      RejoinGuard.Fence fence, AppendEntriesRequestProto request) throws IOException {
+    if (!fence.allowsLeader(request.getLeaderTerm())) {
+      return RaftReplies.rejectLeader(request, getEffectiveTerm());
+    }
+    AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
+    if (request.getEntriesCount() > 0) {
+      directory.syncLogDirectoryIfChanged(reply.getTerm());
+    }
+    return reply;
+  }
+
+  private InstallSnapshotReplyProto installSnapshot(
+      RejoinGuard.Fence fence, InstallSnapshotRequestProto request) throws IOException {
+    if (!fence.allowsLeader(request.getLeaderTerm())) {
+      throw new IOException(
+          "Leader term " + request.getLeaderTerm() + " is below term " + fence.term());
+    }
+    InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      DurableFiles.sync(division.getRaftStorage().getStorageDir().getRoot().toPath());
+      directory.syncLogDirectory();
+    }
+    return reply;
+  }
+
+  private long getEffectiveTerm() {
+    return guard.getEffectiveTerm(division.getInfo().getCurrentTerm());
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

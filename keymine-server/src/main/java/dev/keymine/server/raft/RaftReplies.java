@@ -1,0 +1,62 @@
+package dev.keymine.server.raft;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** Replies that the guard gives in place of Ratis. Ratis adopts a higher term from each of them. */
+final class RaftReplies {
+  private RaftReplies() {}
+
+  /** Returns whether {@code fence} lets this member vote for the candidate of {@code request}. */
+  static boolean isVoteAllowed(RejoinGuard.Fence fence, RequestVoteRequestProto request) {
+    // A pre-vote carries the term before the one that the candidate would run in.
+    long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+    return fence.allowsVote(
+        term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())));
+  }
+
+  static RequestVoteReplyProto rejectVote(RequestVoteRequestProto request, long term) {
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(createHeader(request.getServerRequest()))
+        .setTerm(term)
+        .build();
+  }
+
+  static AppendEntriesReplyProto rejectLeader(AppendEntriesRequestProto request, long term) {
+    return createAppendReply(request)
+        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+        .setTerm(term)
+        .build();
+  }
+
+  static AppendEntriesReplyProto requestResend(AppendEntriesRequestProto request, long nextIndex) {
+    return createAppendReply(request)
+        .setResult(AppendEntriesReplyProto.AppendResult.INCONSISTENCY)
+        .setTerm(request.getLeaderTerm())
+        .setNextIndex(nextIndex)
+        .build();
+  }
+
+  private static AppendEntriesReplyProto.Builder createAppendReply(
+      AppendEntriesRequestProto request) {
+    return AppendEntriesReplyProto.newBuilder()
+        .setServerReply(createHeader(request.getServerRequest()))
+        .setFollowerCommit(RaftLog.INVALID_LOG_INDEX)
+        .setMatchIndex(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  private static RaftRpcReplyProto createHeader(RaftRpcRequestProto request) {
+    return RaftRpcReplyProto.newBuilder()
+        .setRequestorId(request.getRequestorId())
+        .setReplyId(request.getReplyId())
+        .setRaftGroupId(request.getRaftGroupId())
+        .setCallId(request.getCallId())
+        .build();
+  }
+}
