@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,7 +27,9 @@ final class GlobExpander {
   private static final String ANY_DIRECTORIES = "**";
 
   private final UnaryOperator<Path> resolver;
-  private final Set<String> files = new TreeSet<>();
+
+  /** By real path, so that a file with several names is listed once. */
+  private final Map<Path, String> files = new HashMap<>();
 
   /**
    * Real directories, each with the number of segments that remained. Ends symbolic link cycles.
@@ -41,7 +45,7 @@ final class GlobExpander {
     List<String> segments = new ArrayList<>();
     pattern.forEach(segment -> segments.add(segment.toString()));
     expandSegments(Objects.requireNonNullElse(pattern.getRoot(), Path.of("")), segments);
-    return List.copyOf(files);
+    return List.copyOf(new TreeSet<>(files.values()));
   }
 
   private void expandSegments(Path path, List<String> segments) {
@@ -49,7 +53,7 @@ final class GlobExpander {
     if (!Files.isDirectory(realPath)) {
       // A dangling link is listed, so that opening it fails.
       if (segments.isEmpty() && Files.exists(realPath, LinkOption.NOFOLLOW_LINKS)) {
-        files.add(path.toString());
+        files.putIfAbsent(realPath, path.toString());
       }
       return;
     }

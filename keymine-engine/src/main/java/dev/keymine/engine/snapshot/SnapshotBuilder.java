@@ -83,7 +83,7 @@ public final class SnapshotBuilder {
       for (InferSchema.Result result : WorkerCalls.mapWorkers(remainingIds, inferOnWorker)) {
         String workerId = remainingIds.removeFirst();
         if (result.schema() != null) {
-          merged = ShardReaders.mergeSchemas(merged, result.schema(), "The files of " + workerId);
+          merged = ShardReaders.mergeSchemas(merged, result.schema(), "a file of " + workerId);
         }
       }
     }

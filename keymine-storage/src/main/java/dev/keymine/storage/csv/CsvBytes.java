@@ -69,7 +69,7 @@ final class CsvBytes {
       long low = word & LOW_BITS;
       long ordinary =
           ((low ^ delimiters) + LOW_BITS) & ((low ^ QUOTES) + LOW_BITS) & (low + ABOVE_CR);
-      mask = mask >>> 8 | (~(ordinary | word) & HIGH_BITS) * GATHER & 0xffL << 56;
+      mask = (mask >>> 8) | (((~(ordinary | word) & HIGH_BITS) * GATHER) & (0xffL << 56));
     }
     return mask;
   }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class CsvShardReader implements ShardReader {
   private static final int HEADER_BUFFER_BYTES = 16 << 10;
   private static final int MIN_SPLIT_BYTES = 256 << 10;
-  private static final int SPLIT_ROW_COUNT = 48 << 10;
   private static final int SPLITS_PER_THREAD = 2;
   private static final SplitSizing DIAGNOSIS_SIZING = new SplitSizing(1, 1 << 20);
 
@@ -115,7 +114,9 @@ public final class CsvShardReader implements ShardReader {
     long fileBytes = input.getEstimatedBytes();
     long sharedBytes = fileBytes / ((long) sizing.threadCount() * SPLITS_PER_THREAD);
     long preferredBytes =
-        Math.max(MIN_SPLIT_BYTES, Math.min(sharedBytes, (long) lineBytes * SPLIT_ROW_COUNT));
+        Math.max(
+            MIN_SPLIT_BYTES,
+            Math.min(sharedBytes, (long) lineBytes * SplitSizing.PREFERRED_ROW_COUNT));
     return Math.clamp(
         Math.min(Math.min(preferredBytes, fileBytes + 1), sizing.maxSplitBytes()),
         1,
@@ -211,12 +212,12 @@ public final class CsvShardReader implements ShardReader {
 
   @Override
   public long getSizeBytes() {
-    return input.getSource().getSizeBytes();
+    return input.getChecksum().getSizeBytes();
   }
 
   @Override
   public String getChecksum() {
-    return input.getSource().getChecksum();
+    return input.getChecksum().formatValue();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.ChecksumInputStream;
+import dev.keymine.storage.Checksum;
 import dev.keymine.storage.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,8 +78,8 @@ final class TextInput implements AutoCloseable {
     return estimatedBytes;
   }
 
-  ChecksumInputStream getSource() {
-    return source;
+  Checksum getChecksum() {
+    return source.getChecksum();
   }
 
   @Override

@@ -1,29 +1,26 @@
-package dev.keymine.storage;
+package dev.keymine.storage.csv;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hashing;
+import dev.keymine.storage.Checksum;
+import dev.keymine.storage.InputErrors;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.HexFormat;
 
 /**
- * Reads a file, and computes the size and the 128-bit XXH3 checksum of the bytes read. An I/O error
- * is an unchecked {@code SHARD_UNAVAILABLE}, which distinguishes it from the {@code IOException} of
- * a decoder above this stream.
+ * Reads a file, and computes the checksum of the bytes read. An I/O error is an unchecked {@code
+ * SHARD_UNAVAILABLE}, which distinguishes it from the {@code IOException} of a decoder above this
+ * stream.
  */
-public final class ChecksumInputStream extends InputStream {
+final class ChecksumInputStream extends InputStream {
   /** Small enough that the native copy, the heap copy and the hash share the L2 cache. */
   private static final int MAX_READ_BYTES = 64 << 10;
 
   private final Path file;
   private final InputStream input;
-  private final HashStream128 hash = Hashing.xxh3_128().hashStream();
-  private long sizeBytes;
+  private final Checksum checksum = new Checksum();
 
-  public ChecksumInputStream(Path file) {
+  ChecksumInputStream(Path file) {
     this.file = file;
     try {
       input = new FileInputStream(file.toFile());
@@ -43,8 +40,7 @@ public final class ChecksumInputStream extends InputStream {
     try {
       int count = input.read(buffer, offset, Math.min(length, MAX_READ_BYTES));
       if (count > 0) {
-        hash.putBytes(buffer, offset, count);
-        sizeBytes += count;
+        checksum.addBytes(buffer, offset, count);
       }
       return count;
     } catch (IOException e) {
@@ -52,15 +48,8 @@ public final class ChecksumInputStream extends InputStream {
     }
   }
 
-  public long getSizeBytes() {
-    return sizeBytes;
-  }
-
-  public String getChecksum() {
-    HashValue128 value = hash.get();
-    return "xxh128:"
-        + HexFormat.of().toHexDigits(value.getMostSignificantBits())
-        + HexFormat.of().toHexDigits(value.getLeastSignificantBits());
+  Checksum getChecksum() {
+    return checksum;
   }
 
   @Override

@@ -1,0 +1,49 @@
+package dev.keymine.storage.parquet;
+
+import java.lang.ref.SoftReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded page or dictionary that several splits share. The reference is soft, so that a worker
+ * short of memory decodes a large page again instead of keeping it for a later split.
+ */
+final class LazyValue<T> {
+  private final Supplier<T> decoder;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  // Guarded by lock.
+  private @Nullable SoftReference<T> reference;
+
+  LazyValue(Supplier<T> decoder) {
+    this.decoder = decoder;
+  }
+
+  T getValue() {
+    lock.lock();
+    try {
+      T value = reference == null ? null : reference.get();
+      if (value == null) {
+        value = decoder.get();
+        reference = new SoftReference<>(value);
+      }
+      return value;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  boolean isBeingDecoded() {
+    return lock.isLocked();
+  }
+
+  void discardValue() {
+    lock.lock();
+    try {
+      reference = null;
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keymine.storage;
+
+import dev.keymine.common.Futures;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** Reads whole files for assertions. */
+public final class TestTables {
+  private TestTables() {}
+
+  public static TableSchema inferSchema(Path file) {
+    return Objects.requireNonNull(ShardReaders.inferSchema(file, InputOptions.DEFAULT));
+  }
+
+  public static List<String> listNames(TableSchema schema) {
+    return schema.columns().stream().map(TableColumn::name).toList();
+  }
+
+  /** Returns the formatted values of the supported columns, by row. */
+  public static List<List<String>> readRows(Path file, TableSchema schema, SplitSizing sizing) {
+    return readCells(
+        file,
+        schema,
+        sizing,
+        (batch, columnIndex) -> rowIndex -> batch.formatValue(columnIndex, rowIndex));
+  }
+
+  public static List<List<String>> readRows(Path file, TableSchema schema) {
+    return readRows(file, schema, SplitSizing.DEFAULT);
+  }
+
+  /** Returns objects that are equal exactly if the representations of the values are. */
+  public static List<List<Object>> readRepresentations(Path file, TableSchema schema) {
+    return readCells(
+        file,
+        schema,
+        SplitSizing.DEFAULT,
+        (batch, columnIndex) ->
+            rowIndex ->
+                switch (batch.getColumn(columnIndex)) {
+                  case ColumnValues.Longs(long[] values, boolean[] nulls) ->
+                      nulls != null && nulls[rowIndex] ? null : (Object) values[rowIndex];
+                  case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) ->
+                      lengths[rowIndex] < 0
+                          ? null
+                          : new String(
+                              data,
+                              starts[rowIndex],
+                              lengths[rowIndex],
+                              StandardCharsets.ISO_8859_1);
+                });
+  }
+
+  /** Reads all splits before it parses them concurrently, so that none can depend on another. */
+  private static <T> List<List<T>> readCells(
+      Path file,
+      TableSchema schema,
+      SplitSizing sizing,
+      BiFunction<RowBatch, Integer, IntFunction<T>> accessor) {
+    try (ShardReader reader = ShardReaders.open(file, schema, sizing)) {
+      List<ShardReader.Split> splits =
+          Stream.generate(reader::readSplit).takeWhile(Objects::nonNull).toList();
+      return Futures.mapConcurrently(
+              splits,
+              4,
+              split -> {
+                List<List<T>> rows = new ArrayList<>();
+                split.parse(batch -> rows.addAll(readBatch(batch, schema, accessor)));
+                return rows;
+              })
+          .stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+  }
+
+  private static <T> List<List<T>> readBatch(
+      RowBatch batch, TableSchema schema, BiFunction<RowBatch, Integer, IntFunction<T>> accessor) {
+    List<List<T>> rows =
+        Stream.<List<T>>generate(ArrayList::new).limit(batch.getRowCount()).toList();
+    for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
+      if (schema.columns().get(columnIndex).unsupportedReason() == null) {
+        IntFunction<T> column = accessor.apply(batch, columnIndex);
+        for (int i = 0; i < rows.size(); i++) {
+          rows.get(i).add(column.apply(i));
+        }
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keymine.storage.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.TestTables;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In the parameters, a slash stands for a line break. */
+class CsvSchemaInferenceTest {
+  private static final List<List<String>> CLEAN_ROWS =
+      List.of(List.of("1", "Oslo", "2,5"), List.of("2", "Köln", "7"));
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,city,weight/1,Oslo,\"2,5\"/2,Köln,7/",
+        "id;city;weight/1;Oslo;2,5/2;Köln;7",
+        "id\tcity\tweight/1\tOslo\t2,5/2\tKöln\t7/",
+        "id|city|weight/1|Oslo|2,5/2|Köln|7/",
+        "\"id\";\"city\";\"weight\"/\"1\";\"Oslo\";\"2,5\"/\"2\";\"Köln\";\"7\"/",
+        "//id;city;weight//1;Oslo;2,5/  /2;Köln;7///",
+        "Shipments/id;city;weight/1;Oslo;2,5/2;Köln;7/",
+        "Shipments, by city/Exported 2027//id;city;weight/1;Oslo;2,5/2;Köln;7/",
+        "Shipments, by city//id,city,weight/1,Oslo,\"2,5\"/2,Köln,7/",
+        "Shipments;;/;;/id;city;weight/1;Oslo;2,5/2;Köln;7/",
+        "sep=;/id;city;weight/1;Oslo;2,5/2;Köln;7/"
+      })
+  void readsSavedFormsLikeCleanFile(String text) throws IOException {
+    for (String lineBreak : List.of("\n", "\r\n", "\r")) {
+      for (String encoding : List.of("", "UTF-8", "UTF-16LE", "UTF-16BE")) {
+        Path file = directory.resolve("table.csv");
+        Files.writeString(
+            file,
+            (encoding.isEmpty() ? "" : "\uFEFF") + text.replace("/", lineBreak),
+            Charset.forName(encoding.isEmpty() ? "UTF-8" : encoding));
+        TableSchema schema = TestTables.inferSchema(file);
+        assertThat(TestTables.listNames(schema)).containsExactly("id", "city", "weight");
+        assertThat(TestTables.readRows(file, schema)).isEqualTo(CLEAN_ROWS);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,Oslo/2,Bern/ | --no-header
+          2019,2020/5,6/ | --header
+          2027-01-07,x/2027-01-08,y/ | --no-header
+          red,small/red,large/blue,small/ | --no-header
+          a,b;c/d,e;f/ | --delimiter
+          name/Smith, John/Doe, Jane/ | --delimiter
+          Title,,/name,city,land/x,y,z/ | --skip-lines 1
+          a,b/1,2,3/4,5,6/ | line 2: the row has 3 fields, expected 2
+          a,b/x,y/p,q,r/1,2,3/4,5,6/ | line 3: the row has 3 fields, expected 2
+          a;b/1/2/ | line 2: the row has 1 field, expected 2
+          "a,b/1,2/ | line 1: a quoted field is unclosed
+          """)
+  void refusesAmbiguousFileAndNamesOption(String text, String expectedMessage) throws IOException {
+    Path file = writeFile("table.csv", text);
+    assertThatThrownBy(() -> TestTables.readRows(file, TestTables.inferSchema(file)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void optionsSettleAmbiguity() throws IOException {
+    Path file = writeFile("table.csv", "\"5 inch/1,2;3/4,5;6/");
+    TableSchema withHeader = ShardReaders.inferSchema(file, new InputOptions(";", true, 1, null));
+    assertThat(TestTables.listNames(withHeader)).containsExactly("1,2", "3");
+    TableSchema withoutHeader =
+        ShardReaders.inferSchema(file, new InputOptions(",", false, 1, null));
+    assertThat(TestTables.listNames(withoutHeader)).containsExactly("column_1", "column_2");
+    assertThat(TestTables.readRows(file, withoutHeader))
+        .containsExactly(List.of("1", "2;3"), List.of("4", "5;6"));
+  }
+
+  @Test
+  void readsBlankLinesOfOneColumnAsNull() throws IOException {
+    Path file = writeFile("table.csv", "id/1//2//");
+    assertThat(TestTables.readRows(file, TestTables.inferSchema(file)))
+        .extracting(List::getFirst)
+        .containsExactly("1", null, "2", null);
+  }
+
+  @Test
+  void namesEmptyAndRepeatedColumns() throws IOException {
+    assertThat(
+            TestTables.listNames(
+                TestTables.inferSchema(writeFile("table.csv", "a,,a,a_2/1,2,3,4/"))))
+        .containsExactly("a", "column_2", "a_3", "a_2");
+  }
+
+  @Test
+  void matchesReorderedShardByName() throws IOException {
+    TableSchema schema = TestTables.inferSchema(writeFile("first.csv", "a,b,c/1,2,3/"));
+    assertThat(TestTables.readRows(writeFile("second.csv", "c,a,b/6,4,5/"), schema))
+        .containsExactly(List.of("4", "5", "6"));
+    assertThat(TestTables.readRows(writeFile("empty.csv", ""), schema)).isEmpty();
+    Path headerless = writeFile("third.csv", "7,8,9/");
+    assertThatThrownBy(() -> TestTables.readRows(headerless, schema))
+        .hasMessageContainingAll("third.csv: line 1", "missing: 'a'");
+  }
+
+  @Test
+  void refusesReorderedShardWithRepeatedNames() throws IOException {
+    TableSchema schema = TestTables.inferSchema(writeFile("first.csv", "a,a,b/1,2,3/"));
+    Path second = writeFile("second.csv", "b,a,a/1,2,3/");
+    assertThatThrownBy(() -> TestTables.readRows(second, schema))
+        .hasMessageContaining("repeated name 'a'");
+  }
+
+  @Test
+  void refusesTooManyColumnsAndBinaryFiles() throws IOException {
+    Path wide = writeFile("wide.csv", "a,".repeat(TableSchema.MAX_COLUMN_COUNT) + "a/");
+    assertThatThrownBy(() -> TestTables.inferSchema(wide))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    Path binary = writeFile("table.xlsx", "PK\3\4\0\0");
+    assertThatThrownBy(() -> TestTables.inferSchema(binary)).hasMessageContaining("NUL byte");
+  }
+
+  @Test
+  void readsCsvThatStartsWithParquetMagic() throws IOException {
+    assertThat(
+            TestTables.listNames(
+                TestTables.inferSchema(writeFile("table.csv", "PARENT,CHILD/1,2/"))))
+        .containsExactly("PARENT", "CHILD");
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text.replace('/', '\n'));
+  }
+}

@@ -1,0 +1,290 @@
+package dev.keymine.storage.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.SplitSizing;
+import dev.keymine.storage.TableColumn;
+import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.TestTables;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetShardReaderTest {
+  private static Connection duckDb;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void openDuckDb() throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("autoinstall_known_extensions", "false");
+    properties.setProperty("threads", "2");
+    duckDb = DriverManager.getConnection("jdbc:duckdb:", properties);
+  }
+
+  @AfterAll
+  static void closeDuckDb() throws SQLException {
+    duckDb.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> matchesDuckDbOnPublicFiles() {
+    Path datasets = Path.of(System.getProperty("keymine.root"), "../shared/datasets/parquet");
+    assumeTrue(Files.isDirectory(datasets), "../shared/datasets/parquet is absent");
+    List<String> files = DirectoryDataRoot.createUnconfined().listFiles(datasets + "/*.parquet");
+    assertThat(files).isNotEmpty();
+    return files.stream()
+        .map(Path::of)
+        .map(file ->
+            DynamicTest.dynamicTest(file.getFileName().toString(), () -> compareWithDuckDb(file)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COMPRESSION snappy",
+        "COMPRESSION zstd, PARQUET_VERSION v2",
+        "COMPRESSION lz4_raw, ROW_GROUP_SIZE 4096",
+        "COMPRESSION gzip",
+        "COMPRESSION brotli"
+      })
+  void matchesDuckDbWhereSplitsSharePages(String options) throws SQLException {
+    compareWithDuckDb(
+        writeParquet(
+            "table",
+            """
+            SELECT i, (i % 7)::UTINYINT tiny, (4294967295 - i)::UINTEGER unsigned, hash(i) huge, i % 3 = 0 flag,
+              CASE WHEN i % 5 > 0 THEN 'v' || i END sparse, repeat('x', 300 * (i % 3)) repeated,
+              (i / 8 - 99)::DECIMAL(9, 3) narrow, (i * 1e15 - 1e18)::DECIMAL(38, 4) wide, i / 7 ratio,
+              CASE WHEN i % 4 > 0 THEN (i / 3)::FLOAT END single, DATE '1960-01-01' + i::INTEGER calendar_day,
+              TIMESTAMP '1969-12-31' + to_microseconds(i * 77777777) instant, md5(i::TEXT)::UUID id
+            FROM range(13000) t(i)\
+            """,
+            options));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          -5::TINYINT | -5::BIGINT | int64 | -5
+          7::UBIGINT | 7::INTEGER | decimal(20,0) | 7
+          18446744073709551615::UBIGINT | 18446744073709551615::DECIMAL(22,1) | decimal(22,1) | 18446744073709551615.0
+          -1.5::DECIMAL(4,1) | -1.5::DECIMAL(12,3) | decimal(12,3) | -1.500
+          -1.28::DECIMAL(4,2) | -1.28::DECIMAL(30,2) | decimal(30,2) | -1.28
+          0.5::FLOAT | 0.5::DOUBLE | double | 0.5
+          3::BIGINT | 3::DOUBLE | double | 3.0
+          '-0.0'::DOUBLE | 0::DOUBLE | double | 0.0
+          '-0.0'::FLOAT | 0::FLOAT | float | 0.0
+          'nan'::DOUBLE | -('nan'::DOUBLE) | double | NaN
+          '1969-01-02 03:04:05.6'::TIMESTAMP_MS | '1969-01-02 03:04:05.6'::TIMESTAMP_NS | wide_timestamp | 1969-01-02T03:04:05.6
+          TIME '03:04:05.25' | TIME '03:04:05.25' | time(6) | 03:04:05.25
+          'abc' | 'abc'::BLOB | binary | abc
+          """)
+  void comparesDifferentTypesByValue(
+      String firstValue, String secondValue, String expectedType, String expectedText)
+      throws SQLException {
+    Path first = writeParquet("first", "SELECT " + firstValue + " a, 1 b", "");
+    Path second = writeParquet("second", "SELECT 1 b, " + secondValue + " a", "");
+    TableSchema schema = mergeSchemas(first, second);
+    assertThat(schema.columns().getFirst().type()).isEqualTo(expectedType);
+    assertThat(TestTables.readRepresentations(first, schema))
+        .isEqualTo(TestTables.readRepresentations(second, schema));
+    assertThat(TestTables.readRows(first, schema)).containsExactly(List.of(expectedText, "1"));
+  }
+
+  @Test
+  void marksNestedAndIncomparableColumnsUnsupported() throws SQLException {
+    Path first = writeParquet("first", "SELECT [1, 2] a, 1 b, 1.5::DECIMAL(3,1) c, 'x' d", "");
+    Path second = writeParquet("second", "SELECT [3] a, '1' b, 1.5::DOUBLE c, 'y' d", "");
+    TableSchema schema = mergeSchemas(first, second);
+    assertThat(schema.columns())
+        .extracting(TableColumn::type)
+        .containsExactly("nested", "mixed", "mixed", "text");
+    assertThat(TestTables.readRows(second, schema)).containsExactly(List.of("y"));
+  }
+
+  @Test
+  void refusesIntegerThatNoDoubleEquals() throws SQLException {
+    Path first = writeParquet("first", "SELECT 9007199254740993 a", "");
+    TableSchema schema = mergeSchemas(first, writeParquet("second", "SELECT 1::DOUBLE a", ""));
+    assertThatThrownBy(() -> TestTables.readRows(first, schema))
+        .hasMessageContainingAll("column 'a'", "9007199254740993");
+  }
+
+  @Test
+  void refusesShardWithOtherColumns() throws SQLException {
+    Path first = writeParquet("first", "SELECT 1 a, 2 b", "");
+    Path second = writeParquet("second", "SELECT 1 a, 2 c", "");
+    assertThatThrownBy(() -> mergeSchemas(first, second))
+        .hasMessageContaining("missing: 'b'; unexpected: 'c'");
+  }
+
+  @Test
+  void detectsChangeBetweenChecksumAndDecoding() throws SQLException, IOException {
+    Path file =
+        writeParquet("table", "SELECT hash(i) a FROM range(100) t(i)", "COMPRESSION uncompressed");
+    try (ShardReader reader = ShardReaders.open(file, TestTables.inferSchema(file))) {
+      ShardReader.Split split = reader.readSplit();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[200]++;
+      Files.write(file, bytes);
+      assertThatThrownBy(() -> split.parse(batch -> batch.getColumn(0)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void reportsCorruptionAsInvalidInput() throws SQLException, IOException {
+    Path file = writeParquet("table", "SELECT i, 'v' || i % 3 b FROM range(50) t(i)", "");
+    byte[] original = Files.readAllBytes(file);
+    TableSchema schema = TestTables.inferSchema(file);
+    int failureCount = 0;
+    for (int seed = 0; seed < 1000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      byte[] bytes = original.clone();
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      Files.write(file, bytes);
+      try {
+        assertThat(TestTables.readRows(file, schema)).as("seed=%d", seed).hasSize(50);
+      } catch (KeymineException e) {
+        assertThat(e.getCode())
+            .as("seed=%d: %s", seed, e)
+            .isIn(ErrorCode.INVALID_INPUT, ErrorCode.LIMIT_EXCEEDED);
+        failureCount++;
+      }
+    }
+    assertThat(failureCount).isPositive();
+  }
+
+  private static TableSchema mergeSchemas(Path first, Path second) {
+    return ShardReaders.mergeSchemas(
+        TestTables.inferSchema(first), TestTables.inferSchema(second), "second");
+  }
+
+  private Path writeParquet(String name, String query, String options) throws SQLException {
+    Path file = directory.resolve(name + ".parquet");
+    try (Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (%s) TO '%s' (FORMAT parquet%s)"
+              .formatted(query, file, options.isEmpty() ? "" : ", " + options));
+    }
+    return file;
+  }
+
+  private static void compareWithDuckDb(Path file) throws SQLException {
+    TableSchema schema = TestTables.inferSchema(file);
+    List<List<String>> rows = TestTables.readRows(file, schema, new SplitSizing(8, 1 << 20));
+    List<List<Object>> representations = TestTables.readRepresentations(file, schema);
+    assertThat(queryColumn(file, "1")).hasSameSizeAs(rows);
+    List<TableColumn> columns =
+        schema.columns().stream().filter(column -> column.unsupportedReason() == null).toList();
+    for (int i = 0; i < columns.size(); i++) {
+      int columnIndex = i;
+      // DuckDB cannot decode every byte-stream-split column; that file has a plain copy of each.
+      String name = '"' + columns.get(i).name().replace("_byte_stream_split", "_plain") + '"';
+      String type = columns.get(i).type();
+      List<Object> values = representations.stream().map(row -> row.get(columnIndex)).toList();
+      assertThat(queryColumn(file, "count(DISTINCT " + name + ")"))
+          .as(name)
+          .containsExactly(
+              String.valueOf(values.stream().filter(Objects::nonNull).distinct().count()));
+      if (type.equals("binary")) {
+        assertThat(
+                values.stream()
+                    .map(value -> value == null ? null : formatHex((String) value))
+                    .toList())
+            .as(name)
+            .isEqualTo(queryColumn(file, "hex(" + name + ")"));
+        continue;
+      }
+      boolean timestamp = type.contains("timestamp");
+      List<String> actual =
+          rows.stream()
+              .map(row -> row.get(columnIndex))
+              .map(text -> timestamp ? convertToMicros(text) : text)
+              .toList();
+      List<String> expected = queryColumn(file, timestamp ? "epoch_us(" + name + ")" : name);
+      if (file.endsWith("int96_from_spark.parquet")) {
+        // The last value overflowed in the writer. Wrapped at 64 bits it is a date in the year
+        // 290,000.
+        expected.set(expected.size() - 1, "9089380393200000000");
+      }
+      assertThat(normalizeNumbers(actual, type))
+          .as(name)
+          .isEqualTo(normalizeNumbers(expected, type));
+    }
+  }
+
+  private static String formatHex(String bytes) {
+    return HexFormat.of().withUpperCase().formatHex(bytes.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private static String convertToMicros(String text) {
+    if (text == null) {
+      return null;
+    }
+    LocalDateTime value = LocalDateTime.parse(text.replace("Z", ""));
+    return Long.toString(value.toEpochSecond(ZoneOffset.UTC) * 1_000_000 + value.getNano() / 1000);
+  }
+
+  private static List<Object> normalizeNumbers(List<String> texts, String type) {
+    Function<String, Object> parser =
+        switch (type.replaceAll("\\(.*", "")) {
+          case "float" -> text -> Float.parseFloat(text.replace("nan", "NaN")) + 0.0f;
+          case "double" -> text -> Double.parseDouble(text.replace("nan", "NaN")) + 0.0;
+          case "decimal" -> BigDecimal::new;
+          default -> text -> text;
+        };
+    return texts.stream().map(text -> text == null ? null : parser.apply(text)).toList();
+  }
+
+  private static List<String> queryColumn(Path file, String expression) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Statement statement = duckDb.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT (%s)::TEXT FROM read_parquet('%s')".formatted(expression, file))) {
+      while (result.next()) {
+        values.add(result.getString(1));
+      }
+    }
+    return values;
+  }
+}
