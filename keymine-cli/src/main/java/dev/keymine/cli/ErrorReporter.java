@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -46,15 +47,7 @@ record ErrorReporter(ProcessEnvironment environment)
     }
     KeymineException classified = classifyFailure(failure);
     environment.printMessage(String.valueOf(classified.getMessage()));
-    return getExitStatus(classified.getCode());
-  }
-
-  static int getExitStatus(ErrorCode code) {
-    return switch (code) {
-      case INVALID_ARGUMENT, INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, CONFLICT ->
-          ExitStatus.BAD_USAGE;
-      default -> ExitStatus.FAILURE;
-    };
+    return ExitStatus.fromErrorCode(classified.getCode());
   }
 
   private static KeymineException classifyFailure(Throwable failure) {
@@ -64,6 +57,8 @@ record ErrorReporter(ProcessEnvironment environment)
       case NoSuchFileException missing ->
           new KeymineException(
               ErrorCode.NOT_FOUND, "No such file or directory: " + missing.getFile());
+      case FileAlreadyExistsException existing ->
+          new KeymineException(ErrorCode.CONFLICT, "File exists: " + existing.getFile());
       case AccessDeniedException denied ->
           new KeymineException(
               ErrorCode.PERMISSION_DENIED, "Permission denied: " + denied.getFile());

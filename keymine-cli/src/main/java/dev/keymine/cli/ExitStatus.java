@@ -1,5 +1,7 @@
 package dev.keymine.cli;
 
+import dev.keymine.common.ErrorCode;
+
 /** The exit statuses of {@code keymine}. */
 public final class ExitStatus {
   public static final int SUCCESS = 0;
@@ -16,4 +18,11 @@ public final class ExitStatus {
   public static final int BROKEN_PIPE = 141;
 
   private ExitStatus() {}
+
+  public static int fromErrorCode(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, CONFLICT -> BAD_USAGE;
+      default -> FAILURE;
+    };
+  }
 }

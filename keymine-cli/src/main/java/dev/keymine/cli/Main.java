@@ -1,6 +1,9 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.admin.UserCommand;
 import dev.keymine.cli.generate.GenerateCommand;
+import dev.keymine.cli.job.JobCommand;
+import dev.keymine.cli.snapshot.SnapshotCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -73,6 +76,9 @@ public final class Main {
     // A constructor reference would load its class at once; a lambda loads it when it is called.
     Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
     subcommands.put("generate", () -> new GenerateCommand());
+    subcommands.put("snapshot", () -> new SnapshotCommand());
+    subcommands.put("job", () -> new JobCommand());
+    subcommands.put("user", () -> new UserCommand());
     subcommands.put("completion", () -> new CompletionCommand());
     return subcommands;
   }

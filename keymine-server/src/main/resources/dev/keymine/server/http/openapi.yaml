@@ -307,10 +307,11 @@ components:
       type: object
       additionalProperties: false
       required: [name]
-      description: Has either path or shards
+      description: Has either globs (path, paths) or shards
       properties:
         name: {type: string}
         path: {type: [string, "null"], description: A glob that every worker lists under its data root}
+        paths: {$ref: "#/components/schemas/Names"}
         shards:
           type: array
           items:
@@ -321,7 +322,7 @@ components:
               id: {type: [string, "null"]}
               locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
         expect_shards: {type: [integer, "null"], minimum: 1}
-        equal_files: {enum: [replicas, distinct, null]}
+        equal_files: {enum: [refuse, replicas, distinct, null], default: refuse}
         delimiter: {type: [string, "null"]}
         header: {type: [boolean, "null"]}
         skip_lines: {type: [integer, "null"], minimum: 0}
@@ -441,6 +442,10 @@ components:
             received_bytes_by_worker:
               type: object
               description: Empty in lists
+              additionalProperties: {type: integer}
+            counters:
+              type: object
+              description: How often each mechanism of the search ran; for diagnosis only
               additionalProperties: {type: integer}
             phases:
               type: array

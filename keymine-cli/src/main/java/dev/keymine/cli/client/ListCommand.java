@@ -1,0 +1,38 @@
+package dev.keymine.cli.client;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.terminal.TextTable;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** A command that prints a list from the API, as a table or as JSON. */
+public abstract class ListCommand extends ClientCommand {
+  @Option(names = "--json", description = "Print one JSON object.")
+  private boolean json;
+
+  private final String listName;
+  private final List<String> fieldNames;
+
+  /** Lists {@code /api/v1/listName}, with one table column for each of {@code fieldNames}. */
+  protected ListCommand(String listName, String... fieldNames) {
+    this.listName = listName;
+    this.fieldNames = List.of(fieldNames);
+  }
+
+  protected ApiRequest addParameters(ApiRequest request) {
+    return request;
+  }
+
+  @Override
+  protected final int execute(ApiClient client) throws IOException {
+    JsonObject response = client.send(addParameters(ApiRequest.create("GET", listName)));
+    getEnvironment()
+        .printLine(
+            json
+                ? response.format()
+                : TextTable.formatObjects(response.getObjects(listName), fieldNames));
+    return ExitStatus.SUCCESS;
+  }
+}

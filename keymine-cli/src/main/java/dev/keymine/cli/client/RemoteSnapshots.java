@@ -1,0 +1,20 @@
+package dev.keymine.cli.client;
+
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.json.SnapshotJson;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot requests that several commands share. */
+public record RemoteSnapshots(ApiClient client) {
+  public JsonObject createSnapshot(
+      SnapshotDefinition definition, List<String> readers, @Nullable String requestId) {
+    JsonObject body = SnapshotJson.encodeDefinition(definition).set("readers", readers);
+    return client.send(ApiRequest.create("POST", "snapshots").withBody(body, requestId));
+  }
+
+  public JsonObject getSnapshot(String name) {
+    return client.send(ApiRequest.create("GET", "snapshots", name));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.keymine.cli.job;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientCommand;
+import dev.keymine.cli.client.ClientOptions;
+import dev.keymine.cli.client.ListCommand;
+import dev.keymine.cli.client.RemoteJobs;
+import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.cli.terminal.JobText;
+import dev.keymine.server.coordinator.JobState;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code job} commands. */
+@Command(
+    name = "job",
+    description = "Submit jobs to a cluster and read their results.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      JobCommand.Submit.class,
+      JobCommand.Status.class,
+      JobCommand.Wait.class,
+      JobCommand.ListJobs.class,
+      JobCommand.Cancel.class,
+      JobCommand.Delete.class
+    },
+    footerHeading = "%nExample:%n",
+    footer = {"  id=$(keymine job submit shipments --wait)", "  keymine job result \"$id\""})
+public final class JobCommand {
+  /** A command on one job. */
+  abstract static class SingleJobCommand extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The id that 'job submit' printed.")
+    String jobId = "";
+  }
+
+  @Command(
+      name = "submit",
+      description = "Queue a job on a snapshot, and print its id.",
+      sortOptions = false,
+      footerHeading = "%nExamples:%n",
+      footer = {
+        "  keymine job submit shipments --max-lhs 3 --wait",
+        "  keymine job submit shipments --priority high --request-id nightly-2027-01-07"
+      })
+  static final class Submit extends ClientCommand {
+    @Parameters(paramLabel = "SNAPSHOT", description = "The name of the snapshot.")
+    String snapshotName = "";
+
+    @Mixin final JobOptionsMixin jobOptions = new JobOptionsMixin();
+
+    @Option(
+        names = "--request-id",
+        paramLabel = "ID",
+        description = "A repeated ID returns the same job, or is refused if the options differ.")
+    @Nullable String requestId;
+
+    @Option(names = "--wait", description = "Then wait, as 'job wait' does.")
+    boolean waitRequested;
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      JsonObject job =
+          new RemoteJobs(client).submitJob(snapshotName, jobOptions.toJobOptions(), requestId);
+      getEnvironment().printLine(job.getString("id"));
+      return waitRequested
+          ? waitForJob(client, job, clientOptions, getEnvironment())
+          : ExitStatus.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Print the state, progress and statistics of a job.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job status \"$id\" --json | jq -r .state")
+  static final class Status extends SingleJobCommand {
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean json;
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      JsonObject job = new RemoteJobs(client).getJob(jobId);
+      getEnvironment().printLine(json ? job.format() : JobText.formatStatus(job));
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "wait",
+      description = {
+        "Wait until a job is final.",
+        "Exit status: 0 complete or --max-lhs reached, 3 any other partial result,"
+            + " 2 bad input, 1 failed or cancelled. Ctrl-C leaves the job running."
+      },
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job wait \"$id\" && keymine job result \"$id\"")
+  static final class Wait extends SingleJobCommand {
+    @Override
+    protected int execute(ApiClient client) {
+      return waitForJob(
+          client, new RemoteJobs(client).getJob(jobId), clientOptions, getEnvironment());
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List jobs, newest first.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job list --owner ana --state queued")
+  static final class ListJobs extends ListCommand {
+    @Option(names = "--owner", paramLabel = "USER", description = "Only this user's jobs.")
+    @Nullable String owner;
+
+    @Option(
+        names = "--state",
+        paramLabel = "STATE",
+        description = "queued, running, held, complete, partial, failed or cancelled.")
+    @Nullable JobState state;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "At most N jobs. Default: all, up to 100000.")
+    int limit = 100_000;
+
+    ListJobs() {
+      super(
+          "jobs",
+          "id",
+          "snapshot",
+          "owner",
+          "state",
+          "reason",
+          "key_count",
+          "dependency_count",
+          "submitted_at");
+    }
+
+    @Override
+    protected ApiRequest addParameters(ApiRequest request) {
+      return request
+          .withParameter("owner", owner)
+          .withParameter("state", state)
+          .withParameter("limit", limit);
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Cancel one of your jobs. A final job is left unchanged.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job cancel \"$id\"")
+  static final class Cancel extends SingleJobCommand {
+    @Override
+    protected int execute(ApiClient client) {
+      JsonObject job = client.send(ApiRequest.create("POST", "jobs", jobId, "cancel"));
+      getEnvironment().printMessage("Job " + jobId + " is " + job.getString("state"));
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete one of your final jobs, with its result.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job delete \"$id\"")
+  static final class Delete extends SingleJobCommand {
+    @Override
+    protected int execute(ApiClient client) {
+      client.send(ApiRequest.create("DELETE", "jobs", jobId));
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  private static int waitForJob(
+      ApiClient client, JsonObject job, ClientOptions options, ProcessEnvironment environment) {
+    client.setRetryTimeout(options.getWaitRetryTimeout());
+    try (JobReporter reporter = new JobReporter(environment)) {
+      return reporter.reportOutcome(new RemoteJobs(client).waitForJob(job, reporter));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keymine.cli.option;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists of column names on the command line: separated by commas, and quoted as in CSV. */
+public final class ColumnNames {
+  private ColumnNames() {}
+
+  /** Parses the values of a repeatable option. An empty value contributes no name. */
+  public static List<String> parseLists(List<String> lists) {
+    List<String> names = new ArrayList<>();
+    for (String list : lists) {
+      int index = 0;
+      while (index < list.length()) {
+        StringBuilder name = new StringBuilder();
+        index = parseName(list, index, name) + 1;
+        names.add(name.toString());
+      }
+    }
+    return names;
+  }
+
+  /** Appends the name at {@code start}, and returns the index of the comma or the end after it. */
+  private static int parseName(String list, int start, StringBuilder name) {
+    if (list.charAt(start) != '"') {
+      int end = (list + ",").indexOf(',', start);
+      name.append(list, start, end);
+      return end;
+    }
+    for (int index = start + 1; index < list.length(); index++) {
+      if (list.charAt(index) != '"') {
+        name.append(list.charAt(index));
+      } else if (index + 1 == list.length() || list.charAt(index + 1) == ',') {
+        return index + 1;
+      } else if (list.charAt(++index) == '"') {
+        name.append('"');
+      } else {
+        break;
+      }
+    }
+    throw new KeymineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Unbalanced quotes in the column list " + list + "; quote as in CSV: '\"a,b\",c'");
+  }
+}

@@ -1,0 +1,223 @@
+package dev.keymine.cli.snapshot;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientCommand;
+import dev.keymine.cli.client.ListCommand;
+import dev.keymine.cli.client.RemoteSnapshots;
+import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.cli.terminal.TextTable;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.json.SnapshotJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code snapshot} commands. */
+@Command(
+    name = "snapshot",
+    description = "Name a fixed set of shard files on a cluster.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      SnapshotCommand.Create.class,
+      SnapshotCommand.ListSnapshots.class,
+      SnapshotCommand.Show.class,
+      SnapshotCommand.Delete.class
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  keymine snapshot create shipments --path 'shipments/*.parquet'")
+public final class SnapshotCommand {
+  /** A command on one snapshot. */
+  abstract static class SingleSnapshotCommand extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the snapshot.")
+    String name = "";
+  }
+
+  @Command(
+      name = "create",
+      description = "Scan the shards and record their locations, checksums and row counts.",
+      sortOptions = false,
+      footerHeading = "%nExamples:%n",
+      footer = {
+        "  keymine snapshot create shipments --path 'shipments/*.csv' --expect-shards 200",
+        "  keymine snapshot create orders --manifest orders.json --readers '*'",
+        "",
+        "A manifest lists each shard with the locations of its replicas:",
+        "  {\"shards\": [{\"id\": \"s0\", \"locations\": [",
+        "    {\"worker\": \"worker-0\", \"path\": \"orders/0.csv\"},",
+        "    {\"worker\": \"worker-1\", \"path\": \"orders/0.csv\"}]}]}"
+      })
+  static final class Create extends SingleSnapshotCommand {
+    @Option(
+        names = "--path",
+        paramLabel = "GLOB",
+        description = "What every worker lists under its data root. Repeatable.")
+    List<String> patterns = new ArrayList<>();
+
+    @Option(names = "--manifest", paramLabel = "FILE", description = "Explicit shards, as JSON.")
+    @Nullable Path manifestFile;
+
+    @Option(
+        names = "--expect-shards",
+        paramLabel = "N",
+        description = "Refuse any other number of shards, and allow workers without files.")
+    @Nullable Integer expectedShardCount;
+
+    @Option(
+        names = "--equal-files",
+        paramLabel = "replicas|distinct",
+        description = "What files with equal content are. Default: refuse them.")
+    @Nullable EqualFiles equalFiles;
+
+    @Mixin final InputOptionsMixin inputOptions = new InputOptionsMixin();
+
+    @Option(
+        names = "--readers",
+        paramLabel = "USER",
+        split = ",",
+        description = "Who sees row values in 'explain', beside you and admins; '*' is everyone.")
+    List<String> readers = new ArrayList<>();
+
+    @Option(
+        names = "--request-id",
+        paramLabel = "ID",
+        description = "A repeated ID succeeds if the snapshot already exists.")
+    @Nullable String requestId;
+
+    @Option(names = "--json", description = "Print the snapshot as one JSON object.")
+    boolean json;
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      SnapshotDefinition definition =
+          new SnapshotDefinition(
+              name,
+              patterns,
+              manifestFile == null ? List.of() : readManifest(manifestFile),
+              OptionChecks.getAtLeast("--expect-shards", expectedShardCount, 1, -1),
+              Objects.requireNonNullElse(
+                  equalFiles, manifestFile == null ? EqualFiles.REFUSE : EqualFiles.DISTINCT),
+              inputOptions.toInputOptions());
+      JsonObject snapshot;
+      try (JobReporter reporter = new JobReporter(getEnvironment())) {
+        reporter.showActivity("scan");
+        snapshot = new RemoteSnapshots(client).createSnapshot(definition, readers, requestId);
+      }
+      inputOptions.reportSkippedLines(snapshot, getEnvironment());
+      if (json) {
+        getEnvironment().printLine(snapshot.format());
+      } else {
+        getEnvironment()
+            .printMessage(
+                "Created snapshot %s: %s rows, %s columns, %s shards"
+                    .formatted(
+                        name,
+                        TextTable.formatCount(snapshot.getLong("row_count")),
+                        snapshot.getList("columns").size(),
+                        snapshot.getLong("shard_count")));
+      }
+      return ExitStatus.SUCCESS;
+    }
+
+    private static List<ManifestShard> readManifest(Path file) throws IOException {
+      try {
+        return SnapshotJson.decodeManifest(
+            JsonObject.parse(Files.readAllBytes(file)).allowOnly("shards"));
+      } catch (KeymineException failure) {
+        throw new KeymineException(
+            failure.getCode(),
+            "Manifest "
+                + file
+                + ": "
+                + failure.getMessage()
+                + " (see 'keymine snapshot create --help')",
+            failure);
+      }
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the snapshots.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine snapshot list --json | jq -r '.snapshots[].name'")
+  static final class ListSnapshots extends ListCommand {
+    ListSnapshots() {
+      super("snapshots", "name", "owner", "row_count", "shard_count", "size_bytes", "created_at");
+    }
+  }
+
+  @Command(
+      name = "show",
+      description = "Print the columns and shards of a snapshot.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine snapshot show shipments")
+  static final class Show extends SingleSnapshotCommand {
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean json;
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      JsonObject snapshot = new RemoteSnapshots(client).getSnapshot(name);
+      getEnvironment().printLine(json ? snapshot.format() : formatSnapshot(snapshot));
+      return ExitStatus.SUCCESS;
+    }
+
+    private static String formatSnapshot(JsonObject snapshot) {
+      List<List<String>> fields = new ArrayList<>();
+      for (String field :
+          List.of("name", "owner", "readers", "created_at", "row_count", "size_bytes")) {
+        fields.add(List.of(field, TextTable.formatValue(snapshot.get(field))));
+      }
+      if (snapshot.hasValue("csv_dialect")) {
+        fields.add(List.of("csv_dialect", snapshot.getObject("csv_dialect").format()));
+      }
+      List<JsonObject> columns = snapshot.getObjects("columns");
+      for (int index = 0; index < columns.size(); index++) {
+        columns.get(index).set("index", index);
+      }
+      List<JsonObject> shards = snapshot.getObjects("shards");
+      for (JsonObject shard : shards) {
+        shard.set(
+            "workers",
+            shard.getObjects("locations").stream().map(copy -> copy.getString("worker")).toList());
+      }
+      return String.join(
+          "\n\n",
+          TextTable.formatRows(fields),
+          TextTable.formatObjects(columns, List.of("index", "name", "type", "unsupported_reason")),
+          TextTable.formatObjects(shards, List.of("id", "row_count", "size_bytes", "workers")));
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description =
+          "Delete one of your snapshots, unless a job uses it. Its files and results stay.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine snapshot delete shipments")
+  static final class Delete extends SingleSnapshotCommand {
+    @Override
+    protected int execute(ApiClient client) {
+      // With the id, a retry cannot delete a newer snapshot of the same name.
+      String id = new RemoteSnapshots(client).getSnapshot(name).getString("id");
+      client.send(ApiRequest.create("DELETE", "snapshots", name).withParameter("id", id));
+      return ExitStatus.SUCCESS;
+    }
+  }
+}

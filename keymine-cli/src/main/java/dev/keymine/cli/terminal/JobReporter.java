@@ -1,0 +1,118 @@
+package dev.keymine.cli.terminal;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.server.json.JobJson;
+import dev.keymine.server.json.JsonObject;
+import java.util.List;
+
+/**
+ * Reports a job on standard error. The progress line is drawn only if {@code KEYMINE_PROGRESS} is
+ * 1, which the launcher sets when standard error is a terminal.
+ */
+public final class JobReporter implements AutoCloseable {
+  private static final long REDRAW_INTERVAL_NANOS = 100_000_000;
+  private static final String ERASE_LINE = "\r\033[K";
+  private static final int MAX_LINE_LENGTH = 79;
+
+  private final ProcessEnvironment environment;
+  private final boolean progressEnabled;
+
+  // All guarded by this.
+  private long lastDrawNanos;
+  private boolean lineVisible;
+  private List<String> reportedShards = List.of();
+
+  public JobReporter(ProcessEnvironment environment) {
+    this.environment = environment;
+    progressEnabled = "1".equals(environment.variables().get("KEYMINE_PROGRESS"));
+  }
+
+  /** Shows the status of a job that is not final. */
+  public synchronized void showStatus(JsonObject job) {
+    showUnreachableShards(job.getStrings("unreachable_shards"));
+    if (job.hasValue("queue_position")) {
+      showActivity("queued at position " + job.getLong("queue_position"));
+    } else if (job.hasValue("progress") && reportedShards.isEmpty()) {
+      showActivity(JobText.formatProgress(job.getObject("progress")));
+    } else {
+      showActivity(job.getString("state"));
+    }
+  }
+
+  /** Shows the progress of a job in this process. */
+  public synchronized void showProgress(JobProgress progress) {
+    showUnreachableShards(progress.unreachableShards());
+    if (progressEnabled && System.nanoTime() - lastDrawNanos >= REDRAW_INTERVAL_NANOS) {
+      showActivity(JobText.formatProgress(JobJson.encodeProgress(progress)));
+    }
+  }
+
+  public synchronized void showActivity(String text) {
+    if (progressEnabled) {
+      environment
+          .standardError()
+          .print(ERASE_LINE + text.substring(0, Math.min(text.length(), MAX_LINE_LENGTH)));
+      environment.standardError().flush();
+      lineVisible = true;
+      lastDrawNanos = System.nanoTime();
+    }
+  }
+
+  /** Says why a final job is not complete, and returns the exit status for it. */
+  public synchronized int reportOutcome(JsonObject job) {
+    eraseLine();
+    String subject = "Job " + job.getString("id");
+    switch (job.getString("state")) {
+      case "complete" -> {
+        return ExitStatus.SUCCESS;
+      }
+      case "partial" -> {
+        List<String> shards = job.getStrings("unreachable_shards");
+        environment.printMessage(
+            "Partial result ("
+                + job.getString("reason")
+                + "); levels fully checked: "
+                + JobText.formatLevels(job)
+                + (shards.isEmpty()
+                    ? ""
+                    : "; unreachable shards: " + JobText.formatShards(shards)));
+        return job.getString("reason").equals("max_lhs") ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
+      }
+      case "failed" -> {
+        environment.printMessage(subject + " failed: " + job.findString("message"));
+        return ExitStatus.fromErrorCode(job.getEnum("reason", ErrorCode.INTERNAL));
+      }
+      default -> {
+        environment.printMessage(subject + " is " + job.getString("state"));
+        return ExitStatus.FAILURE;
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    eraseLine();
+  }
+
+  private void showUnreachableShards(List<String> shardIds) {
+    if (!shardIds.equals(reportedShards)) {
+      reportedShards = shardIds;
+      eraseLine();
+      environment.printMessage(
+          shardIds.isEmpty()
+              ? "Resumed: every shard is reachable"
+              : "Held: no reachable copy of " + JobText.formatShards(shardIds));
+    }
+  }
+
+  private void eraseLine() {
+    if (lineVisible) {
+      lineVisible = false;
+      environment.standardError().print(ERASE_LINE);
+      environment.standardError().flush();
+    }
+  }
+}

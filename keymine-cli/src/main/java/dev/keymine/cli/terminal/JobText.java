@@ -1,0 +1,90 @@
+package dev.keymine.cli.terminal;
+
+import static dev.keymine.cli.terminal.TextTable.formatCount;
+
+import dev.keymine.server.json.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** Describes the JSON status of a job in words. */
+public final class JobText {
+  private static final int MAX_NAMED_SHARD_COUNT = 10;
+
+  private JobText() {}
+
+  /** Returns the lines of {@code job status}. */
+  public static String formatStatus(JsonObject job) {
+    List<List<String>> rows = new ArrayList<>();
+    for (String name :
+        List.of(
+            "id",
+            "snapshot",
+            "owner",
+            "state",
+            "reason",
+            "message",
+            "queue_position",
+            "unreachable_shards",
+            "key_count",
+            "dependency_count",
+            "result_checksum",
+            "reused_job",
+            "submitted_at")) {
+      String value = TextTable.formatValue(job.get(name));
+      if (!value.equals("-")) {
+        rows.add(List.of(name, value));
+      }
+    }
+    rows.add(List.of("levels_checked", formatLevels(job)));
+    if (job.hasValue("progress")) {
+      rows.add(List.of("progress", formatProgress(job.getObject("progress"))));
+    }
+    JsonObject statistics = job.getObject("stats");
+    rows.add(List.of("row_count", formatCount(statistics.getLong("row_count"))));
+    rows.add(List.of("elapsed", formatSeconds(statistics.getDouble("elapsed_seconds"))));
+    return TextTable.formatRows(rows);
+  }
+
+  static String formatProgress(JsonObject progress) {
+    StringJoiner parts = new StringJoiner(", ", progress.getString("phase") + ": ", "");
+    parts.setEmptyValue(progress.getString("phase"));
+    if (progress.getLong("pivot_count") > 0) {
+      parts.add(
+          "pivot "
+              + progress.getLong("finished_pivot_count")
+              + "/"
+              + progress.getLong("pivot_count"));
+    }
+    if (!progress.getList("levels_checked").isEmpty()) {
+      parts.add("levels " + formatLevels(progress));
+      parts.add(formatCount(progress.getLong("key_count")) + " keys");
+      parts.add(formatCount(progress.getLong("dependency_count")) + " FDs");
+    }
+    if (progress.hasValue("remaining_seconds")) {
+      parts.add(
+          "about " + formatSeconds(Math.ceil(progress.getDouble("remaining_seconds"))) + " left");
+    }
+    return parts.toString();
+  }
+
+  static String formatLevels(JsonObject status) {
+    int levelCount = status.getList("levels_checked").size();
+    return levelCount == 0 ? "none" : levelCount == 1 ? "0" : "0-" + (levelCount - 1);
+  }
+
+  static String formatShards(List<String> shardIds) {
+    int namedCount = Math.min(shardIds.size(), MAX_NAMED_SHARD_COUNT);
+    return String.join(", ", shardIds.subList(0, namedCount))
+        + (namedCount < shardIds.size() ? " and " + (shardIds.size() - namedCount) + " more" : "");
+  }
+
+  private static String formatSeconds(double seconds) {
+    long wholeSeconds = Math.round(seconds);
+    if (seconds < 60) {
+      return (seconds == wholeSeconds ? "" + wholeSeconds : "" + Math.round(seconds * 100) / 100.0)
+          + " s";
+    }
+    return wholeSeconds / 60 + " min " + wholeSeconds % 60 + " s";
+  }
+}

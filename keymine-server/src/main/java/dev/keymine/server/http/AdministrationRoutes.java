@@ -1,0 +1,62 @@
+package dev.keymine.server.http;
+
+import static dev.keymine.server.http.Route.create;
+
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.User;
+import dev.keymine.server.json.ClusterJson;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.util.List;
+
+/** Manages workers, coordinators and users. */
+record AdministrationRoutes(ClusterService service) {
+  List<Route> listRoutes() {
+    return List.of(
+        create("GET", "/workers", this::listWorkers),
+        create("DELETE", "/workers/{id}", this::removeWorker),
+        create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true)),
+        create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false)),
+        create("GET", "/coordinators", this::listCoordinators),
+        create("GET", "/user", this::getCaller),
+        create("GET", "/users", this::listUsers),
+        create("POST", "/users", this::addUser),
+        create("DELETE", "/users/{name}", this::revokeUser));
+  }
+
+  private void listWorkers(Exchange exchange) throws IOException {
+    exchange.sendList("workers", service.listWorkers(), ClusterJson::encodeWorker);
+  }
+
+  private void removeWorker(Exchange exchange) {
+    service.removeWorker(exchange.getCaller(), exchange.pathVariable());
+    exchange.sendNoContent();
+  }
+
+  private void setDraining(Exchange exchange, boolean draining) {
+    service.setWorkerDraining(exchange.getCaller(), exchange.pathVariable(), draining);
+    exchange.sendNoContent();
+  }
+
+  private void listCoordinators(Exchange exchange) throws IOException {
+    exchange.sendList("coordinators", service.listCoordinators(), ClusterJson::encodeCoordinator);
+  }
+
+  private void getCaller(Exchange exchange) throws IOException {
+    exchange.sendJson(ClusterJson.encodeUser(exchange.getCaller()));
+  }
+
+  private void listUsers(Exchange exchange) throws IOException {
+    exchange.sendList("users", service.listUsers(exchange.getCaller()), ClusterJson::encodeUser);
+  }
+
+  private void addUser(Exchange exchange) throws IOException {
+    User user = ClusterJson.decodeUser(exchange.readBody());
+    exchange.sendJson(new JsonObject().set("token", service.addUser(exchange.getCaller(), user)));
+  }
+
+  private void revokeUser(Exchange exchange) {
+    service.revokeUser(exchange.getCaller(), exchange.pathVariable());
+    exchange.sendNoContent();
+  }
+}

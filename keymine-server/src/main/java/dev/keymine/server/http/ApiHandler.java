@@ -1,0 +1,164 @@
+package dev.keymine.server.http;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.User;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Routes and authenticates a request, and reports its failure. */
+final class ApiHandler extends Handler.Abstract {
+  private static final System.Logger LOGGER = System.getLogger(ApiHandler.class.getName());
+  private static final int MAX_REQUESTS_PER_USER = 600;
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final HttpFields SECURITY_HEADERS =
+      HttpFields.build()
+          .put(
+              "Content-Security-Policy",
+              "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+                  + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+          .put("X-Content-Type-Options", "nosniff")
+          .put("Referrer-Policy", "no-referrer")
+          .put(HttpHeader.CACHE_CONTROL, "no-store")
+          .asImmutable();
+
+  private final ClusterService service;
+  private final ApiMetrics metrics;
+  private final List<Route> routes = new ArrayList<>();
+  private final RequestLimiter limiter = new RequestLimiter(MAX_REQUESTS_PER_USER, "requests");
+
+  ApiHandler(ClusterService service) {
+    this.service = service;
+    metrics = new ApiMetrics(service);
+    routes.addAll(new MonitoringRoutes(service, metrics).listRoutes());
+    routes.addAll(new SnapshotRoutes(service).listRoutes());
+    routes.addAll(new JobRoutes(service).listRoutes());
+    routes.addAll(new AdministrationRoutes(service).listRoutes());
+  }
+
+  List<Route> getRoutes() {
+    return List.copyOf(routes);
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    long startNanos = System.nanoTime();
+    String routeName = "other";
+    // A scan or a long poll is silent for longer than the idle timeout, which still ends a stalled
+    // read or write.
+    request.addIdleTimeoutListener(_ -> false);
+    response.getHeaders().add(SECURITY_HEADERS);
+    try {
+      String path = URIUtil.decodePath(Request.getPathInContext(request));
+      Route route = findRoute(request.getMethod(), path, response);
+      if (route != null) {
+        routeName = route.method() + " " + route.pathTemplate();
+        executeRoute(route, Objects.requireNonNull(route.matchPath(path)), request, response);
+      } else if (request.getMethod().equals("GET")) {
+        StaticFiles.sendWebFile(path, service.getNodeStatus(), response);
+      } else {
+        throw StaticFiles.createNotFound(path);
+      }
+      metrics.recordRequest(routeName, response.getStatus(), System.nanoTime() - startNanos);
+      callback.succeeded();
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      ErrorResponse error = ErrorResponse.from(failure);
+      metrics.recordRequest(routeName, error.status(), System.nanoTime() - startNanos);
+      boolean disconnected = response.isCommitted() && failure instanceof IOException;
+      if (error.status() == HttpStatus.INTERNAL_SERVER_ERROR_500 && !disconnected) {
+        LOGGER.log(System.Logger.Level.WARNING, "Request " + routeName + " failed", failure);
+      }
+      if (response.isCommitted()) {
+        callback.failed(failure);
+      } else {
+        sendError(error, request, response, callback);
+      }
+    }
+    return true;
+  }
+
+  /** Reports a request that was refused before {@link #handle}. */
+  static boolean handleProtocolError(Request request, Response response, Callback callback) {
+    String message = (String) request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+    sendError(ErrorResponse.fromStatus(response.getStatus(), message), request, response, callback);
+    return true;
+  }
+
+  private @Nullable Route findRoute(String method, String path, Response response) {
+    List<String> allowedMethods = new ArrayList<>();
+    for (Route route : routes) {
+      if (route.matchPath(path) != null) {
+        if (route.method().equals(method)) {
+          return route;
+        }
+        allowedMethods.add(route.method());
+      }
+    }
+    if (allowedMethods.isEmpty()) {
+      return null;
+    }
+    response.getHeaders().put(HttpHeader.ALLOW, String.join(", ", allowedMethods));
+    throw new HttpException(
+        HttpStatus.METHOD_NOT_ALLOWED_405,
+        ErrorCode.INVALID_ARGUMENT,
+        "The methods of " + path + " are " + allowedMethods);
+  }
+
+  private void executeRoute(Route route, String pathVariable, Request request, Response response)
+      throws IOException {
+    User user =
+        switch (route.access()) {
+          case PUBLIC -> null;
+          case LOCAL_TOKEN -> service.authenticateLocally(getToken(request));
+          case TOKEN -> service.authenticate(getToken(request));
+        };
+    QueryParameters query = QueryParameters.parse(request, route.queryParameters());
+    Exchange exchange = new Exchange(request, response, user, pathVariable, query);
+    if (user == null) {
+      route.action().execute(exchange);
+    } else {
+      limiter.execute(route.action(), exchange);
+    }
+  }
+
+  private static String getToken(Request request) {
+    String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw new KeymineException(
+          ErrorCode.UNAUTHENTICATED, "The request has no 'Authorization: Bearer TOKEN' header");
+    }
+    return header.substring(BEARER_PREFIX.length()).strip();
+  }
+
+  private static void sendError(
+      ErrorResponse error, Request request, Response response, Callback callback) {
+    response.setStatus(error.status());
+    HttpFields.Mutable headers = response.getHeaders();
+    headers.remove(HttpHeader.TRANSFER_ENCODING);
+    headers.remove(HttpHeader.CONTENT_LENGTH);
+    headers.put(HttpHeader.CONTENT_TYPE, Exchange.JSON_TYPE);
+    if (error.status() == HttpStatus.UNAUTHORIZED_401) {
+      headers.put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
+    }
+    if (!request.consumeAvailable()) {
+      // The unread rest of the request body makes the connection unusable for another request.
+      headers.put(HttpHeader.CONNECTION, "close");
+    }
+    response.write(true, StandardCharsets.UTF_8.encode(error.body().format()), callback);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.keymine.server.http;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.coordinator.User;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A routed request and its response.
+ *
+ * @param user null on a public route
+ */
+record Exchange(
+    Request request,
+    Response response,
+    @Nullable User user,
+    String pathVariable,
+    QueryParameters query) {
+  static final int MAX_BODY_BYTES = 4 << 20;
+  static final String JSON_TYPE = "application/json";
+
+  /** Writes a response body, and does not close {@code output}. */
+  interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
+  User getCaller() {
+    return Objects.requireNonNull(user);
+  }
+
+  JsonObject readBody() {
+    if (request.getLength() <= MAX_BODY_BYTES) {
+      try {
+        byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length <= MAX_BODY_BYTES) {
+          return JsonObject.parse(body);
+        }
+      } catch (IOException failure) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT, "The request body is incomplete", failure);
+      }
+    }
+    throw new HttpException(
+        HttpStatus.PAYLOAD_TOO_LARGE_413,
+        ErrorCode.LIMIT_EXCEEDED,
+        "The request body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+  }
+
+  void sendJson(JsonObject body) throws IOException {
+    sendBytes(response, JSON_TYPE, body.format().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Sends {@code {name: [elements]}}. */
+  <T> void sendList(String name, List<T> elements, Function<T, JsonObject> encoder)
+      throws IOException {
+    sendJson(new JsonObject().set(name, elements.stream().map(encoder).toList()));
+  }
+
+  void sendNoContent() {
+    response.setStatus(HttpStatus.NO_CONTENT_204);
+  }
+
+  /**
+   * Streams a body of unknown length. If {@code writer} fails, the final chunk is never sent, so
+   * that every HTTP client detects the truncation.
+   */
+  void sendStream(String contentType, BodyWriter writer) throws IOException {
+    if (request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
+      throw new HttpException(
+          HttpStatus.UPGRADE_REQUIRED_426,
+          ErrorCode.INVALID_ARGUMENT,
+          "Use HTTP/1.1: HTTP/1.0 cannot signal a truncated response");
+    }
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+    // Otherwise the response to "Connection: close" is delimited by the end of the connection.
+    response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, "chunked");
+    writer.writeBody(Content.Sink.asOutputStream(response));
+  }
+
+  static void sendBytes(Response response, String contentType, byte[] body) throws IOException {
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+    response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.length);
+    Content.Sink.write(response, true, ByteBuffer.wrap(body));
+  }
+}

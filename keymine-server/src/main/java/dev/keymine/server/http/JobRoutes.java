@@ -1,0 +1,68 @@
+package dev.keymine.server.http;
+
+import static dev.keymine.server.http.Route.create;
+
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.JobState;
+import dev.keymine.server.coordinator.JobView;
+import dev.keymine.server.json.JobJson;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Submits, reads, cancels and deletes jobs. */
+record JobRoutes(ClusterService service) {
+  private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final int DEFAULT_LIST_LIMIT = 100;
+  private static final int MAX_LIST_LIMIT = 100_000;
+
+  List<Route> listRoutes() {
+    return List.of(
+        create("GET", "/jobs", this::listJobs, "owner", "state", "limit"),
+        create("POST", "/jobs", this::submitJob),
+        create("GET", "/jobs/{id}", this::getJob, "wait_millis"),
+        create("DELETE", "/jobs/{id}", this::deleteJob),
+        create("POST", "/jobs/{id}/cancel", this::cancelJob));
+  }
+
+  private void listJobs(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.query();
+    List<JobView> jobs =
+        service.listJobs(
+            query.findString("owner"),
+            query.findEnum("state", JobState.class),
+            (int) query.getLong("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT));
+    exchange.sendList("jobs", jobs, JobJson::encodeListedJob);
+  }
+
+  private void submitJob(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readBody().allowOnly("snapshot", "options", "request_id");
+    JobView job =
+        service.submitJob(
+            exchange.getCaller(),
+            body.getString("snapshot"),
+            JobJson.decodeOptions(body.getObject("options")),
+            body.findString("request_id"));
+    exchange.sendJson(JobJson.encodeJob(job));
+  }
+
+  private void getJob(Exchange exchange) throws IOException {
+    long waitMillis = exchange.query().getLong("wait_millis", 0, MAX_WAIT_MILLIS, 0);
+    JobView job =
+        waitMillis == 0
+            ? service.getJob(exchange.pathVariable())
+            : service.waitForJob(exchange.pathVariable(), Duration.ofMillis(waitMillis));
+    exchange.sendJson(JobJson.encodeJob(job));
+  }
+
+  private void deleteJob(Exchange exchange) {
+    service.deleteJob(exchange.getCaller(), exchange.pathVariable());
+    exchange.sendNoContent();
+  }
+
+  private void cancelJob(Exchange exchange) throws IOException {
+    exchange.sendJson(
+        JobJson.encodeJob(service.cancelJob(exchange.getCaller(), exchange.pathVariable())));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keymine.server.http;
+
+import static dev.keymine.server.http.Route.create;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.SnapshotView;
+import dev.keymine.server.json.ExplanationJson;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.json.NullSemantics;
+import dev.keymine.server.json.SnapshotJson;
+import java.io.IOException;
+import java.util.List;
+
+/** Creates, reads and deletes snapshots, and explains a key or a dependency on one. */
+record SnapshotRoutes(ClusterService service) {
+  List<Route> listRoutes() {
+    return List.of(
+        create("GET", "/snapshots", this::listSnapshots),
+        create("POST", "/snapshots", this::createSnapshot),
+        create("GET", "/snapshots/{name}", this::getSnapshot),
+        create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
+        create("POST", "/snapshots/{name}/explain", this::explainItem));
+  }
+
+  private void listSnapshots(Exchange exchange) throws IOException {
+    exchange.sendList("snapshots", service.listSnapshots(), SnapshotJson::encodeListedSnapshot);
+  }
+
+  private void createSnapshot(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readBody();
+    SnapshotView snapshot =
+        service.createSnapshot(
+            exchange.getCaller(),
+            SnapshotJson.decodeDefinition(body),
+            body.getStrings("readers"),
+            body.findString("request_id"));
+    exchange.sendJson(SnapshotJson.encodeSnapshot(snapshot));
+  }
+
+  private void getSnapshot(Exchange exchange) throws IOException {
+    exchange.sendJson(SnapshotJson.encodeSnapshot(service.getSnapshot(exchange.pathVariable())));
+  }
+
+  private void deleteSnapshot(Exchange exchange) {
+    String name = exchange.pathVariable();
+    String expectedId = exchange.query().findString("id");
+    if (expectedId != null && !service.getSnapshot(name).snapshot().id().equals(expectedId)) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not have the id " + expectedId);
+    }
+    service.deleteSnapshot(exchange.getCaller(), name);
+    exchange.sendNoContent();
+  }
+
+  private void explainItem(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readBody().allowOnly("lhs", "rhs", "nulls");
+    if (!body.hasValue("lhs")) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "'lhs' must be an array of strings");
+    }
+    Explanation explanation =
+        service.explain(
+            exchange.getCaller(),
+            exchange.pathVariable(),
+            body.getStrings("lhs"),
+            body.findString("rhs"),
+            NullSemantics.isDistinct(body));
+    exchange.sendJson(ExplanationJson.encodeExplanation(explanation));
+  }
+}

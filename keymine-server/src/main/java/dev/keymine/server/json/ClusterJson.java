@@ -1,0 +1,51 @@
+package dev.keymine.server.json;
+
+import dev.keymine.server.coordinator.CoordinatorView;
+import dev.keymine.server.coordinator.NodeStatus;
+import dev.keymine.server.coordinator.User;
+import dev.keymine.server.coordinator.WorkerView;
+
+/** The JSON form of nodes and users. */
+public final class ClusterJson {
+  private ClusterJson() {}
+
+  public static JsonObject encodeNodeStatus(NodeStatus status) {
+    return new JsonObject()
+        .set("id", status.id())
+        .set("leader", status.leader())
+        .set("ready", status.ready())
+        .set("leader_url", status.leaderUrl());
+  }
+
+  public static JsonObject encodeWorker(WorkerView worker) {
+    return new JsonObject()
+        .set("id", worker.id())
+        .set("address", worker.address())
+        .set("alive", worker.alive())
+        .set("draining", worker.draining())
+        .set("thread_count", worker.threadCount())
+        .set("memory_bytes", worker.memoryBytes())
+        .set("reserved_memory_bytes", worker.reservedMemoryBytes())
+        .set("driver_count", worker.driverCount());
+  }
+
+  public static JsonObject encodeCoordinator(CoordinatorView coordinator) {
+    return new JsonObject()
+        .set("id", coordinator.id())
+        .set("url", coordinator.apiUrl())
+        .set("leader", coordinator.leader());
+  }
+
+  public static JsonObject encodeUser(User user) {
+    return new JsonObject()
+        .set("name", user.name())
+        .set("admin", user.admin())
+        .set("high_priority", user.highPriority());
+  }
+
+  public static User decodeUser(JsonObject user) {
+    user.allowOnly("name", "admin", "high_priority");
+    return new User(
+        user.getString("name"), user.getBoolean("admin"), user.getBoolean("high_priority"));
+  }
+}
