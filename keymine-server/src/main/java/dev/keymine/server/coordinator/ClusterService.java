@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * The operations that users have on a cluster, with their authorization. Methods block, and are
  * linearizable unless they say otherwise.
  *
- * <p>On a coordinator that is not the leader, all methods but {@link #getNodeStatus} and {@link
- * #getMetrics} throw {@link LeaderRedirectException}. Other failures are {@code KeymineException}s.
- * After {@code UNAVAILABLE} a change may or may not have been made.
+ * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
+ * #getNodeStatus} and {@link #getMetrics} throw {@link LeaderRedirectException}. Other failures are
+ * {@code KeymineException}s. After {@code UNAVAILABLE} a change may or may not have been made.
  */
 public interface ClusterService {
   /** Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. */
   User authenticate(String token);
+
+  /** Like {@link #authenticate}, on this coordinator's own replica, which may be out of date. */
+  User authenticateLocally(String token);
 
   /** Adds {@code user} and returns the new token, of which only a hash is stored. Admins only. */
   String addUser(User caller, User user);
@@ -27,6 +30,15 @@ public interface ClusterService {
 
   /** Admins only. */
   List<User> listUsers(User caller);
+
+  /**
+   * Scans the shards and stores the manifest, which can take minutes. A repeated {@code requestId}
+   * joins the scan in progress or returns the stored snapshot.
+   *
+   * @param readers who may read row values, beside the caller and admins; {@code *} is every user
+   */
+  SnapshotView createSnapshot(
+      User caller, SnapshotDefinition definition, List<String> readers, @Nullable String requestId);
 
   SnapshotView getSnapshot(String name);
 
