@@ -3,6 +3,7 @@ package dev.keymine.cli;
 import dev.keymine.cli.admin.UserCommand;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.cli.job.JobCommand;
+import dev.keymine.cli.result.ResultCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -78,6 +79,7 @@ public final class Main {
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());
     subcommands.put("job", () -> new JobCommand());
+    subcommands.put("result", () -> new ResultCommand());
     subcommands.put("user", () -> new UserCommand());
     subcommands.put("completion", () -> new CompletionCommand());
     return subcommands;

@@ -44,6 +44,11 @@ public enum ResultFormat {
     return mediaType + "; charset=utf-8";
   }
 
+  /** Returns whether the format lists every item, and not only the top-ranked ones. */
+  public boolean listsItems() {
+    return this == CANONICAL || this == JSONL || this == CSV;
+  }
+
   public String getFileExtension() {
     return fileExtension;
   }

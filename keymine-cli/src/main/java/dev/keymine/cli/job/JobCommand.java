@@ -9,6 +9,9 @@ import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.result.DiffOptions;
+import dev.keymine.cli.result.QueryOptions;
+import dev.keymine.cli.result.RemoteResult;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;
 import dev.keymine.server.coordinator.JobState;
@@ -29,6 +32,8 @@ import picocli.CommandLine.Parameters;
       JobCommand.Submit.class,
       JobCommand.Status.class,
       JobCommand.Wait.class,
+      JobCommand.Result.class,
+      JobCommand.Diff.class,
       JobCommand.ListJobs.class,
       JobCommand.Cancel.class,
       JobCommand.Delete.class
@@ -108,6 +113,56 @@ public final class JobCommand {
     protected int execute(ApiClient client) {
       return waitForJob(
           client, new RemoteJobs(client).getJob(jobId), clientOptions, getEnvironment());
+    }
+  }
+
+  @Command(
+      name = "result",
+      description = "Print the result of a complete or partial job. Exits as 'job wait' does.",
+      sortOptions = false,
+      footerHeading = "%nExamples:%n",
+      footer = {
+        "  keymine job result \"$id\"",
+        "  keymine job result \"$id\" --rhs city --level 1-2",
+        "  keymine job result \"$id\" --format csv --kind key > keys.csv",
+        "  keymine job result \"$id\" --output shipments.kmr"
+      })
+  static final class Result extends SingleJobCommand {
+    @Mixin final QueryOptions query = new QueryOptions();
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      JsonObject job = new RemoteJobs(client).getJob(jobId);
+      JobState state = job.getEnum("state", JobState.QUEUED);
+      if (state == JobState.COMPLETE || state == JobState.PARTIAL) {
+        query.printResult(
+            new RemoteResult(client, jobId), job.getString("snapshot"), getEnvironment());
+      }
+      return new JobReporter(getEnvironment()).reportOutcome(job);
+    }
+  }
+
+  @Command(
+      name = "diff",
+      description = {"Compare the results of two jobs.", DiffOptions.EXIT_STATUS_HELP},
+      footerHeading = "%nExample:%n",
+      footer = "  keymine job diff \"$yesterday\" \"$today\" --fail-on lost")
+  static final class Diff extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "BEFORE", description = "The id of the earlier job.")
+    String beforeId = "";
+
+    @Parameters(index = "1", paramLabel = "AFTER", description = "The id of the later job.")
+    String afterId = "";
+
+    @Mixin final DiffOptions options = new DiffOptions();
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      ApiRequest request =
+          ApiRequest.create("GET", "jobs", afterId, "diff")
+              .withParameter("before", beforeId)
+              .withParameter("limit", options.getLimit());
+      return options.printDiff(client.send(request), getEnvironment());
     }
   }
 

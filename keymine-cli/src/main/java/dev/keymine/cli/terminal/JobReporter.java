@@ -61,7 +61,7 @@ public final class JobReporter implements AutoCloseable {
     }
   }
 
-  /** Says why a final job is not complete, and returns the exit status for it. */
+  /** Says why a job is not complete, and returns the exit status for it. */
   public synchronized int reportOutcome(JsonObject job) {
     eraseLine();
     String subject = "Job " + job.getString("id");
@@ -86,7 +86,7 @@ public final class JobReporter implements AutoCloseable {
         return ExitStatus.fromErrorCode(job.getEnum("reason", ErrorCode.INTERNAL));
       }
       default -> {
-        environment.printMessage(subject + " is " + job.getString("state"));
+        environment.printMessage(subject + " is " + job.getString("state") + " and has no result");
         return ExitStatus.FAILURE;
       }
     }

@@ -69,8 +69,11 @@ public final class JobText {
   }
 
   static String formatLevels(JsonObject status) {
-    int levelCount = status.getList("levels_checked").size();
-    return levelCount == 0 ? "none" : levelCount == 1 ? "0" : "0-" + (levelCount - 1);
+    return formatLevels(status.getList("levels_checked").size() - 1);
+  }
+
+  public static String formatLevels(int checkedLevel) {
+    return checkedLevel < 0 ? "none" : checkedLevel == 0 ? "0" : "0-" + checkedLevel;
   }
 
   static String formatShards(List<String> shardIds) {

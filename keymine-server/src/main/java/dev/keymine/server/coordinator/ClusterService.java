@@ -2,6 +2,7 @@ package dev.keymine.server.coordinator;
 
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

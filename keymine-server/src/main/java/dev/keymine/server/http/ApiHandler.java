@@ -47,6 +47,7 @@ final class ApiHandler extends Handler.Abstract {
     routes.addAll(new MonitoringRoutes(service, metrics).listRoutes());
     routes.addAll(new SnapshotRoutes(service).listRoutes());
     routes.addAll(new JobRoutes(service).listRoutes());
+    routes.addAll(new ResultRoutes(service).listRoutes());
     routes.addAll(new AdministrationRoutes(service).listRoutes());
   }
 

@@ -153,6 +153,85 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/result:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Stream the result of a complete or partial job; 409 in any other state
+      parameters:
+        - name: format
+          in: query
+          description: Only canonical, jsonl and csv take a filter
+          schema: {enum: [summary, canonical, jsonl, csv, sql, dbt, decomposition], default: summary}
+        - {name: table, in: query, description: "The table that exports name; default: the snapshot", schema: {type: string}}
+        - {$ref: "#/components/parameters/Top"}
+        - {$ref: "#/components/parameters/Kind"}
+        - {$ref: "#/components/parameters/MinLevel"}
+        - {$ref: "#/components/parameters/MaxLevel"}
+        - {$ref: "#/components/parameters/Column"}
+        - {$ref: "#/components/parameters/Lhs"}
+        - {$ref: "#/components/parameters/Rhs"}
+      responses:
+        "200":
+          description: Chunked. After a failure the connection is closed without the final chunk.
+          headers:
+            Keymine-Job-State: {schema: {enum: [complete, partial]}}
+          content:
+            text/plain: {}
+            text/csv: {}
+            application/x-ndjson: {}
+            application/sql: {}
+            application/yaml: {}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/file:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Download the whole result in the binary form that `keymine result` reads
+      responses:
+        "200":
+          description: Chunked, as the result is
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/items:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Get a page of the items, by level and with keys first within a level
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+        - {$ref: "#/components/parameters/Kind"}
+        - {$ref: "#/components/parameters/MinLevel"}
+        - {$ref: "#/components/parameters/MaxLevel"}
+        - {$ref: "#/components/parameters/Column"}
+        - {$ref: "#/components/parameters/Lhs"}
+        - {$ref: "#/components/parameters/Rhs"}
+      responses:
+        "200":
+          description: The page
+          content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/summary:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Get the top-ranked keys and dependencies
+      parameters:
+        - {$ref: "#/components/parameters/Top"}
+      responses:
+        "200":
+          description: The summary
+          content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/diff:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      summary: Compare an earlier job's result with this job's
+      parameters:
+        - {name: before, in: query, required: true, description: The id of the earlier job, schema: {type: string}}
+        - {name: limit, in: query, description: Items per category, schema: {type: integer, minimum: 0, maximum: 10000, default: 20}}
+      responses:
+        "200":
+          description: The difference
+          content: {application/json: {schema: {$ref: "#/components/schemas/Diff"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/workers:
     get:
       summary: List the registered workers
@@ -252,6 +331,13 @@ components:
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    Top: {name: top, in: query, description: Top-ranked items; 0 is the format's default, schema: {type: integer, minimum: 0, maximum: 1000}}
+    Kind: {name: kind, in: query, schema: {enum: [key, fd]}}
+    MinLevel: {name: min_level, in: query, description: The smallest LHS size, schema: {type: integer, minimum: 0}}
+    MaxLevel: {name: max_level, in: query, description: The largest LHS size, schema: {type: integer, minimum: 0}}
+    Column: {name: column, in: query, description: Repeatable; each must occur on either side, schema: {$ref: "#/components/schemas/Names"}}
+    Lhs: {name: lhs, in: query, description: Repeatable; each must occur in the LHS, schema: {$ref: "#/components/schemas/Names"}}
+    Rhs: {name: rhs, in: query, schema: {type: string}}
   responses:
     Error:
       description: A refusal or a failure. After 503 a change may or may not have been made.
@@ -458,6 +544,77 @@ components:
                   cpu_seconds: {type: number}
                   peak_memory_bytes: {type: integer}
                   shuffled_bytes: {type: integer}
+    Item:
+      type: object
+      additionalProperties: false
+      properties:
+        kind: {enum: [key, fd]}
+        lhs: {$ref: "#/components/schemas/Names"}
+        rhs: {type: [string, "null"]}
+    Page:
+      type: object
+      additionalProperties: false
+      properties:
+        total_count: {type: integer}
+        offset: {type: integer}
+        items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+    Summary:
+      type: object
+      additionalProperties: false
+      properties:
+        row_count: {type: integer}
+        column_count: {type: integer}
+        complete: {type: boolean}
+        checked_level: {type: integer}
+        keys_only: {type: boolean}
+        nulls_distinct: {type: boolean}
+        key_count: {type: integer}
+        dependency_count: {type: integer}
+        keys: {type: array, items: {$ref: "#/components/schemas/RankedKey"}}
+        constant_columns: {$ref: "#/components/schemas/Names"}
+        equivalent_columns: {type: array, items: {$ref: "#/components/schemas/Names"}}
+        dependencies: {type: array, items: {$ref: "#/components/schemas/DependencyGroup"}}
+    RankedKey:
+      type: object
+      additionalProperties: false
+      properties:
+        columns: {$ref: "#/components/schemas/Names"}
+        nullable_columns: {$ref: "#/components/schemas/Names"}
+        average_bytes: {type: number}
+    DependencyGroup:
+      type: object
+      description: Redundancy is rows minus distinct LHS values; both are estimates unless exact
+      additionalProperties: false
+      properties:
+        lhs: {$ref: "#/components/schemas/Names"}
+        rhs: {$ref: "#/components/schemas/Names"}
+        other_rhs: {$ref: "#/components/schemas/Names"}
+        distinct_count: {type: integer}
+        redundancy: {type: integer}
+        exact: {type: boolean}
+    Change:
+      type: object
+      additionalProperties: false
+      properties:
+        key_count: {type: integer}
+        dependency_count: {type: integer}
+        items: {type: array, items: {$ref: "#/components/schemas/Item"}}
+    Diff:
+      type: object
+      additionalProperties: false
+      properties:
+        removed_columns: {$ref: "#/components/schemas/Names"}
+        added_columns: {$ref: "#/components/schemas/Names"}
+        unchanged_count: {type: integer}
+        lost: {$ref: "#/components/schemas/Change"}
+        gained: {$ref: "#/components/schemas/Change"}
+        no_longer_minimal: {$ref: "#/components/schemas/Change"}
+        newly_minimal: {$ref: "#/components/schemas/Change"}
+        undecided_before: {$ref: "#/components/schemas/Change"}
+        undecided_after: {$ref: "#/components/schemas/Change"}
+        has_changes: {type: boolean}
+        has_lost_items: {type: boolean}
+        text: {type: string, description: What `job diff` prints}
     Explanation:
       type: object
       additionalProperties: false

@@ -1,0 +1,86 @@
+package dev.keymine.cli.result;
+
+import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.terminal.TextTable;
+import dev.keymine.report.ItemFilter;
+import dev.keymine.report.ResultItem;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that read a stored result: format, filters and paging. */
+public final class QueryOptions {
+  private static final int DEFAULT_LIMIT = 100;
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+  @Mixin private final FilterOptions filterOptions = new FilterOptions();
+
+  @Option(names = "--offset", paramLabel = "N", description = "List a page that skips N items.")
+  private @Nullable Long offset;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "List a page of N items, smallest first. Default: 100, if there is a filter.")
+  private @Nullable Integer limit;
+
+  @Option(names = "--json", description = "Print the summary or the page as one JSON object.")
+  private boolean json;
+
+  public void printResult(
+      ResultSource result, String defaultTableName, ProcessEnvironment environment)
+      throws IOException {
+    ItemFilter filter = filterOptions.toItemFilter();
+    boolean paged = offset != null || limit != null;
+    OptionChecks.require(
+        !(output.hasFormat() && (paged || json)),
+        "--format prints the whole result, so it excludes --offset, --limit and --json");
+    output.checkOptions();
+    output.saveResult(result);
+    if (!output.hasFormat() && (paged || !filter.equals(ItemFilter.ALL))) {
+      printPage(
+          result.readPage(
+              filter,
+              Objects.requireNonNullElse(offset, 0L),
+              Objects.requireNonNullElse(limit, DEFAULT_LIMIT)),
+          environment);
+    } else if (json) {
+      environment.printLine(result.readSummary(output.getTop()).format());
+    } else {
+      output.printResult(result, defaultTableName, filter, environment);
+    }
+  }
+
+  private void printPage(JsonObject page, ProcessEnvironment environment) throws IOException {
+    if (json) {
+      environment.printLine(page.format());
+      return;
+    }
+    List<String> lines =
+        page.getObjects("items").stream()
+            .map(item ->
+                new ResultItem(
+                        item.getString("kind"), item.getStrings("lhs"), item.findString("rhs"))
+                    .formatText())
+            .toList();
+    long totalCount = page.getLong("total_count");
+    if (!lines.isEmpty()) {
+      environment.printLine(String.join("\n", lines));
+    }
+    if (lines.isEmpty() || lines.size() < totalCount) {
+      long nextOffset = page.getLong("offset") + lines.size();
+      environment.printMessage(
+          "Listed "
+              + lines.size()
+              + " of "
+              + TextTable.formatCount(totalCount)
+              + " matching items"
+              + (nextOffset < totalCount ? "; next page: --offset " + nextOffset : ""));
+    }
+  }
+}
