@@ -56,7 +56,7 @@ public final class JobOptionsMixin {
   private @Nullable Integer reducerCount;
 
   public JobOptions toJobOptions() {
-    List<String> selected = ColumnNames.parseLists(columns == null ? List.of() : columns);
+    List<String> selected = ColumnLists.parseLists(columns == null ? List.of() : columns);
     if (columns != null && selected.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "--columns names no column");
     }
@@ -64,7 +64,7 @@ public final class JobOptionsMixin {
         OptionChecks.getAtLeast("--max-lhs", maxLhs, 0, -1),
         timeout == null ? 0 : timeout.toMillis(),
         selected,
-        ColumnNames.parseLists(excludedColumns),
+        ColumnLists.parseLists(excludedColumns),
         keysOnly,
         nulls == NullSemantics.DISTINCT,
         priority,

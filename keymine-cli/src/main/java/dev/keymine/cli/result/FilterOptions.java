@@ -1,9 +1,9 @@
 package dev.keymine.cli.result;
 
+import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.report.ItemFilter;
 import dev.keymine.report.ItemKind;
-import dev.keymine.storage.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +44,8 @@ public final class FilterOptions {
         kind,
         Integer.parseInt(dash < 0 ? levels : levels.substring(0, dash)),
         levels.endsWith("-") ? Integer.MAX_VALUE : Integer.parseInt(levels.substring(dash + 1)),
-        ColumnNames.parseLists(columns),
-        ColumnNames.parseLists(lhsColumns),
+        ColumnLists.parseLists(columns),
+        ColumnLists.parseLists(lhsColumns),
         rhsColumn);
   }
 }

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Lists of column names on the command line: separated by commas, and quoted as in CSV. */
-public final class ColumnNames {
-  private ColumnNames() {}
+public final class ColumnLists {
+  private ColumnLists() {}
 
   /** Parses the values of a repeatable option. An empty value contributes no name. */
   public static List<String> parseLists(List<String> lists) {
