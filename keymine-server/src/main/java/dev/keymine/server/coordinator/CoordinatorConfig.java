@@ -1,23 +1,48 @@
 package dev.keymine.server.coordinator;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.network.TransportConfig;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of a coordinator process.
+ * The settings of a coordinator process. Its id is that of {@code transport}.
  *
- * @param bindHost the interface on which the ports of this coordinator's member are opened
  * @param members every coordinator of the cluster, this one included
  */
 public record CoordinatorConfig(
-    String id, Path stateDirectory, String bindHost, List<Member> members) {
+    TransportConfig transport,
+    Path stateDirectory,
+    InetSocketAddress apiBindAddress,
+    List<Member> members) {
   /**
    * The addresses of one coordinator.
    *
    * @param nodeAddress for requests from workers and other coordinators
-   * @param apiUrl the base URL of its HTTP API
+   * @param apiUrl the base URL of its HTTP API; its scheme selects HTTP or HTTPS
    */
-  public record Member(
-      String id, InetSocketAddress nodeAddress, InetSocketAddress raftAddress, String apiUrl) {}
+  public record Member(String id, InetSocketAddress nodeAddress, String apiUrl) {}
+
+  public CoordinatorConfig {
+    List<String> memberIds = members.stream().map(Member::id).toList();
+    if (!memberIds.contains(transport.nodeId()) || Set.copyOf(memberIds).size() < members.size()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The coordinators %s must be distinct and include '%s'"
+              .formatted(memberIds, transport.nodeId()));
+    }
+  }
+
+  public String getId() {
+    return transport.nodeId();
+  }
+
+  Optional<Member> findMember(@Nullable String memberId) {
+    return members.stream().filter(member -> member.id().equals(memberId)).findFirst();
+  }
 }

@@ -17,4 +17,12 @@ public enum JobState {
       case COMPLETE, PARTIAL, FAILED, CANCELLED -> true;
     };
   }
+
+  /** Defines the transitions. A queued job completes directly from an equal job's result. */
+  boolean allowsTransition(JobState target) {
+    return switch (this) {
+      case QUEUED, RUNNING, HELD -> target != this;
+      case COMPLETE, PARTIAL, FAILED, CANCELLED -> false;
+    };
+  }
 }

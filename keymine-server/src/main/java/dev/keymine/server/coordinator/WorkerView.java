@@ -1,7 +1,7 @@
 package dev.keymine.server.coordinator;
 
 /**
- * A registered worker. The address is empty and the figures are 0 until the leader has heard it.
+ * A registered worker.
  *
  * @param driverCount the jobs whose driver it hosts
  */

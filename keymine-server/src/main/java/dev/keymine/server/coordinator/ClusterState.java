@@ -1,0 +1,271 @@
+package dev.keymine.server.coordinator;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.raft.FileReference;
+import dev.keymine.server.raft.ReplicatedState;
+import dev.keymine.storage.Snapshot;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state machine: a deterministic function of the sequence of {@link Command}s. */
+final class ClusterState implements ReplicatedState {
+  private record Image(
+      long version,
+      List<WorkerRecord> workers,
+      List<UserRecord> users,
+      List<SnapshotRecord> snapshots,
+      List<JobRecord> jobs) {}
+
+  /** The jobs that are not final, in submit order, after {@code version} commands. */
+  record ActiveJobs(long version, List<JobRecord> jobs) {}
+
+  private final Runnable changeListener;
+
+  // All guarded by this.
+  private final Map<String, WorkerRecord> workers = new TreeMap<>();
+  private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
+  private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
+  private JobTable jobs = new JobTable();
+  private long version;
+
+  /** Creates the empty state. {@code changeListener} runs after each command and must not block. */
+  ClusterState(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  @Override
+  public byte[] applyCommand(byte[] entry) {
+    Command.Reply reply = executeCommand(StateCodec.decodeValue(entry, Command.class));
+    changeListener.run();
+    return StateCodec.encodeValue(reply);
+  }
+
+  @Override
+  public void writeSnapshot(OutputStream output) {
+    Image image;
+    synchronized (this) {
+      image =
+          new Image(
+              version,
+              listWorkers(),
+              List.copyOf(usersByTokenHash.values()),
+              List.copyOf(snapshots.values()),
+              jobs.listJobs());
+    }
+    StateCodec.writeValue(image, output);
+  }
+
+  @Override
+  public void readSnapshot(InputStream input) {
+    Image image = StateCodec.readValue(input, Image.class);
+    synchronized (this) {
+      version = image.version();
+      workers.clear();
+      image.workers().forEach(this::putWorker);
+      usersByTokenHash.clear();
+      image.users().forEach(this::addUser);
+      snapshots.clear();
+      image.snapshots().forEach(this::addSnapshot);
+      jobs = new JobTable();
+      image.jobs().forEach(jobs::putJob);
+    }
+  }
+
+  @Override
+  public Set<FileReference> getReferencedFiles() {
+    return readJobs(JobTable::listJobs).stream()
+        .map(JobRecord::result)
+        .filter(Objects::nonNull)
+        .map(StoredResult::file)
+        .collect(Collectors.toSet());
+  }
+
+  /** Applies a {@code query} that does not change the table. */
+  synchronized <T extends @Nullable Object> T readJobs(Function<JobTable, T> query) {
+    return query.apply(jobs);
+  }
+
+  synchronized ActiveJobs getActiveJobs() {
+    return new ActiveJobs(version, jobs.listActiveJobs());
+  }
+
+  /** Returns whether the job became final within {@code timeout}. */
+  synchronized boolean awaitFinalState(String jobId, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!jobs.getJob(jobId).state().isFinal()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw KeymineException.from(e);
+      }
+    }
+    return true;
+  }
+
+  synchronized List<WorkerRecord> listWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  synchronized @Nullable WorkerRegistration findRegistration(String workerId) {
+    WorkerRecord worker = workers.get(workerId);
+    return worker == null ? null : worker.registration();
+  }
+
+  synchronized List<User> listUsers() {
+    return usersByTokenHash.values().stream().map(UserRecord::user).toList();
+  }
+
+  synchronized @Nullable User findUser(String tokenHash) {
+    UserRecord user = usersByTokenHash.get(tokenHash);
+    return user == null ? null : user.user();
+  }
+
+  synchronized List<SnapshotView> listSnapshots() {
+    return snapshots.values().stream().map(SnapshotRecord::view).toList();
+  }
+
+  synchronized SnapshotView getSnapshot(String name) {
+    SnapshotRecord snapshot = snapshots.get(name);
+    if (snapshot == null) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not exist");
+    }
+    return snapshot.view();
+  }
+
+  /** Returns the snapshot of a job, which a final job may have outlived. */
+  synchronized @Nullable Snapshot findSnapshot(JobSubmission job) {
+    SnapshotRecord stored = snapshots.get(job.snapshotName());
+    return stored != null && stored.view().snapshot().id().equals(job.snapshotId())
+        ? stored.view().snapshot()
+        : null;
+  }
+
+  /** Returns the snapshot that the same request created, or throws if another one has the name. */
+  synchronized @Nullable SnapshotView findCreatedSnapshot(String name, String requestDigest) {
+    SnapshotRecord snapshot = snapshots.get(name);
+    if (snapshot != null && !snapshot.requestDigest().equals(requestDigest)) {
+      throw new KeymineException(ErrorCode.CONFLICT, "Snapshot '" + name + "' already exists");
+    }
+    return snapshot == null ? null : snapshot.view();
+  }
+
+  private synchronized Command.Reply executeCommand(Command command) {
+    version++;
+    notifyAll();
+    try {
+      return new Command.Reply(null, changeState(command));
+    } catch (RuntimeException e) {
+      // Every replica fails in the same way. To rethrow would stop them all, again at each restart.
+      KeymineException refusal = KeymineException.from(e);
+      return new Command.Reply(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  private String changeState(Command command) {
+    switch (command) {
+      case Command.RegisterWorker(var registration) -> {
+        WorkerRecord previous = workers.get(registration.getWorkerId());
+        putWorker(new WorkerRecord(registration, previous != null && previous.draining()));
+      }
+      case Command.SetWorkerDraining(var workerId, var draining) ->
+          putWorker(new WorkerRecord(getWorker(workerId).registration(), draining));
+      case Command.RemoveWorker(var workerId) ->
+          workers.remove(getWorker(workerId).registration().getWorkerId());
+      case Command.AddUser(var user) -> addUser(user);
+      case Command.RevokeUser(var userName) -> revokeUser(userName);
+      case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
+      case Command.DeleteSnapshot(var caller, var name) -> {
+        return deleteSnapshot(caller, name);
+      }
+      case Command.SubmitJob(var submission) -> {
+        return submitJob(submission);
+      }
+      case Command.ScheduleDrivers(var withdrawals, var starts, var timeMillis) -> {
+        withdrawals.forEach(withdrawal -> jobs.withdrawDriver(withdrawal, timeMillis));
+        starts.forEach(start -> jobs.startDriver(start.queued(), start.placement()));
+      }
+      case Command.CommitResult(var driver, var result, var timeMillis) ->
+          jobs.commitResult(driver, result, timeMillis);
+      case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
+          jobs.putJob(jobs.getCurrentJob(driver).fail(reason, message, timeMillis));
+      case Command.CancelJob(var caller, var jobId, var timeMillis) ->
+          jobs.cancelJob(caller, jobId, timeMillis);
+      case Command.DeleteJob(var caller, var jobId) -> jobs.deleteJob(caller, jobId);
+    }
+    return "";
+  }
+
+  private WorkerRecord getWorker(String workerId) {
+    WorkerRecord worker = workers.get(workerId);
+    if (worker == null) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "Worker '" + workerId + "' is not registered");
+    }
+    return worker;
+  }
+
+  private void putWorker(WorkerRecord worker) {
+    workers.put(worker.registration().getWorkerId(), worker);
+  }
+
+  private void addUser(UserRecord added) {
+    String name = added.user().name();
+    if (name.equals(User.ADMIN.name())
+        || usersByTokenHash.values().stream().anyMatch(other -> other.user().name().equals(name))) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "User '" + name + "' already exists; revoke it to replace its token");
+    }
+    usersByTokenHash.put(added.tokenHash(), added);
+  }
+
+  private void revokeUser(String name) {
+    if (!usersByTokenHash.values().removeIf(user -> user.user().name().equals(name))) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
+    }
+  }
+
+  private void addSnapshot(SnapshotRecord snapshot) {
+    String name = snapshot.view().snapshot().name();
+    if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
+      snapshots.put(name, snapshot);
+    }
+  }
+
+  private String deleteSnapshot(User caller, String name) {
+    SnapshotView view = getSnapshot(name);
+    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
+    for (JobRecord job : jobs.listActiveJobs()) {
+      if (job.submission().snapshotName().equals(name)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT, "Snapshot '%s' is in use by job %s".formatted(name, job.getId()));
+      }
+    }
+    snapshots.remove(name);
+    return view.snapshot().id();
+  }
+
+  private String submitJob(JobSubmission submission) {
+    if (findSnapshot(submission) == null) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "Snapshot '" + submission.snapshotName() + "' has been deleted");
+    }
+    return jobs.submitJob(submission);
+  }
+}

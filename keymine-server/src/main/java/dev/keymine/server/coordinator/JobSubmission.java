@@ -1,0 +1,69 @@
+package dev.keymine.server.coordinator;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.storage.Snapshot;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable part of a job.
+ *
+ * @param resultKey equal for two jobs whose finished searches have the same result
+ */
+record JobSubmission(
+    String id,
+    String owner,
+    @Nullable String requestId,
+    String snapshotName,
+    String snapshotId,
+    JobOptions options,
+    int selectedColumnCount,
+    String resultKey,
+    long submitTimeMillis) {
+  /** Throws {@code INVALID_ARGUMENT} if {@code options} do not fit {@code snapshot}. */
+  static JobSubmission create(
+      String id,
+      String owner,
+      @Nullable String requestId,
+      Snapshot snapshot,
+      JobOptions options,
+      long submitTimeMillis) {
+    if (options.maxLhs() < -1 || options.timeoutMillis() < 0 || options.reducerCount() < 0) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Job options must not be negative: maxLhs=%d, timeoutMillis=%d, reducerCount=%d"
+              .formatted(options.maxLhs(), options.timeoutMillis(), options.reducerCount()));
+    }
+    int[] columns = options.selectColumns(snapshot.schema());
+    BitSet columnSet = new BitSet();
+    Arrays.stream(columns).forEach(columnSet::set);
+    String resultKey =
+        String.join(
+            "/",
+            snapshot.id(),
+            Arrays.toString(columnSet.toLongArray()),
+            Integer.toString(options.maxLhs() >= columns.length ? -1 : options.maxLhs()),
+            Boolean.toString(options.keysOnly()),
+            Boolean.toString(options.nullsDistinct()));
+    return new JobSubmission(
+        id,
+        owner,
+        requestId,
+        snapshot.name(),
+        snapshot.id(),
+        options,
+        columns.length,
+        resultKey,
+        submitTimeMillis);
+  }
+
+  /** Returns the rest of the timeout, which is negative once it has passed. */
+  long getRemainingMillis(long nowMillis) {
+    return options.timeoutMillis() == 0
+        ? Long.MAX_VALUE
+        : options.timeoutMillis() - Math.max(0, nowMillis - submitTimeMillis);
+  }
+}

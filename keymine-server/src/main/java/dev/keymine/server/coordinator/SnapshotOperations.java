@@ -1,0 +1,201 @@
+package dev.keymine.server.coordinator;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.DropSnapshot;
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.storage.Snapshot;
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's operations on snapshots that involve workers: create, delete and explain. */
+final class SnapshotOperations {
+  private static final int MAX_READER_COUNT = 1_000;
+  private static final System.Logger LOGGER = System.getLogger(SnapshotOperations.class.getName());
+
+  private record Creation(String requestDigest, Future<SnapshotView> outcome) {}
+
+  private final ClusterState state;
+  private final TermLog log;
+  private final Transport transport;
+  private final WorkerDirectory directory;
+  private final UserConcurrencyLimit creationLimit =
+      new UserConcurrencyLimit("snapshot creations", 64);
+  private final UserConcurrencyLimit explainLimit =
+      new UserConcurrencyLimit("explain requests", 16);
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  // Guarded by this.
+  private final Map<String, Creation> creationsByName = new HashMap<>();
+
+  SnapshotOperations(
+      ClusterState state, TermLog log, Transport transport, WorkerDirectory directory) {
+    this.state = state;
+    this.log = log;
+    this.transport = transport;
+    this.directory = directory;
+  }
+
+  /** The scan runs on its own thread, so that a client that reconnects can join it again. */
+  SnapshotView createSnapshot(
+      User caller,
+      SnapshotDefinition definition,
+      List<String> readers,
+      @Nullable String requestId) {
+    Identifiers.checkName("snapshot", definition.name());
+    Identifiers.checkRequestId(requestId);
+    checkReaders(readers);
+    List<Object> request =
+        List.of(
+            caller.name(),
+            requestId == null ? Identifiers.generateToken() : requestId,
+            definition,
+            readers);
+    String requestDigest = Identifiers.computeDigest(StateCodec.encodeValue(request));
+    try {
+      return joinCreation(caller, definition, readers, requestDigest).get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } catch (ExecutionException e) {
+      throw executor.isShutdown() ? createLeadershipLoss() : KeymineException.from(e);
+    }
+  }
+
+  /** A worker that misses the request evicts the shards later, under its disk budget. */
+  void deleteSnapshot(User caller, String name) {
+    String snapshotId = log.submitCommand(new Command.DeleteSnapshot(caller, name));
+    for (WorkerRecord worker : state.listWorkers()) {
+      var _ = transport.send(worker.registration().getWorkerId(), new DropSnapshot(snapshotId));
+    }
+    LOGGER.log(Level.INFO, "snapshot=%s deleted by %s".formatted(name, caller.name()));
+  }
+
+  Explanation explain(
+      User caller, SnapshotView view, List<String> lhs, @Nullable String rhs, boolean distinct) {
+    JobTag tag =
+        new JobTag(
+            "explain-" + Identifiers.generateId(), 1, caller.name(), JobOptions.Priority.NORMAL);
+    ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
+    Explanation found =
+        explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
+    if (Permissions.allowsRowAccess(caller, view)) {
+      return found;
+    }
+    return new Explanation(
+        found.holds(),
+        found.rowCount(),
+        found.violatingGroupCount(),
+        found.removalRowCount(),
+        found.witness().stream()
+            .map(row -> new Explanation.Row(row.shard(), row.row(), Map.of()))
+            .toList());
+  }
+
+  /** Interrupts the scans. Their clients repeat the request at the next leader. */
+  synchronized void cancelCreations() {
+    executor.shutdownNow();
+  }
+
+  private synchronized Future<SnapshotView> joinCreation(
+      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    String name = definition.name();
+    SnapshotView existing = state.findCreatedSnapshot(name, requestDigest);
+    if (existing != null) {
+      return CompletableFuture.completedFuture(existing);
+    }
+    if (executor.isShutdown()) {
+      throw createLeadershipLoss();
+    }
+    Creation creation = creationsByName.get(name);
+    if (creation == null) {
+      Callable<SnapshotView> task =
+          () -> {
+            try {
+              return creationLimit.runLimited(
+                  caller, () -> buildSnapshot(caller, definition, readers, requestDigest));
+            } finally {
+              removeCreation(name);
+            }
+          };
+      creation = new Creation(requestDigest, executor.submit(task));
+      creationsByName.put(name, creation);
+    } else if (!creation.requestDigest().equals(requestDigest)) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "Another request is creating snapshot '" + name + "'");
+    }
+    return creation.outcome();
+  }
+
+  private synchronized void removeCreation(String name) {
+    creationsByName.remove(name);
+  }
+
+  private SnapshotView buildSnapshot(
+      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    // The scan is the first part of the nightly job, so it has the highest priority of its user.
+    JobTag tag =
+        new JobTag(
+            "snapshot-" + Identifiers.generateId(),
+            1,
+            caller.name(),
+            Permissions.allowsHighPriority(caller)
+                ? JobOptions.Priority.HIGH
+                : JobOptions.Priority.NORMAL);
+    List<String> workerIds =
+        state.listWorkers().stream().map(worker -> worker.registration().getWorkerId()).toList();
+    Snapshot snapshot = SnapshotBuilder.build(transport, workerIds, tag, definition);
+    SnapshotView view =
+        new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
+    log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));
+    LOGGER.log(
+        Level.INFO,
+        "snapshot=%s created by %s with %d shards"
+            .formatted(snapshot.name(), caller.name(), snapshot.shards().size()));
+    return state.getSnapshot(snapshot.name());
+  }
+
+  private String selectWorker(SnapshotView view) {
+    List<String> workerIds = List.copyOf(directory.findShardWorkers(view.snapshot()));
+    if (!workerIds.isEmpty()) {
+      return workerIds.get(ThreadLocalRandom.current().nextInt(workerIds.size()));
+    }
+    List<String> shardIds = directory.listUnreachableShards(view.snapshot());
+    throw shardIds.isEmpty()
+        ? new KeymineException(ErrorCode.UNAVAILABLE, "The workers have not reached the leader yet")
+        : new KeymineException(
+            ErrorCode.SHARD_UNAVAILABLE, "No live worker has shards " + shardIds);
+  }
+
+  private static void checkReaders(List<String> readers) {
+    if (readers.size() > MAX_READER_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A snapshot has at most %d readers, not %d".formatted(MAX_READER_COUNT, readers.size()));
+    }
+    readers.stream()
+        .filter(reader -> !reader.equals(Permissions.EVERY_USER))
+        .forEach(reader -> Identifiers.checkName("user", reader));
+  }
+
+  private static KeymineException createLeadershipLoss() {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE, "The leader changed while the snapshot was created; retry");
+  }
+}

@@ -1,0 +1,66 @@
+package dev.keymine.server.coordinator;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/** The format of log entries and state snapshots: a version byte, then the records as JSON. */
+final class StateCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .visibility(PropertyAccessor.ALL, Visibility.NONE)
+          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
+          .registerSubtypes(Command.class.getPermittedSubclasses())
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .build();
+
+  private StateCodec() {}
+
+  static void writeValue(Object value, OutputStream output) {
+    try {
+      output.write(FORMAT_VERSION);
+      MAPPER.writeValue(output, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static <T> T readValue(InputStream input, Class<T> type) {
+    try {
+      int version = input.read();
+      if (version != FORMAT_VERSION) {
+        throw new KeymineException(
+            ErrorCode.INTERNAL,
+            "The coordinator state has formatVersion=%d, but this release reads %d"
+                .formatted(version, FORMAT_VERSION));
+      }
+      return MAPPER.readValue(input, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static byte[] encodeValue(Object value) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writeValue(value, output);
+    return output.toByteArray();
+  }
+
+  static <T> T decodeValue(byte[] bytes, Class<T> type) {
+    return readValue(new ByteArrayInputStream(bytes), type);
+  }
+}

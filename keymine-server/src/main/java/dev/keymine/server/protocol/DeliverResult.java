@@ -1,0 +1,12 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+
+/**
+ * Asks the leader to store and commit the result file of {@code driver}. The leader fetches the
+ * chunks after the first with {@link ReadResultChunk}.
+ */
+public record DeliverResult(
+    DriverId driver, ResultSummary summary, int chunkCount, byte[] firstChunk)
+    implements Request<Acknowledgement> {}

@@ -1,0 +1,4 @@
+package dev.keymine.server.protocol;
+
+/** One execution of a job. */
+public record DriverId(String jobId, long epoch) {}

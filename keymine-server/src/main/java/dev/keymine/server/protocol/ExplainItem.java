@@ -1,0 +1,13 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.storage.Snapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a worker to check one key ({@code rhs} is null) or dependency on all rows. */
+public record ExplainItem(
+    JobTag tag, Snapshot snapshot, List<String> lhs, @Nullable String rhs, boolean nullsDistinct)
+    implements Request<Explanation> {}

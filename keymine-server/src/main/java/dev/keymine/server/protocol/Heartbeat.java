@@ -1,0 +1,33 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's long poll. The leader replies as soon as the worker's assignments differ from {@code
+ * drivers}, and otherwise after the heartbeat interval.
+ *
+ * @param previousReplyReceived proves that messages pass in both directions; only then does the
+ *     heartbeat count as a sign of life
+ * @param membershipVersion null while the worker has not needed the address of another worker
+ */
+public record Heartbeat(
+    WorkerRegistration registration,
+    boolean previousReplyReceived,
+    @Nullable MembershipVersion membershipVersion,
+    long reservedMemoryBytes,
+    List<Driver> drivers)
+    implements Request<Heartbeat.Reply> {
+  /** A driver that the worker has started. */
+  public record Driver(DriverId id, @Nullable JobProgress progress) {}
+
+  /**
+   * The complete set of drivers that the worker must run.
+   *
+   * @param stateVersion orders the replies of different leaders
+   */
+  public record Reply(
+      long stateVersion, List<DriverId> assignments, @Nullable MembershipDelta membership) {}
+}

@@ -1,0 +1,10 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.engine.transport.Request;
+
+/** Reads a part of the result file that {@code driver} is delivering. */
+public record ReadResultChunk(DriverId driver, int chunkIndex)
+    implements Request<ReadResultChunk.Reply> {
+  /** The bytes of the chunk. */
+  public record Reply(byte[] data) {}
+}

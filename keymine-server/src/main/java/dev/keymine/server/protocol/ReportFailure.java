@@ -1,0 +1,9 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+
+/** Tells the leader that {@code driver} ended without a result. */
+public record ReportFailure(DriverId driver, ErrorCode code, String message)
+    implements Request<Acknowledgement> {}

@@ -1,0 +1,37 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobStatistics;
+import dev.keymine.report.ResultFile;
+import dev.keymine.report.ResultReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a job's status says of its result. See {@link JobOutcome}. */
+public record ResultSummary(
+    @Nullable String partialReason,
+    List<String> unreachableShards,
+    int checkedLevel,
+    long keyCount,
+    long dependencyCount,
+    String checksum,
+    JobStatistics statistics) {
+  /** Writes the result file of {@code outcome} to {@code output}, and returns its summary. */
+  public static ResultSummary writeResult(JobOutcome outcome, OutputStream output) {
+    try (ResultReader reader = ResultFile.write(outcome.result(), output)) {
+      return new ResultSummary(
+          outcome.partialReason(),
+          outcome.unreachableShards(),
+          reader.getCheckedLevel(),
+          reader.getCounts().keyCount(),
+          reader.getCounts().dependencyCount(),
+          reader.getChecksum(),
+          outcome.statistics());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

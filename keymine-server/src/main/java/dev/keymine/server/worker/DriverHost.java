@@ -1,0 +1,180 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.server.protocol.DeliverResult;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.FetchMembership;
+import dev.keymine.server.protocol.FetchSpecification;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.ReadResultChunk;
+import dev.keymine.server.protocol.ReportFailure;
+import dev.keymine.server.protocol.ResultSummary;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the drivers that the leader assigns to this worker, and delivers their outcomes. */
+final class DriverHost implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(DriverHost.class.getName());
+
+  private final BiFunction<JobSpecification, JobListener, JobOutcome> runJob;
+  private final LeaderClient leader;
+  private final MembershipCache membership;
+
+  // Guarded by this. A driver stays until the leader withdraws it, so that it never runs twice.
+  private final Map<DriverId, Driver> drivers = new HashMap<>();
+  private List<Thread> stoppingThreads = List.of();
+
+  DriverHost(
+      BiFunction<JobSpecification, JobListener, JobOutcome> runJob,
+      LeaderClient leader,
+      MembershipCache membership) {
+    this.runJob = runJob;
+    this.leader = leader;
+    this.membership = membership;
+  }
+
+  /** Stops the drivers that {@code assignments} lacks, and starts those that are new. */
+  synchronized void applyAssignments(List<DriverId> assignments, long stateVersion) {
+    List<Thread> stopping = new ArrayList<>(stoppingThreads);
+    stopping.removeIf(thread -> !thread.isAlive());
+    for (Driver driver : List.copyOf(drivers.values())) {
+      // A deposed leader does not know the drivers that its successor has assigned.
+      if (!assignments.contains(driver.id) && stateVersion >= driver.stateVersion) {
+        drivers.remove(driver.id);
+        driver.withdrawn = true;
+        driver.thread.interrupt();
+        stopping.add(driver.thread);
+      }
+    }
+    stoppingThreads = List.copyOf(stopping);
+    for (DriverId id : assignments) {
+      if (!drivers.containsKey(id)) {
+        Driver driver = new Driver(id, stateVersion, stoppingThreads);
+        drivers.put(id, driver);
+        driver.thread.start();
+      }
+    }
+  }
+
+  synchronized List<Heartbeat.Driver> listDrivers() {
+    return drivers.values().stream()
+        .map(driver -> new Heartbeat.Driver(driver.id, driver.progress))
+        .toList();
+  }
+
+  synchronized ReadResultChunk.Reply readResultChunk(ReadResultChunk request) {
+    Driver driver = drivers.get(request.driver());
+    List<byte[]> chunks = driver == null ? List.of() : driver.resultChunks;
+    if (request.chunkIndex() >= chunks.size()) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "%s has no result chunk %d".formatted(request.driver(), request.chunkIndex()));
+    }
+    return new ReadResultChunk.Reply(chunks.get(request.chunkIndex()));
+  }
+
+  @Override
+  public void close() {
+    applyAssignments(List.of(), Long.MAX_VALUE);
+  }
+
+  private final class Driver implements JobListener {
+    final DriverId id;
+    final long stateVersion;
+    final Thread thread;
+    volatile boolean withdrawn;
+    volatile @Nullable JobProgress progress;
+    volatile List<byte[]> resultChunks = List.of();
+
+    Driver(DriverId id, long stateVersion, List<Thread> predecessors) {
+      this.id = id;
+      this.stateVersion = stateVersion;
+      this.thread =
+          Thread.ofVirtual().name("driver-" + id.jobId()).unstarted(() -> run(predecessors));
+    }
+
+    @Override
+    public List<WorkerCapacity> listLiveWorkers() {
+      return membership.listLiveWorkers();
+    }
+
+    @Override
+    public void reportProgress(JobProgress next) {
+      progress = next;
+    }
+
+    private void run(List<Thread> predecessors) {
+      try {
+        // The memory of this driver's slots may still be in use by the drivers that it replaces.
+        for (Thread predecessor : predecessors) {
+          predecessor.join(Duration.ofSeconds(2));
+        }
+        leader.callUntilAnswered(computeResult());
+        logEvent(Level.INFO, "result delivered", null);
+      } catch (InterruptedException | RuntimeException | Error e) {
+        resultChunks = List.of();
+        reportFailure(KeymineException.from(e));
+      } finally {
+        resultChunks = List.of();
+      }
+    }
+
+    /** Only the encoded result outlives this call, however long the delivery takes. */
+    private DeliverResult computeResult() {
+      JobSpecification specification = leader.callUntilAnswered(new FetchSpecification(id));
+      membership.applyChanges(
+          leader.callUntilAnswered(new FetchMembership(membership.subscribe())));
+      logEvent(Level.INFO, "driver started on snapshot " + specification.snapshot().name(), null);
+      JobOutcome outcome = runJob.apply(specification, this);
+      ChunkedOutputStream output = new ChunkedOutputStream();
+      ResultSummary summary = ResultSummary.writeResult(outcome, output);
+      List<byte[]> chunks = output.getChunks();
+      resultChunks = chunks;
+      return new DeliverResult(id, summary, chunks.size(), chunks.getFirst());
+    }
+
+    private void reportFailure(KeymineException failure) {
+      if (withdrawn) {
+        logEvent(Level.DEBUG, "driver withdrawn", null);
+        return;
+      }
+      // Messages of other codes can quote a malformed row, which does not belong in a log.
+      logEvent(
+          Level.WARNING,
+          "driver failed with " + failure.getCode(),
+          failure.getCode() == ErrorCode.INTERNAL ? failure : null);
+      ReportFailure report =
+          new ReportFailure(id, failure.getCode(), String.valueOf(failure.getMessage()));
+      // A stray interrupt must not suppress the report: the job would stay running for good.
+      while (!withdrawn) {
+        var _ = Thread.interrupted();
+        try {
+          leader.call(report);
+          return;
+        } catch (KeymineException e) {
+          if (e.getCode() == ErrorCode.STALE_EPOCH) {
+            return;
+          }
+        }
+        LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+      }
+    }
+
+    private void logEvent(Level level, String event, @Nullable Throwable cause) {
+      LOGGER.log(level, "job=" + id.jobId() + " epoch=" + id.epoch() + ": " + event, cause);
+    }
+  }
+}

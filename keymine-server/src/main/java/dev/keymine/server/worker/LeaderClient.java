@@ -1,0 +1,100 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.server.protocol.ConfirmLeader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a worker's requests to the coordinator that is the leader. */
+final class LeaderClient {
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  private final Transport transport;
+  private final Set<String> coordinatorIds;
+  private volatile @Nullable String leaderId;
+
+  LeaderClient(Transport transport, Set<String> coordinatorIds) {
+    this.transport = transport;
+    this.coordinatorIds = coordinatorIds;
+  }
+
+  /** Sends {@code request} once. Throws {@code UNAVAILABLE} if no leader answers. */
+  <R> R call(Request<R> request) {
+    String target = leaderId;
+    if (target == null) {
+      target = findLeader();
+      leaderId = target;
+    }
+    try {
+      return transport.call(target, request);
+    } catch (KeymineException e) {
+      if (e.getCode() == ErrorCode.UNAVAILABLE) {
+        leaderId = null;
+      }
+      throw e;
+    }
+  }
+
+  /** Repeats {@code request} until a leader has decided on it, or the thread is interrupted. */
+  <R> R callUntilAnswered(Request<R> request) {
+    for (int failureCount = 0; ; failureCount++) {
+      try {
+        return call(request);
+      } catch (KeymineException e) {
+        // CANCELLED without an interrupt of this thread comes from a coordinator that is stopping.
+        if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.CANCELLED) {
+          throw e;
+        }
+      }
+      sleepBeforeRetry(failureCount);
+    }
+  }
+
+  /** The jitter keeps 1,000 workers from asking at the same instant during an election. */
+  static void sleepBeforeRetry(int failureCount) {
+    long limitMillis =
+        Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(failureCount, 8));
+    Futures.sleep(
+        Duration.ofMillis(ThreadLocalRandom.current().nextLong(limitMillis / 2, limitMillis)));
+  }
+
+  /** Asks all coordinators at once, and waits little for one that is silent. */
+  private String findLeader() {
+    List<Callable<String>> attempts = new ArrayList<>();
+    for (String coordinatorId : coordinatorIds) {
+      attempts.add(() -> {
+        transport.call(coordinatorId, new ConfirmLeader());
+        return coordinatorId;
+      });
+    }
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      return executor.invokeAny(attempts, 2, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "None of %s answers as the leader: %s".formatted(coordinatorIds, e.getMessage()),
+          e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } finally {
+      executor.shutdown();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.server.protocol.FetchMembership;
+import dev.keymine.server.protocol.MembershipDelta;
+import dev.keymine.server.protocol.MembershipVersion;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's copy of the leader's directory. It stays empty until the worker needs a peer; from
+ * then on heartbeat replies keep it current.
+ */
+final class MembershipCache {
+  private final Function<FetchMembership, MembershipDelta> fetchChanges;
+  private final ReentrantLock fetchLock = new ReentrantLock();
+
+  // All guarded by this.
+  private final Map<String, MembershipDelta.Entry> entries = new TreeMap<>();
+  private @Nullable MembershipVersion version;
+  private List<WorkerCapacity> liveWorkers = List.of();
+
+  MembershipCache(Function<FetchMembership, MembershipDelta> fetchChanges) {
+    this.fetchChanges = fetchChanges;
+  }
+
+  /** Returns null until the first {@link #refresh}. */
+  synchronized @Nullable MembershipVersion getVersion() {
+    return version;
+  }
+
+  /** Returns the live workers in id order. */
+  synchronized List<WorkerCapacity> listLiveWorkers() {
+    return liveWorkers;
+  }
+
+  /** Asks the leader unless the worker is known to be alive. */
+  @Nullable InetSocketAddress resolveAddress(String workerId) {
+    if (!isAlive(workerId)) {
+      // One fetch serves all the connections that a shuffle opens at once.
+      fetchLock.lock();
+      try {
+        if (!isAlive(workerId)) {
+          refresh();
+        }
+      } finally {
+        fetchLock.unlock();
+      }
+    }
+    MembershipDelta.Entry entry = findEntry(workerId);
+    return entry == null ? null : InetSocketAddress.createUnresolved(entry.host(), entry.port());
+  }
+
+  /** Fetches the latest changes. Without a leader, the cached entries stay in use. */
+  void refresh() {
+    try {
+      applyChanges(fetchChanges.apply(new FetchMembership(subscribe())));
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+    }
+  }
+
+  synchronized void applyChanges(MembershipDelta delta) {
+    if (version != null
+        && version.directoryId() == delta.version().directoryId()
+        && version.sequence() >= delta.version().sequence()) {
+      return;
+    }
+    version = delta.version();
+    delta.entries().forEach(entry -> entries.put(entry.capacity().workerId(), entry));
+    liveWorkers =
+        entries.values().stream()
+            .filter(MembershipDelta.Entry::alive)
+            .map(MembershipDelta.Entry::capacity)
+            .toList();
+  }
+
+  synchronized MembershipVersion subscribe() {
+    if (version == null) {
+      version = MembershipVersion.NONE;
+    }
+    return version;
+  }
+
+  private boolean isAlive(String workerId) {
+    MembershipDelta.Entry entry = findEntry(workerId);
+    return entry != null && entry.alive();
+  }
+
+  private synchronized MembershipDelta.@Nullable Entry findEntry(String workerId) {
+    return entries.get(workerId);
+  }
+}

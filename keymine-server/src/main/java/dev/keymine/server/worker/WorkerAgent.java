@@ -1,0 +1,55 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.WorkerRegistration;
+import java.lang.System.Logger.Level;
+import java.util.function.LongSupplier;
+
+/** Registers a worker with the leader, and keeps one heartbeat outstanding at all times. */
+record WorkerAgent(
+    WorkerRegistration registration,
+    LeaderClient leader,
+    MembershipCache membership,
+    DriverHost driverHost,
+    LongSupplier reservedMemoryBytes) {
+  private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
+
+  /** Runs until the thread is interrupted, or throws {@code CONFLICT} if the id is in use. */
+  void sendHeartbeats() {
+    boolean replyReceived = false;
+    int failureCount = 0;
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        Heartbeat.Reply reply =
+            leader.call(
+                new Heartbeat(
+                    registration,
+                    replyReceived,
+                    membership.getVersion(),
+                    reservedMemoryBytes.getAsLong(),
+                    driverHost.listDrivers()));
+        if (reply.membership() != null) {
+          membership.applyChanges(reply.membership());
+        }
+        driverHost.applyAssignments(reply.assignments(), reply.stateVersion());
+        if (!replyReceived) {
+          LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");
+        }
+        replyReceived = true;
+        failureCount = 0;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        KeymineException failure = KeymineException.from(e);
+        if (failure.getCode() == ErrorCode.CONFLICT) {
+          throw failure;
+        }
+        if (failureCount % 100 == 0 && !Thread.currentThread().isInterrupted()) {
+          LOGGER.log(Level.WARNING, "Heartbeat failed: " + failure.getMessage());
+        }
+        replyReceived = false;
+        LeaderClient.sleepBeforeRetry(failureCount++);
+      }
+    }
+  }
+}
