@@ -1,16 +1,26 @@
 package dev.keymine.engine.encoding;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * One encoding of a snapshot, and where its shards are. Codes of two encodings never meet.
  *
- * @param columns by schema index
+ * @param columns by schema index; an unsupported column is all NULL
  * @param shardWorkerIds by shard index, a worker that holds the encoded shard
+ * @param receivedBytesByWorker the network traffic of the encoding run; empty if it was cached
  */
-public record Encoding(String id, List<Column> columns, List<String> shardWorkerIds) {
+public record Encoding(
+    String id,
+    List<Column> columns,
+    List<String> shardWorkerIds,
+    Map<String, Long> receivedBytesByWorker) {
   /**
    * An encoded column, all of whose codes are below {@code 1L << codeBits}; {@code codeBits >= 1}.
    */
   public record Column(int codeBits, long nullCount, long valueBytes) {}
+
+  public long countSentBytes() {
+    return receivedBytesByWorker.values().stream().mapToLong(Long::longValue).sum();
+  }
 }

@@ -1,0 +1,96 @@
+package dev.keymine.engine.encoding;
+
+import java.util.Arrays;
+
+/**
+ * Frame-of-reference bit packing. A block is one byte of width, the minimum, each value's
+ * difference from the minimum, and one word of padding. It does not store the value count.
+ */
+final class BitPacking {
+  private static final int HEADER_BYTES = 1 + Long.BYTES;
+
+  /** The widest value that one unaligned word holds at any bit offset. Wider ones take 64 bits. */
+  private static final int MAX_PACKED_BITS = 56;
+
+  private BitPacking() {}
+
+  static byte[] pack(long[] values, int count) {
+    long minimum = count == 0 ? 0 : values[0];
+    long maximum = minimum;
+    for (int i = 0; i < count; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    if (width > MAX_PACKED_BITS) {
+      width = Long.SIZE;
+    }
+    byte[] block = new byte[HEADER_BYTES + (int) (((long) count * width + 7) >>> 3) + Long.BYTES];
+    block[0] = (byte) width;
+    Words.set(block, 1, minimum);
+    if (width == Long.SIZE) {
+      for (int i = 0; i < count; i++) {
+        Words.set(block, HEADER_BYTES + i * Long.BYTES, values[i] - minimum);
+      }
+    } else if (width > 0) {
+      packDifferences(values, count, minimum, width, block);
+    }
+    return block;
+  }
+
+  static byte[] pack(int[] values, int count, long[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = values[i];
+    }
+    return pack(scratch, count);
+  }
+
+  private static void packDifferences(
+      long[] values, int count, long minimum, int width, byte[] block) {
+    long pending = 0;
+    int pendingBits = 0;
+    int position = HEADER_BYTES;
+    for (int i = 0; i < count; i++) {
+      pending |= (values[i] - minimum) << pendingBits;
+      pendingBits += width;
+      Words.set(block, position, pending);
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+  }
+
+  /** Writes {@code count} values to {@code values}, starting at {@code offset}. */
+  static void unpack(byte[] block, int count, long[] values, int offset) {
+    int width = block[0];
+    long minimum = Words.get(block, 1);
+    if (width == 0) {
+      Arrays.fill(values, offset, offset + count, minimum);
+      return;
+    }
+    long mask = -1L >>> -width;
+    long bit = 0;
+    for (int i = 0; i < count; i++, bit += width) {
+      values[offset + i] = minimum + (readBits(block, bit) & mask);
+    }
+  }
+
+  static long[] unpack(byte[] block, int count) {
+    long[] values = new long[count];
+    unpack(block, count, values, 0);
+    return values;
+  }
+
+  static void gather(byte[] block, int[] indexes, int count, long[] values) {
+    int width = block[0];
+    long minimum = Words.get(block, 1);
+    long mask = width == 0 ? 0 : -1L >>> -width;
+    for (int i = 0; i < count; i++) {
+      values[i] = minimum + (readBits(block, (long) indexes[i] * width) & mask);
+    }
+  }
+
+  private static long readBits(byte[] block, long bit) {
+    return Words.get(block, HEADER_BYTES + (int) (bit >>> 3)) >>> (bit & 7);
+  }
+}

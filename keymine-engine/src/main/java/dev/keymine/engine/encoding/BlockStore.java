@@ -1,0 +1,193 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable byte blocks, each in memory, in the store's file, or both. Thread-safe. */
+final class BlockStore {
+  private static final int BLOCK_OVERHEAD_BYTES = 64;
+  private static final long NOT_WRITTEN = -1;
+
+  private final BlockCache cache;
+  private final CacheFile file;
+  private final boolean persistent;
+  private volatile long lastUseNanos = System.nanoTime();
+
+  // Guarded by this. No I/O happens under the lock.
+  private final Deque<Block> residentBlocks = new ArrayDeque<>();
+  private boolean closed;
+
+  /**
+   * The handle of a block. {@code position} and {@code checksum} are set before data is cleared.
+   */
+  static final class Block {
+    private final int length;
+    private long position;
+    private int checksum;
+    private volatile byte @Nullable [] data;
+
+    Block(long position, int length, int checksum) {
+      this.position = position;
+      this.length = length;
+      this.checksum = checksum;
+    }
+
+    long getPosition() {
+      return position;
+    }
+
+    int getLength() {
+      return length;
+    }
+
+    int getChecksum() {
+      return checksum;
+    }
+
+    private long getResidentBytes() {
+      return (long) length + BLOCK_OVERHEAD_BYTES;
+    }
+  }
+
+  BlockStore(BlockCache cache, CacheFile file, boolean persistent) {
+    this.cache = cache;
+    this.file = file;
+    this.persistent = persistent;
+  }
+
+  static int computeChecksum(byte[] data) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data);
+    return (int) checksum.getValue();
+  }
+
+  CacheFile getFile() {
+    return file;
+  }
+
+  boolean isPersistent() {
+    return persistent;
+  }
+
+  void markUsed() {
+    lastUseNanos = System.nanoTime();
+  }
+
+  void markIdle(long idleNanos) {
+    lastUseNanos = System.nanoTime() - idleNanos;
+  }
+
+  long getIdleNanos() {
+    return System.nanoTime() - lastUseNanos;
+  }
+
+  /** Stores {@code data}, which the caller must not modify afterwards. */
+  Block append(byte[] data) {
+    Block block = new Block(NOT_WRITTEN, data.length, 0);
+    if (persistent) {
+      write(block, data);
+    }
+    if (!tryCache(block, data) && !persistent) {
+      write(block, data);
+    }
+    return block;
+  }
+
+  /** Returns a block, or throws {@code STATE_LOST} if it is corrupt or the store is closed. */
+  byte[] read(Block block) {
+    byte[] data = block.data;
+    if (data == null) {
+      data = readFromFile(block);
+      if (persistent) {
+        tryCache(block, data);
+      }
+    }
+    return data;
+  }
+
+  byte[] readFromFile(Block block) {
+    byte[] data = file.read(block.position, block.length);
+    if (computeChecksum(data) != block.checksum) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "The cached block at position=%d, length=%d fails its checksum"
+              .formatted(block.position, block.length));
+    }
+    return data;
+  }
+
+  /** Moves blocks out of memory until {@code bytes} are free, and returns the bytes freed. */
+  long evict(long bytes) {
+    long freedBytes = 0;
+    while (freedBytes < bytes) {
+      Block block;
+      synchronized (this) {
+        block = residentBlocks.pollLast();
+      }
+      if (block == null) {
+        break;
+      }
+      if (block.position == NOT_WRITTEN) {
+        spill(block);
+      }
+      block.data = null;
+      cache.release(block.getResidentBytes());
+      freedBytes += block.getResidentBytes();
+    }
+    return freedBytes;
+  }
+
+  private void spill(Block block) {
+    try {
+      write(block, Objects.requireNonNull(block.data));
+    } catch (KeymineException e) {
+      synchronized (this) {
+        if (!closed && e.getCode() == ErrorCode.DISK_FULL) {
+          residentBlocks.addLast(block);
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Releases the memory and deletes the file. */
+  void delete() {
+    file.delete();
+    releaseMemory();
+  }
+
+  /** Releases the memory and leaves a published file on disk. */
+  void close() {
+    file.close();
+    releaseMemory();
+  }
+
+  private synchronized void releaseMemory() {
+    closed = true;
+    cache.unregister(this);
+    for (Block block : residentBlocks) {
+      cache.release(block.getResidentBytes());
+      block.data = null;
+    }
+    residentBlocks.clear();
+  }
+
+  private void write(Block block, byte[] data) {
+    block.checksum = computeChecksum(data);
+    block.position = file.append(data);
+  }
+
+  private synchronized boolean tryCache(Block block, byte[] data) {
+    if (closed || block.data != null || !cache.tryReserve(block.getResidentBytes())) {
+      return false;
+    }
+    block.data = data;
+    residentBlocks.addLast(block);
+    return true;
+  }
+}

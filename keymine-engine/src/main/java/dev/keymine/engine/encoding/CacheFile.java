@@ -1,0 +1,153 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only file in the cache directory, created by the first append. Write errors are {@code
+ * DISK_FULL} and read errors {@code STATE_LOST}. It uses {@link RandomAccessFile} because
+ * interrupting one job's thread would close a shared {@code FileChannel} for all jobs.
+ */
+final class CacheFile {
+  private final CacheDirectory directory;
+  private final boolean scratch;
+
+  // Guarded by this.
+  private @Nullable Path path;
+  private @Nullable RandomAccessFile handle;
+  private long sizeBytes;
+  private boolean closed;
+
+  /** A {@code scratch} file is unlinked at once, so that it does not outlive a crash. */
+  CacheFile(CacheDirectory directory, boolean scratch) {
+    this.directory = directory;
+    this.scratch = scratch;
+  }
+
+  static CacheFile openExisting(CacheDirectory directory, Path path) {
+    CacheFile file = new CacheFile(directory, false);
+    file.path = path;
+    file.sizeBytes = path.toFile().length();
+    directory.addExisting(file.sizeBytes);
+    return file;
+  }
+
+  /** Appends {@code data} and returns its position. */
+  long append(byte[] data) {
+    // Outside the lock, because it may delete other files.
+    directory.reserve(data.length);
+    try {
+      return write(data);
+    } catch (RuntimeException e) {
+      directory.release(data.length);
+      throw e;
+    }
+  }
+
+  private synchronized long write(byte[] data) {
+    checkOpen();
+    try {
+      if (handle == null) {
+        path = directory.createTemporaryFile();
+        handle = new RandomAccessFile(path.toFile(), "rw");
+        if (scratch) {
+          Files.delete(path);
+        }
+      }
+      handle.seek(sizeBytes);
+      handle.write(data);
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
+    sizeBytes += data.length;
+    return sizeBytes - data.length;
+  }
+
+  byte[] read(long position, int length) {
+    byte[] data = new byte[length];
+    synchronized (this) {
+      checkOpen();
+      try {
+        if (handle == null) {
+          handle = new RandomAccessFile(Objects.requireNonNull(path).toFile(), "r");
+        }
+        handle.seek(position);
+        handle.readFully(data);
+      } catch (IOException e) {
+        throw new KeymineException(
+            ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + e, e);
+      }
+    }
+    return data;
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Gives the complete file its final name. */
+  synchronized void publish(String fileName) {
+    checkOpen();
+    Path source = Objects.requireNonNull(path);
+    try {
+      path = Files.move(source, source.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
+  }
+
+  /** Closes the descriptor of a published file. The next read reopens it. */
+  synchronized void releaseHandle() {
+    try {
+      if (handle != null) {
+        handle.close();
+      }
+    } catch (IOException e) {
+      logWarning("Cannot close cache file " + path, e);
+    }
+    handle = null;
+  }
+
+  /** Ends all access, and leaves a published file on disk. */
+  synchronized void close() {
+    closed = true;
+    releaseHandle();
+  }
+
+  synchronized void delete() {
+    if (closed) {
+      return;
+    }
+    close();
+    directory.release(sizeBytes);
+    try {
+      if (path != null && !scratch) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      logWarning("Cannot delete cache file " + path, e);
+    }
+  }
+
+  private static void logWarning(String message, IOException cause) {
+    System.getLogger(CacheFile.class.getName()).log(System.Logger.Level.WARNING, message, cause);
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The cached columns have been released");
+    }
+  }
+
+  private static KeymineException createWriteFailure(IOException cause) {
+    return new KeymineException(
+        ErrorCode.DISK_FULL, "Cannot write to the cache directory: " + cause, cause);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keymine.engine.encoding;
+
+/**
+ * What the planner needs to know of a column in one shard, or in several.
+ *
+ * @param form the most general form of any of its blocks
+ * @param entryCount an upper bound for the values that a dictionary would receive
+ * @param entryBytes the bytes of those values
+ * @param minimum of a fixed-width column; above {@code maximum} if there is no such value
+ */
+public record ColumnSummary(
+    Form form,
+    long nullCount,
+    long valueBytes,
+    long entryCount,
+    long entryBytes,
+    long maxShardEntryBytes,
+    long minimum,
+    long maximum) {
+  static final ColumnSummary EMPTY =
+      new ColumnSummary(Form.VALUES, 0, 0, 0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
+
+  /** How a block is staged. A text column moves to the next form when its table is full. */
+  public enum Form {
+    /** Indexes into the column's table of values. */
+    VALUES,
+    /** Indexes into the column's table of digit templates, and numbers. */
+    TEMPLATES,
+    /** Lengths and bytes. */
+    RAW,
+    /** For fixed-width columns: 0 for NULL or 1, and numbers. */
+    NUMBERS
+  }
+
+  ColumnSummary merge(ColumnSummary other) {
+    return new ColumnSummary(
+        form.compareTo(other.form) >= 0 ? form : other.form,
+        nullCount + other.nullCount,
+        valueBytes + other.valueBytes,
+        entryCount + other.entryCount,
+        entryBytes + other.entryBytes,
+        Math.max(maxShardEntryBytes, other.maxShardEntryBytes),
+        Math.min(minimum, other.minimum),
+        Math.max(maximum, other.maximum));
+  }
+}

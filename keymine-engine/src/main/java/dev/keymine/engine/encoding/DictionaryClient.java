@@ -1,0 +1,76 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
+import dev.keymine.engine.transport.Acknowledgement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Resolves values in one wave of a partitioned dictionary. Each distinct value is sent once. */
+final class DictionaryClient {
+  /** Enough requests in flight to keep the network busy while the threads compute. */
+  private static final int REQUESTS_PER_THREAD = 4;
+
+  private final RunState run;
+  private final DictionaryWave wave;
+  private final List<PartitionedValues> inputs;
+
+  private DictionaryClient(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
+    this.run = run;
+    this.wave = wave;
+    this.inputs = inputs;
+  }
+
+  /** Gives every value of {@code inputs} its index in the owner's partition. */
+  static void resolve(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
+    List<Integer> partitionIndexes = new ArrayList<>();
+    for (int i = 0; i < wave.partitionCount(); i++) {
+      partitionIndexes.add(i);
+    }
+    // Senders start at different owners.
+    Collections.rotate(
+        partitionIndexes, ThreadLocalRandom.current().nextInt(wave.partitionCount()));
+    Futures.mapConcurrently(
+        partitionIndexes,
+        REQUESTS_PER_THREAD * run.getCompute().getThreadCount(),
+        new DictionaryClient(run, wave, inputs)::resolvePartition);
+  }
+
+  private Acknowledgement resolvePartition(int partitionIndex) {
+    Compute compute = run.getCompute();
+    int ownerIndex = wave.getOwnerIndex(partitionIndex, run.getWorkerCount());
+    if (run.isLocal(ownerIndex)) {
+      DictionaryPartitions partitions = run.getPartitions(wave);
+      MemoryAccount.retryWhileExhausted(() ->
+          compute.runAll(
+              1,
+              _ -> partitions.update(partitionIndex, table -> addInputs(table, partitionIndex))));
+    } else if (inputs.stream().anyMatch(input -> input.getCount(partitionIndex) > 0)) {
+      PackedValues distinct = compute.call(() -> deduplicate(partitionIndex));
+      EncodingProtocol.PackedLongs reply =
+          run.callOwner(ownerIndex, new AddValues(run.getTag(), wave, partitionIndex, distinct));
+      compute.runAll(
+          1,
+          _ -> {
+            long[] ownerIndexes = reply.unpack();
+            inputs.forEach(input -> input.translateIndexes(partitionIndex, ownerIndexes));
+          });
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private PackedValues deduplicate(int partitionIndex) {
+    ValueTable table = new ValueTable(run.getHasher(), Long.MAX_VALUE, _ -> {});
+    addInputs(table, partitionIndex);
+    return table.getEntries().pack();
+  }
+
+  private void addInputs(ValueTable table, int partitionIndex) {
+    for (PartitionedValues input : inputs) {
+      input.addTo(table, partitionIndex);
+    }
+  }
+}

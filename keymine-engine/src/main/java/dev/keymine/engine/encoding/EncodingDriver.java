@@ -1,0 +1,42 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
+import dev.keymine.engine.encoding.EncodingProtocol.RunOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.Snapshot;
+import java.util.List;
+
+/** The driver side of the encoding. */
+public final class EncodingDriver {
+  private EncodingDriver() {}
+
+  /**
+   * Returns an encoding whose shards are all on live workers, after one round trip if they have one
+   * cached. Jobs that call it concurrently for one snapshot share one run.
+   *
+   * @throws ShardsUnreachableException if a shard has no good copy on a live worker
+   * @throws KeymineException with {@code UNAVAILABLE}, {@code STATE_LOST} or {@code
+   *     MEMORY_EXHAUSTED} if the caller should call again later
+   */
+  public static Encoding ensureEncoded(
+      Transport transport, JobTag tag, Snapshot snapshot, List<WorkerCapacity> liveWorkers) {
+    EncodingInventory inventory = EncodingInventory.collect(transport, snapshot, liveWorkers);
+    Encoding encoding = inventory.findCompleteEncoding();
+    if (encoding == null) {
+      // Drivers that see the same holders choose the same leader.
+      List<String> holderIds = inventory.listHolders();
+      String leaderId = holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
+      RunOutcome outcome =
+          transport.call(leaderId, new EncodeSnapshot(tag, snapshot, inventory.listLiveWorkers()));
+      encoding = outcome.encoding();
+      if (encoding == null) {
+        throw new ShardsUnreachableException(outcome.unreachableShardIds());
+      }
+    }
+    inventory.startReplication(transport, encoding);
+    return encoding;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.worker.MemoryPool;
+import java.time.Duration;
+
+/** A reservation that grows, and is released as a whole even while tasks still use its owner. */
+final class MemoryAccount implements AutoCloseable {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_ATTEMPT_COUNT = 50;
+
+  private final MemoryPool pool;
+
+  // Guarded by this.
+  private long reservedBytes;
+  private boolean closed;
+
+  MemoryAccount(MemoryPool pool) {
+    this.pool = pool;
+  }
+
+  /**
+   * Repeats an idempotent step for a few seconds while it fails with {@code MEMORY_EXHAUSTED}, so
+   * that another job's peak does not restart a whole encoding. For virtual threads.
+   */
+  static void retryWhileExhausted(Runnable step) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        step.run();
+        return;
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        Futures.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  /** Reserves {@code bytes}, or throws {@code STATE_LOST} if the account is closed. */
+  void reserve(long bytes) {
+    pool.reserve(bytes);
+    synchronized (this) {
+      if (!closed) {
+        reservedBytes += bytes;
+        return;
+      }
+    }
+    pool.release(bytes);
+    throw new KeymineException(ErrorCode.STATE_LOST, "The encoding state has been released");
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    pool.release(reservedBytes);
+    reservedBytes = 0;
+  }
+}

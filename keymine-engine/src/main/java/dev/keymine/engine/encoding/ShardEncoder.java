@@ -1,0 +1,240 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.OffsetPlan;
+import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
+import dev.keymine.engine.encoding.StagedColumn.CodeMapping;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Turns one staged shard into the codes of one encoding, column by column. */
+final class ShardEncoder {
+  private static final int COLUMN_CONCURRENCY = 16;
+  private static final long[] NO_CODES = {};
+
+  private final RunState run;
+  private final StagedShard staged;
+  private final List<StagedShard.Chunk> chunks;
+  private final BlockStore output;
+
+  /** Holds the codes of a column between its waves. */
+  private final BlockStore partialOutput;
+
+  /** By chunk, then column. Each column is written by one request at a time. */
+  private final BlockStore.Block[] blocks;
+
+  private final Map<Integer, TemplateRegistration> registrations = new ConcurrentHashMap<>();
+  private final Map<Integer, long[]> partialValueCodes = new ConcurrentHashMap<>();
+  private final Set<Integer> finishedColumns = ConcurrentHashMap.newKeySet();
+
+  // Guarded by this.
+  private boolean committed;
+
+  ShardEncoder(RunState run, StagedShard staged, BlockStore output, BlockStore partialOutput) {
+    this.run = run;
+    this.staged = staged;
+    this.output = output;
+    this.partialOutput = partialOutput;
+    chunks = staged.chunks();
+    blocks = new BlockStore.Block[Math.multiplyExact(chunks.size(), staged.columns().size())];
+  }
+
+  EncodingProtocol.ShardSummary summarize() {
+    return new EncodingProtocol.ShardSummary(
+        staged.columns().stream().map(StagedColumn::getSummary).toList());
+  }
+
+  void registerTemplates(List<TemplatePlan> plans) {
+    runForColumns(
+        plans,
+        plan ->
+            registrations.put(
+                plan.columnIndex(),
+                TemplateRegistration.register(
+                    run, staged.columns().get(plan.columnIndex()), plan)));
+  }
+
+  void encodeDirectColumns(List<OffsetPlan> offsets, List<TemplatePlan> templates) {
+    Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
+    for (OffsetPlan plan : offsets) {
+      mappings.put(
+          plan.columnIndex(), new CodeMapping(NO_CODES, new long[] {0, 1 - plan.minimum()}));
+    }
+    runForColumns(
+        templates,
+        plan ->
+            mappings.put(
+                plan.columnIndex(),
+                Objects.requireNonNull(registrations.get(plan.columnIndex())).fetchMapping(run)));
+    registrations.clear();
+    writeMappedColumns(mappings);
+  }
+
+  void encodeDictionaryColumns(List<DictionaryWave> waves) {
+    Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
+    runForColumns(
+        waves,
+        wave -> {
+          StagedColumn column = staged.columns().get(wave.columnIndex());
+          if (column.getSummary().form() != ColumnSummary.Form.VALUES) {
+            resolveRows(wave);
+            return;
+          }
+          long[] valueCodes = resolveValueTable(column.getValues(), wave);
+          if (wave.isLast()) {
+            partialValueCodes.remove(wave.columnIndex());
+            mappings.put(wave.columnIndex(), new CodeMapping(valueCodes, NO_CODES));
+          }
+        });
+    writeMappedColumns(mappings);
+  }
+
+  /** Hands the encoded shard over to {@code cache}. */
+  void commit(
+      String snapshotId, int shardIndex, List<Encoding.Column> columns, EncodedShardCache cache) {
+    if (finishedColumns.size() != columns.size()) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "Shard %d has %d encoded columns, expected %d"
+              .formatted(shardIndex, finishedColumns.size(), columns.size()));
+    }
+    int[] rowCounts = new int[chunks.size()];
+    Arrays.setAll(rowCounts, i -> chunks.get(i).rowCount());
+    ShardMetadata metadata =
+        new ShardMetadata(snapshotId, run.getEncodingId(), shardIndex, columns, rowCounts, blocks);
+    if (output.isPersistent()) {
+      metadata.appendTo(output.getFile());
+    }
+    synchronized (this) {
+      run.checkOpen();
+      cache.commit(metadata, output);
+      committed = true;
+    }
+  }
+
+  synchronized void release() {
+    partialOutput.delete();
+    if (!committed) {
+      output.delete();
+    }
+  }
+
+  private static <T> void runForColumns(List<T> plans, Consumer<T> action) {
+    Futures.mapConcurrently(
+        plans,
+        COLUMN_CONCURRENCY,
+        plan -> {
+          action.accept(plan);
+          return plan;
+        });
+  }
+
+  private void writeMappedColumns(Map<Integer, CodeMapping> mappings) {
+    if (!mappings.isEmpty()) {
+      run.getCompute().runAll(chunks.size(), chunkIndex -> writeMappedChunk(chunkIndex, mappings));
+      finishedColumns.addAll(mappings.keySet());
+    }
+  }
+
+  private void writeMappedChunk(int chunkIndex, Map<Integer, CodeMapping> mappings) {
+    StagedShard.Chunk chunk = chunks.get(chunkIndex);
+    long[] codes = new long[chunk.rowCount()];
+    long[] scratch = new long[Math.min(codes.length, ShardStager.MAX_BLOCK_ROW_COUNT)];
+    for (Map.Entry<Integer, CodeMapping> entry : mappings.entrySet()) {
+      int columnIndex = entry.getKey();
+      int offset = 0;
+      for (StagedBlock[] rowRun : chunk.rowRuns()) {
+        StagedBlock block = rowRun[columnIndex];
+        staged
+            .columns()
+            .get(columnIndex)
+            .writeCodes(block, entry.getValue(), codes, offset, scratch);
+        offset += block.rowCount();
+      }
+      blocks[getBlockIndex(chunkIndex, columnIndex)] =
+          output.append(BitPacking.pack(codes, codes.length));
+    }
+  }
+
+  /** Resolves the distinct values of a column that is wholly in form {@code VALUES}. */
+  private long[] resolveValueTable(ValueBuffer values, DictionaryWave wave) {
+    long[] codes =
+        partialValueCodes.computeIfAbsent(wave.columnIndex(), _ -> new long[values.getCount()]);
+    PartitionedValues partitioned =
+        run.getCompute().call(() -> new PartitionedValues(values, wave, run.getHasher()));
+    DictionaryClient.resolve(run, wave, List.of(partitioned));
+    partitioned.writeCodes(codes);
+    return codes;
+  }
+
+  /** Resolves the rows in segments as large as memory allows; each is deduplicated as a whole. */
+  private void resolveRows(DictionaryWave wave) {
+    int from = 0;
+    while (from < chunks.size()) {
+      int to = from;
+      long bytes = 0;
+      do {
+        bytes += estimateBytes(chunks.get(to++), wave);
+      } while (to < chunks.size()
+          && bytes + estimateBytes(chunks.get(to), wave) <= run.getMaxSegmentBytes());
+      int segmentStart = from;
+      int segmentEnd = to;
+      run.runWithSegmentMemory(bytes, () -> resolveSegment(wave, segmentStart, segmentEnd));
+      from = to;
+    }
+    if (wave.isLast()) {
+      finishedColumns.add(wave.columnIndex());
+    }
+  }
+
+  /** Counts the sorted values, and the tables and messages of the partitions in flight. */
+  private long estimateBytes(StagedShard.Chunk chunk, DictionaryWave wave) {
+    long valueBytes = chunk.countValueBytes(wave.columnIndex());
+    long sortedBytes =
+        valueBytes + (long) chunk.rowCount() * PartitionedValues.VALUE_OVERHEAD_BYTES;
+    double inFlightShare =
+        Math.min(1, 2.0 * run.getCompute().getThreadCount() / wave.partitionCount());
+    return (long) (sortedBytes * (1 + 2 * inFlightShare)) / wave.waveCount()
+        + (long) Integer.BYTES * wave.partitionCount();
+  }
+
+  private void resolveSegment(DictionaryWave wave, int from, int to) {
+    Compute compute = run.getCompute();
+    PartitionedValues[] inputs = new PartitionedValues[to - from];
+    compute.runAll(inputs.length, i -> inputs[i] = partitionChunk(chunks.get(from + i), wave));
+    DictionaryClient.resolve(run, wave, List.of(inputs));
+    compute.runAll(inputs.length, i -> writeResolvedChunk(from + i, wave, inputs[i]));
+  }
+
+  private PartitionedValues partitionChunk(StagedShard.Chunk chunk, DictionaryWave wave) {
+    int columnIndex = wave.columnIndex();
+    ValueBuffer rows = new ValueBuffer(chunk.rowCount(), chunk.countValueBytes(columnIndex));
+    for (StagedBlock[] rowRun : chunk.rowRuns()) {
+      staged.columns().get(columnIndex).restoreValues(rowRun[columnIndex], rows);
+    }
+    return new PartitionedValues(rows, wave, run.getHasher());
+  }
+
+  private void writeResolvedChunk(int chunkIndex, DictionaryWave wave, PartitionedValues resolved) {
+    int blockIndex = getBlockIndex(chunkIndex, wave.columnIndex());
+    long[] codes = new long[chunks.get(chunkIndex).rowCount()];
+    if (wave.waveIndex() > 0) {
+      BitPacking.unpack(partialOutput.read(blocks[blockIndex]), codes.length, codes, 0);
+    }
+    resolved.writeCodes(codes);
+    blocks[blockIndex] =
+        (wave.isLast() ? output : partialOutput).append(BitPacking.pack(codes, codes.length));
+  }
+
+  private int getBlockIndex(int chunkIndex, int columnIndex) {
+    return chunkIndex * staged.columns().size() + columnIndex;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Parses one shard file on all compute threads, and stages its columns. Used once. */
+final class ShardStager {
+  static final int MAX_BLOCK_ROW_COUNT = 8192;
+
+  private static final int MAX_CHUNK_ROW_COUNT = 32_768;
+  private static final int MAX_CHUNK_COLUMN_BYTES = 2 << 20;
+
+  /** Shards are cut into about this many chunks or more, so that all threads have work. */
+  private static final int TARGET_CHUNK_COUNT = 64;
+
+  private static final int MIN_CHUNK_ROW_COUNT = 4096;
+
+  private final TableSchema schema;
+  private final BlockStore store;
+  private final MemoryAccount tableMemory;
+  private final List<StagedColumn> columns = new ArrayList<>();
+  private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, List<StagedBlock[]>> rowRunsBySplit =
+      Collections.synchronizedMap(new TreeMap<>());
+  private final Object readLock = new Object();
+
+  ShardStager(
+      TableSchema schema,
+      ValueHasher hasher,
+      BlockStore store,
+      MemoryAccount tableMemory,
+      long tableBudgetBytes,
+      BooleanSupplier budgetExhausted) {
+    this.schema = schema;
+    this.store = store;
+    this.tableMemory = tableMemory;
+    long maxTableBytes = tableBudgetBytes / 2 / Math.max(1, schema.columns().size());
+    for (int i = 0; i < schema.columns().size(); i++) {
+      columns.add(new StagedColumn(hasher, store, tableMemory, maxTableBytes, budgetExhausted));
+    }
+  }
+
+  /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
+  StagedShard stage(ShardReader reader, Compute compute, Semaphore splitPermits) {
+    List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
+    Futures.mapConcurrently(
+        lanes,
+        lanes.size(),
+        lane -> {
+          boolean hasSplit = true;
+          while (hasSplit) {
+            hasSplit = Permits.callWith(splitPermits, 1, () -> stageNextSplit(reader, compute));
+          }
+          return lane;
+        });
+    List<StagedBlock[]> rowRuns = new ArrayList<>();
+    rowRunsBySplit.values().forEach(rowRuns::addAll);
+    long rowCount = 0;
+    for (StagedBlock[] blocks : rowRuns) {
+      rowCount += blocks[0].rowCount();
+    }
+    return new StagedShard(
+        new ScanShard.Result(reader.getSizeBytes(), reader.getChecksum(), rowCount),
+        columns,
+        groupIntoChunks(rowRuns, rowCount),
+        store,
+        tableMemory);
+  }
+
+  private boolean stageNextSplit(ShardReader reader, Compute compute) {
+    ShardReader.Split split;
+    synchronized (readLock) {
+      split = reader.readSplit();
+    }
+    if (split == null) {
+      return false;
+    }
+    List<StagedBlock[]> rowRuns = new ArrayList<>();
+    compute.runAll(1, _ -> split.parse(batch -> stageBatch(batch, rowRuns)));
+    rowRunsBySplit.put(split.getIndex(), rowRuns);
+    return true;
+  }
+
+  private void stageBatch(RowBatch batch, List<StagedBlock[]> rowRuns) {
+    int rowCount = batch.getRowCount();
+    int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
+    StagingBuffers buffers = idleBuffers.poll();
+    if (buffers == null || buffers.hashes.length < blockRowCount) {
+      buffers = new StagingBuffers(Math.min(2 * blockRowCount, MAX_BLOCK_ROW_COUNT));
+    }
+    StagedBlock[][] runs =
+        new StagedBlock[Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT)][columns.size()];
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      ColumnValues values =
+          schema.columns().get(columnIndex).unsupportedReason() == null
+              ? batch.getColumn(columnIndex)
+              : createNulls(rowCount);
+      for (int runIndex = 0; runIndex < runs.length; runIndex++) {
+        int from = runIndex * MAX_BLOCK_ROW_COUNT;
+        int to = Math.min(rowCount, from + MAX_BLOCK_ROW_COUNT);
+        runs[runIndex][columnIndex] =
+            columns
+                .get(columnIndex)
+                .stage(from == 0 ? values : slice(values, from, to), to - from, buffers);
+      }
+    }
+    Collections.addAll(rowRuns, runs);
+    idleBuffers.add(buffers);
+  }
+
+  private static ColumnValues createNulls(int rowCount) {
+    boolean[] nulls = new boolean[rowCount];
+    Arrays.fill(nulls, true);
+    return new ColumnValues.Longs(new long[rowCount], nulls);
+  }
+
+  private static ColumnValues slice(ColumnValues values, int from, int to) {
+    return switch (values) {
+      case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) ->
+          new ColumnValues.Bytes(
+              data, Arrays.copyOfRange(starts, from, to), Arrays.copyOfRange(lengths, from, to));
+      case ColumnValues.Longs longs -> {
+        boolean[] nulls = longs.nulls();
+        yield new ColumnValues.Longs(
+            Arrays.copyOfRange(longs.values(), from, to),
+            nulls == null ? null : Arrays.copyOfRange(nulls, from, to));
+      }
+    };
+  }
+
+  private static List<StagedShard.Chunk> groupIntoChunks(
+      List<StagedBlock[]> rowRuns, long shardRowCount) {
+    int maxRowCount =
+        Math.clamp(shardRowCount / TARGET_CHUNK_COUNT, MIN_CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT);
+    List<StagedShard.Chunk> chunks = new ArrayList<>();
+    List<StagedBlock[]> chunkRuns = new ArrayList<>();
+    int rowCount = 0;
+    long columnBytes = 0;
+    for (StagedBlock[] blocks : rowRuns) {
+      int runColumnBytes = 0;
+      for (StagedBlock block : blocks) {
+        runColumnBytes = Math.max(runColumnBytes, block.valueBytes());
+      }
+      if (rowCount > 0
+          && (rowCount + blocks[0].rowCount() > maxRowCount
+              || columnBytes + runColumnBytes > MAX_CHUNK_COLUMN_BYTES)) {
+        chunks.add(new StagedShard.Chunk(rowCount, chunkRuns));
+        chunkRuns = new ArrayList<>();
+        rowCount = 0;
+        columnBytes = 0;
+      }
+      chunkRuns.add(blocks);
+      rowCount += blocks[0].rowCount();
+      columnBytes += runColumnBytes;
+    }
+    if (rowCount > 0) {
+      chunks.add(new StagedShard.Chunk(rowCount, chunkRuns));
+    }
+    return chunks;
+  }
+}

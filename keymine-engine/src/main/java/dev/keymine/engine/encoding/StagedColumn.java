@@ -1,0 +1,315 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.engine.encoding.ColumnSummary.Form;
+import dev.keymine.storage.ColumnValues;
+import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * Stages the blocks of one column of a shard, from any number of threads, and holds the tables that
+ * they refer to. The tables are immutable once the shard is staged.
+ */
+final class StagedColumn {
+  /** Larger tables of values leave the CPU cache, and templates are then cheaper. */
+  private static final long MAX_VALUE_TABLE_BYTES = 512 << 10;
+
+  private static final long MAX_TEMPLATE_TABLE_BYTES = 4 << 20;
+
+  /** A table with this many entries, nearly all seen once, is certain to overflow. */
+  private static final int DISTINCT_SAMPLE_SIZE = 4096;
+
+  /** Tables below this size may grow even if the worker's table budget is exhausted. */
+  private static final int MIN_TABLE_SIZE = 16;
+
+  private final ValueHasher hasher;
+  private final BlockStore store;
+  private final BooleanSupplier budgetExhausted;
+  private final ReentrantReadWriteLock tableLock = new ReentrantReadWriteLock();
+  private volatile Form textForm = Form.VALUES;
+
+  // Guarded by tableLock.
+  private final ValueTable values;
+  private final ValueTable templates;
+  private final NumberRanges ranges = new NumberRanges();
+
+  // Guarded by this.
+  private ColumnSummary summary = ColumnSummary.EMPTY;
+  private long templatedValueCount;
+
+  StagedColumn(
+      ValueHasher hasher,
+      BlockStore store,
+      MemoryAccount memory,
+      long maxTableBytes,
+      BooleanSupplier budgetExhausted) {
+    this.hasher = hasher;
+    this.store = store;
+    this.budgetExhausted = budgetExhausted;
+    LongConsumer reserve = memory::reserve;
+    values = new ValueTable(hasher, Math.min(maxTableBytes, MAX_VALUE_TABLE_BYTES), reserve);
+    templates = new ValueTable(hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), reserve);
+    ranges.ensureCapacity(1);
+  }
+
+  ValueBuffer getValues() {
+    return values.getEntries();
+  }
+
+  ValueBuffer getTemplates() {
+    return templates.getEntries();
+  }
+
+  long[] copyTemplateBounds() {
+    return ranges.copyBounds(templates.getSize());
+  }
+
+  synchronized ColumnSummary getSummary() {
+    if (summary.form() != Form.VALUES) {
+      return summary;
+    }
+    long entryBytes = getValues().getDataBytes();
+    return new ColumnSummary(
+        Form.VALUES,
+        summary.nullCount(),
+        summary.valueBytes(),
+        values.getSize() - 1,
+        entryBytes,
+        entryBytes,
+        summary.minimum(),
+        summary.maximum());
+  }
+
+  StagedBlock stage(ColumnValues column, int count, StagingBuffers buffers) {
+    return switch (column) {
+      case ColumnValues.Bytes text -> stageText(text, count, buffers);
+      case ColumnValues.Longs longs -> stageLongs(longs, count, buffers);
+    };
+  }
+
+  private StagedBlock stageText(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
+    int[] lengths = text.lengths();
+    int nullCount = 0;
+    int lengthSum = 0;
+    for (int i = 0; i < count; i++) {
+      nullCount += lengths[i] >>> 31;
+      lengthSum += lengths[i];
+    }
+    Form form = textForm;
+    if (form == Form.VALUES && !lookUpValues(text, count, buffers)) {
+      form = advanceTo(Form.TEMPLATES);
+    }
+    if (form == Form.TEMPLATES && !lookUpTemplates(text, count, count - nullCount, buffers)) {
+      form = advanceTo(Form.RAW);
+    }
+    int valueBytes = lengthSum + nullCount;
+    addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE);
+    if (form == Form.RAW) {
+      byte[] data = concatenate(text, count, valueBytes);
+      byte[] packedLengths = BitPacking.pack(lengths, count, buffers.packingScratch);
+      return new StagedBlock(
+          form, count, valueBytes, store.append(packedLengths), store.append(data));
+    }
+    return storeIndexes(form, count, valueBytes, buffers);
+  }
+
+  private static byte[] concatenate(ColumnValues.Bytes text, int count, int valueBytes) {
+    byte[] data = new byte[valueBytes + Words.PADDING_BYTES];
+    int position = 0;
+    for (int i = 0; i < count; i++) {
+      int length = text.lengths()[i];
+      Words.copy(
+          text.data(), Words.getReadableStart(text.starts()[i], length), data, position, length);
+      position += Math.max(length, 0);
+    }
+    return data;
+  }
+
+  private StagedBlock stageLongs(ColumnValues.Longs column, int count, StagingBuffers buffers) {
+    long[] numbers = buffers.numbers;
+    boolean[] nulls = column.nulls();
+    System.arraycopy(column.values(), 0, numbers, 0, count);
+    Arrays.fill(buffers.indexes, 0, count, 1);
+    int nullCount = nulls == null ? 0 : replaceNulls(nulls, count, buffers);
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    if (nullCount < count) {
+      for (int i = 0; i < count; i++) {
+        minimum = Math.min(minimum, numbers[i]);
+        maximum = Math.max(maximum, numbers[i]);
+      }
+    }
+    int valueBytes = (count - nullCount) * Long.BYTES;
+    addToSummary(Form.NUMBERS, count, nullCount, valueBytes, minimum, maximum);
+    return storeIndexes(Form.NUMBERS, count, valueBytes, buffers);
+  }
+
+  /** Gives NULLs index 0 and a number that does not widen the block, and returns their count. */
+  private static int replaceNulls(boolean[] nulls, int count, StagingBuffers buffers) {
+    int firstPresent = 0;
+    while (firstPresent < count && nulls[firstPresent]) {
+      firstPresent++;
+    }
+    long replacement = firstPresent < count ? buffers.numbers[firstPresent] : 0;
+    int nullCount = 0;
+    for (int i = 0; i < count; i++) {
+      int isNull = nulls[i] ? 1 : 0;
+      buffers.indexes[i] = 1 - isNull;
+      buffers.numbers[i] ^= (buffers.numbers[i] ^ replacement) & -isNull;
+      nullCount += isNull;
+    }
+    return nullCount;
+  }
+
+  private StagedBlock storeIndexes(Form form, int count, int valueBytes, StagingBuffers buffers) {
+    return new StagedBlock(
+        form,
+        count,
+        valueBytes,
+        store.append(BitPacking.pack(buffers.indexes, count, buffers.packingScratch)),
+        form == Form.VALUES ? null : store.append(BitPacking.pack(buffers.numbers, count)));
+  }
+
+  private boolean lookUpValues(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
+    hasher.hashAll(text, count, buffers.hashes);
+    tableLock.readLock().lock();
+    try {
+      if (values.findAll(text, count, buffers.hashes, buffers.indexes)) {
+        return true;
+      }
+    } finally {
+      tableLock.readLock().unlock();
+    }
+    tableLock.writeLock().lock();
+    try {
+      return addAbsent(values, text, count, buffers);
+    } finally {
+      tableLock.writeLock().unlock();
+    }
+  }
+
+  private boolean lookUpTemplates(
+      ColumnValues.Bytes text, int count, int presentCount, StagingBuffers buffers) {
+    DigitTemplates.splitAll(text, count, buffers.values, buffers.numbers);
+    ColumnValues.Bytes blockTemplates = buffers.values.getValues();
+    hasher.hashAll(blockTemplates, count, buffers.hashes);
+    tableLock.readLock().lock();
+    try {
+      if (templates.findAll(blockTemplates, count, buffers.hashes, buffers.indexes)
+          && ranges.containsAll(buffers.indexes, buffers.numbers, count)) {
+        countTemplatedValues(presentCount);
+        return true;
+      }
+    } finally {
+      tableLock.readLock().unlock();
+    }
+    tableLock.writeLock().lock();
+    try {
+      if (textForm != Form.TEMPLATES || !addAbsent(templates, blockTemplates, count, buffers)) {
+        return false;
+      }
+      ranges.ensureCapacity(templates.getSize());
+      for (int i = 0; i < count; i++) {
+        ranges.add(buffers.indexes[i], buffers.numbers[i], buffers.numbers[i]);
+      }
+      int size = templates.getSize();
+      return size < 0.9 * countTemplatedValues(presentCount) || size < DISTINCT_SAMPLE_SIZE;
+    } finally {
+      ranges.ensureCapacity(templates.getSize());
+      tableLock.writeLock().unlock();
+    }
+  }
+
+  private boolean addAbsent(
+      ValueTable table, ColumnValues.Bytes text, int count, StagingBuffers buffers) {
+    return (table.getSize() < MIN_TABLE_SIZE || !budgetExhausted.getAsBoolean())
+        && table.addAbsent(text, count, buffers.hashes, buffers.indexes);
+  }
+
+  private synchronized long countTemplatedValues(int count) {
+    templatedValueCount += count;
+    return templatedValueCount;
+  }
+
+  private synchronized Form advanceTo(Form form) {
+    if (form.compareTo(textForm) > 0) {
+      textForm = form;
+    }
+    return textForm;
+  }
+
+  private synchronized void addToSummary(
+      Form form, int count, int nullCount, int valueBytes, long minimum, long maximum) {
+    long shardBytes = summary.valueBytes() + valueBytes;
+    summary =
+        summary.merge(
+            new ColumnSummary(
+                form,
+                nullCount,
+                valueBytes,
+                count - nullCount,
+                valueBytes,
+                shardBytes,
+                minimum,
+                maximum));
+  }
+
+  /** Appends the values of {@code block} to {@code target}; fixed-width ones as 8 bytes. */
+  void restoreValues(StagedBlock block, ValueBuffer target) {
+    int count = block.rowCount();
+    byte[] head = store.read(block.head());
+    if (block.form() == Form.RAW) {
+      target.appendAll(new PackedValues(count, head, block.readBody(store)));
+      return;
+    }
+    long[] indexes = BitPacking.unpack(head, count);
+    long[] numbers =
+        block.form() == Form.VALUES
+            ? new long[count]
+            : BitPacking.unpack(block.readBody(store), count);
+    if (block.form() == Form.NUMBERS) {
+      for (int i = 0; i < count; i++) {
+        int position = target.allocate(indexes[i] == 0 ? -1 : Long.BYTES);
+        Words.set(target.getData(), position, numbers[i]);
+      }
+      return;
+    }
+    ColumnValues.Bytes entries =
+        (block.form() == Form.VALUES ? getValues() : getTemplates()).getValues();
+    for (int i = 0; i < count; i++) {
+      int length = entries.lengths()[(int) indexes[i]];
+      int position = target.getDataBytes();
+      target.append(entries.data(), entries.starts()[(int) indexes[i]], length);
+      DigitTemplates.restoreDigits(target.getData(), position, length, numbers[i]);
+    }
+  }
+
+  /** Writes the codes of a block that is not {@code RAW} to {@code codes}, from {@code offset}. */
+  void writeCodes(
+      StagedBlock block, CodeMapping mapping, long[] codes, int offset, long[] scratch) {
+    int count = block.rowCount();
+    BitPacking.unpack(store.read(block.head()), count, scratch, 0);
+    if (block.form() == Form.VALUES) {
+      long[] valueCodes = mapping.valueCodes();
+      for (int i = 0; i < count; i++) {
+        codes[offset + i] = valueCodes[(int) scratch[i]];
+      }
+      return;
+    }
+    BitPacking.unpack(block.readBody(store), count, codes, offset);
+    long[] bases = mapping.bases();
+    for (int i = 0; i < count; i++) {
+      long presentMask = -scratch[i] >> 63;
+      codes[offset + i] = (codes[offset + i] + bases[(int) scratch[i]]) & presentMask;
+    }
+  }
+
+  /**
+   * Translates staged indexes to the codes of one encoding.
+   *
+   * @param valueCodes by index in the table of values
+   * @param bases by index in the table of templates; added to a number, it gives the code
+   */
+  record CodeMapping(long[] valueCodes, long[] bases) {}
+}

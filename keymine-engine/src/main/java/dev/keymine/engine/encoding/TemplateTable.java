@@ -1,0 +1,79 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Merges digit templates and their number ranges, and then assigns their codes. Thread-safe. */
+final class TemplateTable {
+  private final ValueHasher hasher;
+
+  // Guarded by this.
+  private final ValueTable templates;
+  private final NumberRanges ranges = new NumberRanges();
+  private boolean overflowed;
+  private long @Nullable [] bases;
+  private long maxCode;
+
+  TemplateTable(ValueHasher hasher, long maxBytes, LongConsumer memory) {
+    this.hasher = hasher;
+    templates = new ValueTable(hasher, maxBytes, memory);
+  }
+
+  /**
+   * Merges templates with their alternating minimum and maximum numbers, and returns their indexes.
+   * The indexes are undefined if the table overflows.
+   */
+  synchronized int[] add(ValueBuffer added, long[] bounds) {
+    if (bases != null) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The templates are sealed");
+    }
+    int count = added.getCount();
+    int[] hashes = new int[count];
+    int[] indexes = new int[count];
+    if (!overflowed) {
+      hasher.hashAll(added.getValues(), count, hashes);
+      templates.addAll(added.getValues(), 0, count, hashes, indexes);
+      ranges.ensureCapacity(templates.getSize());
+    }
+    for (int i = 0; i < count && !overflowed; i++) {
+      if (indexes[i] == ValueTable.ABSENT) {
+        overflowed = true;
+      } else {
+        ranges.add(indexes[i], bounds[2 * i], bounds[2 * i + 1]);
+      }
+    }
+    return indexes;
+  }
+
+  synchronized PackedValues packTemplates() {
+    return templates.getEntries().pack();
+  }
+
+  synchronized long[] copyBounds() {
+    return ranges.copyBounds(templates.getSize());
+  }
+
+  /**
+   * Returns the largest code, or {@link NumberRanges#TOO_WIDE} if the column needs a dictionary.
+   */
+  synchronized long seal() {
+    if (bases == null) {
+      bases = new long[templates.getSize()];
+      maxCode = overflowed ? NumberRanges.TOO_WIDE : ranges.assignBases(bases);
+    }
+    return maxCode;
+  }
+
+  synchronized long[] getBases(long[] indexes) {
+    if (bases == null) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The templates are not sealed");
+    }
+    long[] selected = new long[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      selected[i] = bases[(int) indexes[i]];
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keymine.engine.encoding;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.storage.ColumnValues;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EncodingPrimitivesTest {
+  @Test
+  void packsAndGathersEveryWidth() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int width = 0; width <= Long.SIZE; width++) {
+      long mask = width == 0 ? 0 : -1L >>> -width;
+      long minimum = random.nextLong();
+      long[] values = random.longs(random.nextInt(1, 300)).map(v -> minimum + (v & mask)).toArray();
+      byte[] block = BitPacking.pack(values, values.length);
+      assertThat(BitPacking.unpack(block, values.length)).as("width=%d", width).isEqualTo(values);
+      int[] indexes = random.ints(20, 0, values.length).toArray();
+      long[] gathered = new long[indexes.length];
+      BitPacking.gather(block, indexes, indexes.length, gathered);
+      assertThat(gathered).isEqualTo(Arrays.stream(indexes).mapToLong(i -> values[i]).toArray());
+    }
+  }
+
+  @Test
+  void splitsAnyBytesIntoATemplateAndANumberReversibly() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] data = new byte[random.nextInt(50) + Words.PADDING_BYTES];
+      double digitShare = random.nextDouble();
+      for (int j = 0; j < data.length; j++) {
+        data[j] =
+            (byte)
+                (random.nextDouble() < digitShare ? '0' + random.nextInt(10) : random.nextInt(256));
+      }
+      int length = data.length - Words.PADDING_BYTES;
+      ValueBuffer templates = new ValueBuffer(0, 0);
+      long[] numbers = new long[1];
+      DigitTemplates.splitAll(
+          new ColumnValues.Bytes(data, new int[1], new int[] {length}), 1, templates, numbers);
+      String value = new String(data, 0, length, ISO_8859_1);
+      BigInteger digits = new BigInteger("0" + value.replaceAll("[^0-9]", ""));
+      assertThat(numbers[0]).isEqualTo(digits.mod(BigInteger.TEN.pow(16)).longValueExact());
+      assertThat(new String(templates.getData(), 0, length, ISO_8859_1))
+          .isEqualTo(value.replaceAll("(?s)[0-9](?!(?:[^0-9]*+[0-9]){16})", "0"));
+      DigitTemplates.restoreDigits(templates.getData(), 0, length, numbers[0]);
+      assertThat(new String(templates.getData(), 0, length, ISO_8859_1)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void plansADictionaryOfFortyBillionValuesWithoutOverflow() {
+    long shardRowCount = 200_000_000;
+    ColumnSummary shard =
+        new ColumnSummary(
+            ColumnSummary.Form.RAW,
+            0,
+            30 * shardRowCount,
+            shardRowCount,
+            30 * shardRowCount,
+            30 * shardRowCount,
+            0,
+            0);
+    ColumnSummary table =
+        Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
+    assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
+    DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30);
+    planner.addColumn(0, table);
+    assertThat(planner.getRounds()).hasSizeGreaterThan(1).allMatch(round -> round.size() == 1);
+
+    Set<Long> codes = new HashSet<>();
+    DictionaryWave first = planner.getRounds().getFirst().getFirst();
+    long partitionCount = (long) first.waveCount() * first.partitionCount();
+    long entryCount = Math.ceilDiv(table.entryCount(), partitionCount);
+    for (List<DictionaryWave> round : planner.getRounds()) {
+      for (int partitionIndex = 0; partitionIndex < first.partitionCount(); partitionIndex++) {
+        codes.add(round.getFirst().getCode(partitionIndex, 1));
+        codes.add(round.getFirst().getCode(partitionIndex, entryCount));
+      }
+    }
+    assertThat(codes).hasSize((int) (2 * partitionCount));
+    assertThat(Collections.min(codes)).isEqualTo(1);
+    assertThat(Collections.max(codes)).isBetween(40_000_000_000L, 40_001_000_000L);
+  }
+
+  @Test
+  void assignsEveryHashToExactlyOneWave() {
+    List<DictionaryWave> waves =
+        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 0, 200)).toList();
+    LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), new SplittableRandom(3).longs(10_000))
+        .forEach(hash ->
+            assertThat(waves.stream().filter(wave -> wave.getPartitionIndex(hash) < 1600).count())
+                .isEqualTo(1));
+  }
+}

@@ -1,0 +1,271 @@
+package dev.keymine.engine.encoding;
+
+import static dev.keymine.engine.encoding.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
+import dev.keymine.engine.encoding.EncodingProtocol.GetRunStatus;
+import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.RunOutcome;
+import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
+import dev.keymine.engine.encoding.TestCluster.Settings;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.storage.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EncodingRecoveryTest {
+  private static final TestTable TABLE =
+      TestTable.generate(5, TestTable.MIXED_COLUMNS, 12_000, 1_000, 1_000);
+
+  @TempDir Path directory;
+
+  private static void assertFailsWith(ThrowingCallable call, ErrorCode... expectedCodes) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            KeymineException.class, e -> assertThat(e.getCode()).isIn((Object[]) expectedCodes));
+  }
+
+  @Test
+  void findsTheEncodingAgainAfterAllWorkersRestart() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      Encoding first = cluster.encode(snapshot);
+      Path abandonedFile =
+          Files.writeString(cluster.listCacheFiles("w0").getFirst().resolveSibling("1.tmp"), "x");
+      List.of("w0", "w1", "w2").forEach(cluster::restartWorker);
+      Encoding second = cluster.encode(snapshot);
+      assertThat(second.id()).isEqualTo(first.id());
+      assertThat(cluster.countRequests(EncodeSnapshot.class)).isEqualTo(1);
+      assertThat(abandonedFile).doesNotExist();
+      cluster.assertExact(second, TABLE);
+    }
+  }
+
+  @Test
+  void redoesTheRunIfAWorkerRestartsInAnyStep() throws IOException {
+    List<Class<?>> steps =
+        List.of(
+            PrepareShard.class,
+            RegisterTemplates.class,
+            SealTemplates.class,
+            GetTemplateBases.class,
+            AddValues.class,
+            CloseDictionaries.class,
+            CommitShard.class);
+    for (Class<?> step : steps) {
+      try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+        Snapshot snapshot = cluster.createSnapshot(step.getSimpleName(), TABLE, 1);
+        AtomicBoolean fired = new AtomicBoolean();
+        AtomicBoolean restarted = new AtomicBoolean();
+        cluster.setInterceptor((workerId, request) -> {
+          if (step.isInstance(request)
+              && workerId.equals("w1")
+              && fired.compareAndSet(false, true)) {
+            cluster.restartWorker(workerId);
+            restarted.set(true);
+          }
+        });
+        assertFailsWith(
+            () -> cluster.encode(snapshot), ErrorCode.STATE_LOST, ErrorCode.UNAVAILABLE);
+        waitUntil(restarted::get);
+        cluster.assertExact(cluster.encode(snapshot), TABLE);
+        assertThat(cluster.getOpenedFileCount())
+            .as("only the restarted worker parses again")
+            .isEqualTo(4);
+      }
+    }
+  }
+
+  @Test
+  void refusesToCommitIfARepeatedOpenReplacedLostState() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      AtomicReference<OpenRun> open = new AtomicReference<>();
+      cluster.setInterceptor((workerId, request) -> {
+        if (request instanceof OpenRun first) {
+          open.set(first);
+        } else if (request instanceof GetRunStatus && workerId.equals("w1")) {
+          cluster.getWorker(workerId).context().jobs().expire(Duration.ZERO);
+          cluster.getWorker(workerId).router().handle(open.get());
+        }
+      });
+      assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.STATE_LOST);
+      assertThat(cluster.countRequests(CommitShard.class)).isZero();
+    }
+  }
+
+  @Test
+  void rebuildsACorruptOrTruncatedCacheFile() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      Encoding first = cluster.encode(snapshot);
+      Path file = cluster.listCacheFiles("w1").getFirst();
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+      cluster.restartWorker("w1");
+      assertFailsWith(() -> cluster.assertExact(first, TABLE), ErrorCode.STATE_LOST);
+      Encoding second = cluster.encode(snapshot);
+      cluster.assertExact(second, TABLE);
+
+      Files.write(cluster.listCacheFiles("w1").getFirst(), new byte[3]);
+      cluster.restartWorker("w1");
+      Encoding third = cluster.encode(snapshot);
+      cluster.assertExact(third, TABLE);
+      assertThat(List.of(first.id(), second.id(), third.id())).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void neverReadsAChangedFileAsTheSnapshots() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 2);
+      Files.writeString(cluster.getShardFile("s", 1, "w1"), TABLE.formatCsv(1).replace('3', '4'));
+      Files.delete(cluster.getShardFile("s", 1, "w2"));
+      List.of("w1", "w2").forEach(cluster::restartWorker);
+      assertThatThrownBy(() -> cluster.encode(snapshot))
+          .isInstanceOfSatisfying(
+              ShardsUnreachableException.class,
+              e -> assertThat(e.getShardIds()).containsExactly("shard-1"));
+
+      Files.writeString(cluster.getShardFile("s", 1, "w2"), TABLE.formatCsv(1));
+      Encoding encoding = cluster.encode(snapshot);
+      assertThat(encoding.shardWorkerIds().get(1)).isEqualTo("w2");
+      cluster.assertExact(encoding, TABLE);
+    }
+  }
+
+  @Test
+  void failsOverToACopiedShardWithoutEncodingAgain() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 2);
+      Encoding first = cluster.encode(snapshot);
+      waitUntil(() ->
+          Stream.of("w0", "w1", "w2").allMatch(id -> cluster.countCachedShards(id, snapshot) == 2));
+      cluster.stopWorker("w0");
+      Encoding second = cluster.encode(snapshot);
+      assertThat(second.id()).isEqualTo(first.id());
+      assertThat(second.shardWorkerIds()).containsExactly("w1", "w2", "w2");
+      cluster.assertExact(second, TABLE);
+
+      cluster.stopWorker("w1");
+      assertThatThrownBy(() -> cluster.encode(snapshot))
+          .isInstanceOfSatisfying(
+              ShardsUnreachableException.class,
+              e -> assertThat(e.getShardIds()).containsExactly("shard-0"));
+    }
+  }
+
+  @Test
+  void sharesOneRunThatSurvivesTheCancellationOfItsFirstJob() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      cluster.setInterceptor((_, request) -> {
+        if (request instanceof CommitShard) {
+          resumed.join();
+        }
+      });
+      Thread firstJob =
+          Thread.startVirtualThread(
+              () -> assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.CANCELLED));
+      waitUntil(() -> cluster.countRequests(CommitShard.class) > 0);
+      String leaderId = "w" + Math.floorMod("s".hashCode(), 3);
+      List<WorkerCapacity> live = List.of(new WorkerCapacity(leaderId, 1, 1));
+      CompletableFuture<RunOutcome> secondOutcome = new CompletableFuture<>();
+      Thread secondJob =
+          Thread.startVirtualThread(() ->
+              secondOutcome.complete(
+                  cluster
+                      .getWorker(leaderId)
+                      .router()
+                      .handle(new EncodeSnapshot(TestCluster.TAG, snapshot, live))));
+      waitUntil(() -> secondJob.getState() == Thread.State.WAITING);
+      firstJob.interrupt();
+      firstJob.join();
+      resumed.complete(null);
+      cluster.assertExact(secondOutcome.get(30, TimeUnit.SECONDS).encoding(), TABLE);
+      assertThat(cluster.countRequests(OpenRun.class)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void releasesMemoryAndFilesAfterACancellationAndADrop() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      cluster.setInterceptor((_, request) -> {
+        if (request instanceof CloseDictionaries) {
+          Futures.sleep(Duration.ofMinutes(1));
+        }
+      });
+      Thread job =
+          Thread.startVirtualThread(
+              () -> assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.CANCELLED));
+      waitUntil(() -> cluster.countRequests(CloseDictionaries.class) > 0);
+      assertThat(cluster.listCacheFiles("w0")).isNotEmpty();
+      job.interrupt();
+      waitUntil(
+          () -> Stream.of("w0", "w1", "w2").allMatch(id -> cluster.listCacheFiles(id).isEmpty()));
+
+      cluster.setInterceptor((_, _) -> {});
+      cluster.assertExact(cluster.encode(snapshot), TABLE);
+      for (String workerId : List.of("w0", "w1", "w2")) {
+        cluster.call(workerId, new DropSnapshot("s"));
+        assertThat(cluster.listCacheFiles(workerId)).isEmpty();
+        waitUntil(() -> cluster.getWorker(workerId).context().memory().getReservedBytes() == 0);
+      }
+    }
+  }
+
+  @Test
+  void yieldsItsMemoryToOtherReservations() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 1, new Settings(64 << 20, 1L << 30, false, 64))) {
+      Encoding encoding = cluster.encode(cluster.createSnapshot("s", TABLE, 1));
+      cluster.createSnapshot("unused", TABLE, 1);
+      cluster.getWorker("w0").context().memory().reserve(64 << 20);
+      cluster.assertExact(encoding, TABLE);
+    }
+  }
+
+  @Test
+  void evictsIdleShardsButReportsAFullDiskForActiveOnes() throws IOException {
+    TestTable table =
+        TestTable.generate(6, List.of((random, _) -> "" + random.nextLong(1L << 40)), 20_000);
+    try (TestCluster cluster =
+        new TestCluster(directory, 1, new Settings(64 << 20, 150_000, true, 64))) {
+      Snapshot first = cluster.createSnapshot("first", table, 1);
+      cluster.encode(first);
+      Snapshot second = cluster.createSnapshot("second", table, 1);
+      assertFailsWith(() -> cluster.encode(second), ErrorCode.DISK_FULL);
+
+      waitUntil(() -> cluster.listCacheFiles("w0").size() == 1);
+      cluster.restartWorker("w0");
+      cluster.assertExact(cluster.encode(second), table);
+      assertThat(cluster.countCachedShards("w0", first)).isZero();
+    }
+  }
+}
