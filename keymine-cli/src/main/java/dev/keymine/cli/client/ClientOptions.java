@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that contacts a cluster. */
 public final class ClientOptions {
-  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   /** A job outlives a restart of all coordinators, so a wait for it does too. */
   private static final Duration WAIT_RETRY_TIMEOUT = Duration.ofMinutes(10);

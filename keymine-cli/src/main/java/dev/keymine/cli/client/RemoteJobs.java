@@ -5,6 +5,7 @@ import dev.keymine.engine.job.JobOptions;
 import dev.keymine.server.coordinator.JobState;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The job requests that several commands share. */
@@ -21,6 +22,10 @@ public record RemoteJobs(ApiClient client) {
 
   public JsonObject getJob(String jobId) {
     return client.send(ApiRequest.create("GET", "jobs", jobId));
+  }
+
+  public static boolean hasResult(JsonObject job) {
+    return List.of("complete", "partial").contains(job.getString("state"));
   }
 
   /** Shows the progress of {@code job} until it is final, and returns its final status. */

@@ -133,8 +133,7 @@ public final class JobCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       JsonObject job = new RemoteJobs(client).getJob(jobId);
-      JobState state = job.getEnum("state", JobState.QUEUED);
-      if (state == JobState.COMPLETE || state == JobState.PARTIAL) {
+      if (RemoteJobs.hasResult(job)) {
         query.printResult(
             new RemoteResult(client, jobId), job.getString("snapshot"), getEnvironment());
       }

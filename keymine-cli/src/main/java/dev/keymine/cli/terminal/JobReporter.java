@@ -92,6 +92,12 @@ public final class JobReporter implements AutoCloseable {
     }
   }
 
+  /** Prints {@code text} on a line of its own. */
+  public synchronized void printMessage(String text) {
+    eraseLine();
+    environment.printMessage(text);
+  }
+
   @Override
   public synchronized void close() {
     eraseLine();
@@ -100,15 +106,14 @@ public final class JobReporter implements AutoCloseable {
   private void showUnreachableShards(List<String> shardIds) {
     if (!shardIds.equals(reportedShards)) {
       reportedShards = shardIds;
-      eraseLine();
-      environment.printMessage(
+      printMessage(
           shardIds.isEmpty()
               ? "Resumed: every shard is reachable"
               : "Held: no reachable copy of " + JobText.formatShards(shardIds));
     }
   }
 
-  private void eraseLine() {
+  public synchronized void eraseLine() {
     if (lineVisible) {
       lineVisible = false;
       environment.standardError().print(ERASE_LINE);

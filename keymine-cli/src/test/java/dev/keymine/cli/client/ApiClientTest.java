@@ -1,0 +1,178 @@
+package dev.keymine.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.server.json.JsonObject;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client against scripted coordinators on loopback. */
+class ApiClientTest {
+  private static final ApiRequest LIST_JOBS = ApiRequest.create("GET", "jobs");
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+  @AfterEach
+  void stopServers() {
+    executor.shutdownNow();
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void followsTheLeaderUrlOfAFollower() throws IOException {
+    String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
+    String follower = startServer(exchange -> sendError(exchange, 421, "not_leader", leader));
+    assertThat(createClient(follower).send(LIST_JOBS).getString("id")).isEqualTo("1");
+  }
+
+  @Test
+  void repeatsTheGeneratedRequestIdAfterALostResponse() throws IOException {
+    String crashing = startServer(HttpExchange::close);
+    String leader = startServer(exchange -> sendJson(exchange, 200, "{}"));
+    new RemoteJobs(createClient(crashing, leader)).submitJob("table", JobOptions.DEFAULT, null);
+    assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
+    assertThat(requestBodies.getFirst()).containsPattern("\"request_id\":\"[-0-9a-f]{36}\"");
+  }
+
+  @Test
+  void doesNotRepeatANonIdempotentRequest() throws IOException {
+    ApiClient client = createClient(startServer(HttpExchange::close));
+    ApiRequest request =
+        ApiRequest.create("POST", "users").withBody(new JsonObject()).withoutRetry();
+    assertThatThrownBy(() -> client.send(request)).hasMessageContaining("may or may not");
+    assertThat(requestBodies).hasSize(1);
+  }
+
+  @Test
+  void acceptsNotFoundOnlyAfterADeleteWithUnknownOutcome() throws IOException {
+    String uncertain = startServer(exchange -> sendError(exchange, 503, "unavailable", null));
+    String leader = startServer(exchange -> sendError(exchange, 404, "not_found", null));
+    ApiRequest request = ApiRequest.create("DELETE", "jobs", "1");
+    assertThat(createClient(uncertain, leader).send(request)).isEmpty();
+    assertThatThrownBy(() -> createClient(leader).send(request)).hasMessage("not_found");
+  }
+
+  @Test
+  void abandonsACoordinatorThatLostTheLeadershipDuringARequest() throws IOException {
+    String deposed =
+        startServer(exchange -> {
+          if (exchange.getRequestURI().getPath().equals("/health")) {
+            sendJson(exchange, 200, "{\"leader\":false}");
+          }
+        });
+    String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
+    assertThat(createClient(deposed, leader).send(LIST_JOBS).getString("id")).isEqualTo("1");
+  }
+
+  @Test
+  void resumesATruncatedDownloadWithoutRepeatingBytes() throws IOException {
+    String crashing = startServer(exchange -> sendTruncated(exchange, "FD 0->1\nFD"));
+    String leader = startServer(exchange -> sendJson(exchange, 200, "FD 0->1\nFD 0->2\n"));
+    createClient(crashing, leader).download(LIST_JOBS, output);
+    assertThat(requestBodies).hasSize(2);
+    assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("FD 0->1\nFD 0->2\n");
+  }
+
+  @Test
+  void failsADownloadThatStaysTruncated() throws IOException {
+    ApiClient client = createClient(startServer(exchange -> sendTruncated(exchange, "FD 0->1\n")));
+    assertThatThrownBy(() -> client.download(LIST_JOBS, output)).hasMessageContaining("truncated");
+    assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("FD 0->1\n");
+  }
+
+  @Test
+  void failsADownloadWhoseRepetitionDiffers() throws IOException {
+    String crashing = startServer(exchange -> sendTruncated(exchange, "FD 0->1\n"));
+    String leader = startServer(exchange -> sendJson(exchange, 200, "FD 0->2\nFD 0->3\n"));
+    assertThatThrownBy(() -> createClient(crashing, leader).download(LIST_JOBS, output))
+        .hasMessageContaining("differs");
+  }
+
+  @Test
+  void refusesPlainHttpOffLoopback() {
+    assertThatThrownBy(
+            () -> new ClientConfig(List.of("http://coordinator.invalid:7401"), "token", null))
+        .hasMessageContaining("must be https");
+  }
+
+  @Test
+  void readsTheConfigThatItFormats(@TempDir Path directory) throws IOException {
+    ClientConfig config =
+        new ClientConfig(
+            List.of("https://localhost:1/", "http://[::1]:2"),
+            "a=b\\:c",
+            directory.resolve("c a.pem"));
+    Path file = Files.writeString(directory.resolve("client.properties"), config.format());
+    assertThat(ClientConfig.load(file, null)).isEqualTo(config);
+    assertThat(config.toString()).doesNotContain(config.token());
+  }
+
+  private String startServer(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(executor);
+    server.createContext(
+        "/",
+        exchange -> {
+          requestBodies.add(
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          handler.handle(exchange);
+        });
+    server.start();
+    servers.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static ApiClient createClient(String... urls) {
+    return new ApiClient(
+        new ClientConfig(List.of(urls), "token", null), Duration.ofMillis(200), _ -> {});
+  }
+
+  private static void sendError(
+      HttpExchange exchange, int status, String code, @Nullable String leaderUrl)
+      throws IOException {
+    JsonObject error =
+        new JsonObject().set("code", code).set("message", code).set("leader_url", leaderUrl);
+    sendJson(exchange, status, new JsonObject().set("error", error).format());
+  }
+
+  private static void sendJson(HttpExchange exchange, int status, String body) throws IOException {
+    sendChunk(exchange, status, body);
+    exchange.close();
+  }
+
+  private static void sendTruncated(HttpExchange exchange, String body) throws IOException {
+    sendChunk(exchange, 200, body);
+    throw new IOException("Closes the connection without the final chunk");
+  }
+
+  private static void sendChunk(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", "application/json");
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    exchange.getResponseBody().flush();
+  }
+}
