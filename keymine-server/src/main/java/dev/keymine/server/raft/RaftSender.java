@@ -77,7 +77,9 @@ final class RaftSender implements RaftServerRpc {
     if (!request.getPreVote()) {
       requireNoRestartDuringElection(request.getCandidateTerm());
     }
-    return RequestVoteReplyProto.parseFrom(reply);
+    // Ratis ignores the vote of a member that reports an empty log, which can block every election
+    // after one disk is lost. The voter's fence has already made that vote safe.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
   }
 
   @Override

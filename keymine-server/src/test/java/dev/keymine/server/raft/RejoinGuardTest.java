@@ -1,0 +1,278 @@
+package dev.keymine.server.raft;
+
+import static dev.keymine.server.raft.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.Futures;
+import dev.keymine.server.raft.MemberMessages.IncarnationUpdate;
+import dev.keymine.server.raft.MemberMessages.MemberStatus;
+import dev.keymine.server.raft.MemberMessages.RaftMethod;
+import dev.keymine.server.raft.MemberMessages.RaftReply;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The guard has no switch. The control cases disable it from the network, by removing from the
+ * replies the information that it acts on.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class RejoinGuardTest {
+  enum DiskLoss {
+    EMPTY,
+    OLD
+  }
+
+  /** The members of the lost-disk scenario. */
+  private record Roles(String holderId, String lostDiskId, String laggingId) {
+    List<String> getIdsWithoutEntry() {
+      return List.of(lostDiskId, laggingId);
+    }
+  }
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @EnumSource(DiskLoss.class)
+  void keepsEntryThatOneDiskLost(DiskLoss loss) throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      Roles roles = restartAllAfterDiskLoss(cluster, loss);
+      assertNoLeader(cluster, roles.getIdsWithoutEntry());
+      assertThat(cluster.getStore(roles.lostDiskId()).isJoined()).isFalse();
+      cluster.deliverAllCalls();
+      cluster.startAll();
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(DiskLoss.class)
+  void losesEntryWithoutFence(DiskLoss loss) throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.mapReplies((_, reply) ->
+          reply instanceof MemberStatus status
+              ? new MemberStatus(
+                  0, LogPosition.EMPTY, status.phase(), status.hasJoinedBefore(), status.update())
+              : reply);
+      Roles roles = restartAllAfterDiskLoss(cluster, loss);
+      String leaderId = cluster.waitForLeader(roles.getIdsWithoutEntry());
+      assertThat(cluster.getState(leaderId).getValues()).doesNotContain("x");
+    }
+  }
+
+  @Test
+  void waitsWhileOneOfThreeMembersIsDownAndAnotherRestarts() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      cluster.submit(leaderId, "x");
+      List<String> followerIds = cluster.getOtherIds(leaderId);
+      cluster.stop(followerIds);
+      cluster.start(followerIds.getFirst());
+      waitUntil("leader steps down", () -> cluster.findLeader(cluster.getMemberIds()).isEmpty());
+      assertNoLeader(cluster, cluster.getMemberIds());
+      // Replacing the dead member ends the wait.
+      cluster.wipeDisk(followerIds.getLast());
+      cluster.startAll();
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @Test
+  void restartsWithFourOfFiveMembers() {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      String leaderId = cluster.startAll();
+      cluster.submit(leaderId, "x");
+      cluster.stop(cluster.getMemberIds());
+      cluster.getOtherIds(leaderId).forEach(cluster::start);
+      cluster.waitForLeader(cluster.getOtherIds(leaderId));
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @Test
+  void keepsEntryThatTwoOfFiveDisksLost() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      String leaderId = cluster.startAll();
+      List<String> followerIds = cluster.getOtherIds(leaderId);
+      cluster.stop(followerIds.subList(2, 4));
+      cluster.submit(leaderId, "x");
+      cluster.stop(List.of(leaderId, followerIds.get(0), followerIds.get(1)));
+      cluster.wipeDisk(followerIds.get(0));
+      cluster.wipeDisk(followerIds.get(1));
+      followerIds.forEach(cluster::start);
+      Futures.sleep(RejoinGuard.ALL_MEMBERS_TIMEOUT.minusSeconds(1));
+      assertNoLeader(cluster, followerIds);
+      cluster.startAll();
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(DiskLoss.class)
+  void catchesUpUnderSameLeader(DiskLoss loss) throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      long term = cluster.getStore(leaderId).awaitReadBarrier();
+      List<String> followerIds = cluster.getOtherIds(leaderId);
+      String id = followerIds.getFirst();
+      cluster.stop(id);
+      cluster.backUpDisk(id);
+      cluster.startAll();
+      cluster.submit(leaderId, "x");
+      cluster.waitForValues(List.of("x"));
+      cluster.stop(id);
+      loseDisk(cluster, id, loss);
+      cluster.startAll();
+      assertThat(cluster.getState(id).getValues()).containsExactly("x");
+      cluster.stop(followerIds.getLast());
+      assertThat(cluster.submit(leaderId, "y")).isEqualTo("2");
+      assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isEqualTo(term);
+    }
+  }
+
+  /**
+   * Of five members, only the leader and one follower have an entry. That follower is wiped and
+   * polls the three others, so its fence omits the entry. One more copy must not commit it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withdrawsAcknowledgementOfWipedFollower(boolean reportsRestarts) throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      String leaderId = cluster.startAll();
+      List<String> followerIds = cluster.getOtherIds(leaderId);
+      String wipedId = followerIds.getFirst();
+      Set<String> receiverIds = ConcurrentHashMap.newKeySet();
+      Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
+      AtomicBoolean acknowledged = new AtomicBoolean();
+      Set<String> pollingIds = ConcurrentHashMap.newKeySet();
+      receiverIds.add(wipedId);
+      cluster.dropCalls(call -> {
+        if (call.isRaftMethod(RaftMethod.REQUEST_VOTE)
+            || isolatedIds.equals(Set.of(call.sourceId(), call.targetId()))) {
+          return true;
+        }
+        // Delaying the entry, unlike dropping it, leaves the leader in contact with a majority.
+        if (carriesEntry(call)) {
+          waitUntil("entry is released", () -> receiverIds.contains(call.targetId()));
+        }
+        return false;
+      });
+      cluster.mapReplies((call, reply) -> {
+        acknowledged.compareAndSet(false, carriesEntry(call));
+        if (call.sourceId().equals(wipedId) && !isolatedIds.isEmpty()) {
+          pollingIds.add(call.targetId());
+        }
+        return reportsRestarts ? reply : removeIncarnations(reply);
+      });
+      CompletableFuture<String> commit =
+          CompletableFuture.supplyAsync(
+              () -> cluster.submit(leaderId, "delayed-entry"), Thread::startVirtualThread);
+      waitUntil("first follower has the entry", acknowledged::get);
+      cluster.stop(wipedId);
+      cluster.wipeDisk(wipedId);
+      isolatedIds.addAll(List.of(leaderId, wipedId));
+      cluster.start(wipedId);
+      waitUntil("wiped follower has polled", () -> pollingIds.size() == 3);
+      receiverIds.add(followerIds.get(1));
+      assertThat(TestCluster.becomesTrue(commit::isDone, Duration.ofMillis(1500)))
+          .as("committed with two copies")
+          .isEqualTo(!reportsRestarts);
+      receiverIds.addAll(followerIds);
+      assertThat(Futures.await(commit)).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void allowsVotesOnlyInLaterTermsForCompleteLogs() {
+    RejoinGuard.Fence fence = new RejoinGuard.Fence(5, new LogPosition(4, 10));
+    assertThat(fence.allowsVote(6, new LogPosition(4, 10))).isTrue();
+    assertThat(fence.allowsVote(6, new LogPosition(5, 9))).isTrue();
+    assertThat(fence.allowsVote(5, new LogPosition(4, 10))).isFalse();
+    assertThat(fence.allowsVote(6, new LogPosition(4, 9))).isFalse();
+    assertThat(fence.allowsVote(6, new LogPosition(3, 11))).isFalse();
+    assertThat(fence.allowsLeader(5)).isTrue();
+    assertThat(fence.allowsLeader(4)).isFalse();
+  }
+
+  /**
+   * Commits "x" on two of three members, and restarts all three after one of the two has lost it.
+   * The remaining holder answers status requests, but cannot take part in an election.
+   */
+  private static Roles restartAllAfterDiskLoss(TestCluster cluster, DiskLoss loss)
+      throws IOException {
+    String laggingId = cluster.getMemberIds().getLast();
+    List<String> activeIds = cluster.getOtherIds(laggingId);
+    if (loss == DiskLoss.OLD) {
+      cluster.startAll();
+      cluster.stop(cluster.getMemberIds());
+      for (String id : activeIds) {
+        cluster.backUpDisk(id);
+      }
+    }
+    // For an empty disk the lagging member has no commit, because Ratis's own check covers the
+    // rest.
+    cluster.dropCalls(
+        call -> call.involves(laggingId) && call.request() instanceof MemberMessages.RaftCall);
+    cluster.getMemberIds().forEach(cluster::start);
+    String holderId = cluster.waitForLeader(activeIds);
+    cluster.submit(holderId, "x");
+    cluster.stop(cluster.getMemberIds());
+    String lostDiskId = activeIds.get(1 - activeIds.indexOf(holderId));
+    loseDisk(cluster, lostDiskId, loss);
+    cluster.dropCalls(
+        call -> call.involves(holderId) && call.request() instanceof MemberMessages.RaftCall);
+    cluster.getMemberIds().forEach(cluster::start);
+    return new Roles(holderId, lostDiskId, laggingId);
+  }
+
+  private static void loseDisk(TestCluster cluster, String id, DiskLoss loss) throws IOException {
+    switch (loss) {
+      case EMPTY -> cluster.wipeDisk(id);
+      case OLD -> cluster.restoreDisk(id);
+    }
+  }
+
+  private static void assertNoLeader(TestCluster cluster, List<String> ids) {
+    assertThat(
+            TestCluster.becomesTrue(
+                () -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
+        .as("one of %s is the leader", ids)
+        .isFalse();
+  }
+
+  private static boolean carriesEntry(TestCluster.Call call) {
+    return call.request() instanceof MemberMessages.RaftCall raftCall
+        && new String(raftCall.payload(), StandardCharsets.ISO_8859_1).contains("delayed-entry");
+  }
+
+  private static Object removeIncarnations(Object reply) {
+    UnaryOperator<IncarnationUpdate> clear =
+        update -> new IncarnationUpdate(List.of(), update.cursor());
+    return switch (reply) {
+      case RaftReply raftReply ->
+          new RaftReply(raftReply.payload(), clear.apply(raftReply.update()));
+      case MemberStatus status ->
+          new MemberStatus(
+              status.term(),
+              status.lastEntry(),
+              status.phase(),
+              status.hasJoinedBefore(),
+              clear.apply(status.update()));
+      default -> reply;
+    };
+  }
+}

@@ -1,0 +1,179 @@
+package dev.keymine.server.raft;
+
+import static dev.keymine.server.raft.TestCluster.assertFailsWith;
+import static dev.keymine.server.raft.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedStoreTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void keepsCommandsWhenAllMembersRestart(int memberCount) {
+    try (TestCluster cluster = new TestCluster(root, memberCount)) {
+      String leaderId = cluster.startAll();
+      assertThat(cluster.submit(leaderId, "a")).isEqualTo("1");
+      assertThat(cluster.submit(leaderId, "b")).isEqualTo("2");
+      cluster.stop(cluster.getMemberIds());
+      leaderId = cluster.startAll();
+      cluster.getStore(leaderId).awaitReadBarrier();
+      assertThat(cluster.getState(leaderId).getValues()).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void refusesInvalidRequestsAndKeepsRunning() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      ReplicatedStore leader = cluster.getStore(leaderId);
+      String followerId = cluster.getOtherIds(leaderId).getFirst();
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> cluster.submit(followerId, "follower"));
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> cluster.getStore(followerId).awaitReadBarrier());
+      assertThat(cluster.getStore(followerId).getLeadership().leaderId()).isEqualTo(leaderId);
+      assertFailsWith(
+          ErrorCode.CONFLICT, () -> cluster.submit(leaderId, ListState.INVALID_COMMAND));
+      assertFailsWith(
+          ErrorCode.UNAVAILABLE,
+          () -> leader.submit(leader.awaitReadBarrier() - 1, ListState.encode("old term")));
+      assertFailsWith(
+          ErrorCode.LIMIT_EXCEEDED,
+          () -> leader.submit(new byte[ReplicatedStore.MAX_COMMAND_BYTES + 1]));
+      cluster.submit(leaderId, "x" + " ".repeat(ReplicatedStore.MAX_COMMAND_BYTES - 1));
+      cluster.waitForValues(List.of("x"));
+      cluster.stop(cluster.getMemberIds());
+      cluster.startAll();
+      cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @Test
+  void refusesReadsOnIsolatedLeaderAndFailsOver() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String oldLeaderId = cluster.startAll();
+      ReplicatedStore oldLeader = cluster.getStore(oldLeaderId);
+      cluster.submit(oldLeaderId, "a");
+      long oldTerm = oldLeader.awaitReadBarrier();
+      waitUntil(
+          "election is reported", () -> cluster.getNotifications(oldLeaderId).getLast().isLeader());
+      cluster.dropCalls(call -> call.involves(oldLeaderId));
+      assertFailsWith(ErrorCode.UNAVAILABLE, oldLeader::awaitReadBarrier);
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> cluster.submit(oldLeaderId, "uncommitted"));
+      String newLeaderId = cluster.waitForLeader(cluster.getOtherIds(oldLeaderId));
+      cluster.submit(newLeaderId, "b");
+      long newTerm = cluster.getStore(newLeaderId).awaitReadBarrier();
+      assertThat(newTerm).isGreaterThan(oldTerm);
+      cluster.deliverAllCalls();
+      cluster.waitForValues(List.of("a", "b"));
+      Leadership expected = new Leadership(newTerm, newLeaderId, false);
+      waitUntil(
+          "new leader is reported", () -> cluster.getNotifications(oldLeaderId).contains(expected));
+    }
+  }
+
+  @Test
+  void keepsLeadershipWhileFollowersAreSlow() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      long term = cluster.getStore(leaderId).awaitReadBarrier();
+      // A follower's election timer is suspended while it writes; dropping votes has the same
+      // effect.
+      cluster.dropCalls(call -> call.isRaftMethod(MemberMessages.RaftMethod.REQUEST_VOTE));
+      cluster.mapReplies((call, reply) -> {
+        if (call.isRaftMethod(MemberMessages.RaftMethod.APPEND_ENTRIES)) {
+          Futures.sleep(Duration.ofMillis(1500));
+        }
+        return reply;
+      });
+      assertThat(cluster.submit(leaderId, "a")).isEqualTo("1");
+      assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void sendsSnapshotToEmptyAndOldDisksAfterLogIsPurged() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      cluster.setSnapshotEntryCount(8);
+      String leaderId = cluster.startAll();
+      List<String> laggingIds = cluster.getOtherIds(leaderId).subList(0, 2);
+      cluster.stop(laggingIds);
+      cluster.wipeDisk(laggingIds.getFirst());
+      List<String> expectedValues = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+      expectedValues.forEach(value -> cluster.submit(leaderId, value + " ".repeat(300_000)));
+      try (Stream<Path> paths = Files.walk(cluster.getDirectory(leaderId))) {
+        assertThat(paths.map(path -> path.getFileName().toString()))
+            .noneMatch(name -> name.startsWith("log_0-"));
+      }
+      cluster.startAll();
+      cluster.waitForValues(expectedValues);
+      assertThat(laggingIds).allMatch(id -> cluster.getState(id).getLoadedSnapshotCount() > 0);
+      cluster.stop(cluster.getMemberIds());
+      cluster.startAll();
+      cluster.waitForValues(expectedValues);
+    }
+  }
+
+  @Test
+  void repairsCorruptLogFromLeader() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      cluster.submit(leaderId, "corrupted-value");
+      cluster.submit(leaderId, "b");
+      cluster.waitForValues(List.of("corrupted-value", "b"));
+      String followerId = cluster.getOtherIds(leaderId).getFirst();
+      cluster.stop(followerId);
+      try (Stream<Path> paths = Files.walk(cluster.getDirectory(followerId))) {
+        Path segment =
+            paths
+                .filter(path -> path.getFileName().toString().startsWith("log_inprogress"))
+                .findAny()
+                .orElseThrow();
+        String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+        assertThat(content).contains("corrupted-value");
+        Files.writeString(
+            segment,
+            content.replace("corrupted-value", "corrupted-xxxxx"),
+            StandardCharsets.ISO_8859_1);
+      }
+      cluster.startAll();
+      cluster.waitForValues(List.of("corrupted-value", "b"));
+    }
+  }
+
+  @Test
+  void refusesDirectoryOfAnotherClusterOrProcess() {
+    try (TestCluster cluster = new TestCluster(root, 1);
+        TestCluster sameCluster = new TestCluster(root, 1);
+        TestCluster largerCluster = new TestCluster(root, 3)) {
+      String id = cluster.startAll();
+      assertThatThrownBy(() -> sameCluster.start(id))
+          .isInstanceOf(KeymineException.class)
+          .hasMessageContaining(root.toString());
+      assertThat(cluster.submit(id, "a")).isEqualTo("1");
+      cluster.stop(id);
+      assertFailsWith(ErrorCode.CONFLICT, () -> largerCluster.start(id));
+    }
+    assertFailsWith(
+        ErrorCode.INVALID_ARGUMENT, () -> new StoreConfig("a", List.of("a", "b"), root));
+    assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> new StoreConfig("a", List.of("b"), root));
+  }
+}
