@@ -1,0 +1,176 @@
+package dev.keymine.engine;
+
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.Explainer;
+import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.transport.InMemoryTransport;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.WorkerEngine;
+import dev.keymine.storage.DataRoot;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.Snapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Workers in this process, on the same operators as a cluster, connected by an in-memory transport.
+ */
+public final class LocalEngine implements AutoCloseable {
+  /** The shares of the heap for the workers' memory pools together, and for the driver. */
+  private static final double WORKER_HEAP_SHARE = 0.5;
+
+  private static final double DRIVER_HEAP_SHARE = 0.2;
+
+  private final List<WorkerEngine> workers = new ArrayList<>();
+  private final Transport transport;
+  private final long driverMemoryBytes;
+
+  /**
+   * Starts a worker for each of {@code configs}.
+   *
+   * @param decorator wraps the transport, to observe or disturb the messages of the node it is
+   *     given
+   */
+  public LocalEngine(
+      List<EngineConfig> configs,
+      long driverMemoryBytes,
+      BiFunction<String, Transport, Transport> decorator) {
+    this.driverMemoryBytes = driverMemoryBytes;
+    InMemoryTransport network = new InMemoryTransport();
+    transport = network;
+    DataRoot dataRoot = DirectoryDataRoot.createUnconfined();
+    for (EngineConfig config : configs) {
+      WorkerEngine worker =
+          new WorkerEngine(config, decorator.apply(config.workerId(), network), dataRoot);
+      RequestRouter router = new RequestRouter();
+      worker.registerHandlers(router);
+      network.addNode(config.workerId(), router);
+      workers.add(worker);
+    }
+  }
+
+  /**
+   * Starts one worker with all cores and most of the heap, which spills to {@code
+   * scratchDirectory}.
+   */
+  public static LocalEngine create(Path scratchDirectory) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    EngineConfig config =
+        new EngineConfig(
+            "worker-0",
+            Runtime.getRuntime().availableProcessors(),
+            (long) (heapBytes * WORKER_HEAP_SHARE),
+            scratchDirectory,
+            Long.MAX_VALUE,
+            false,
+            Long.SIZE);
+    return new LocalEngine(
+        List.of(config), (long) (heapBytes * DRIVER_HEAP_SHARE), (_, network) -> network);
+  }
+
+  /**
+   * Creates a snapshot of the files that {@code patterns} match, dealt out to the workers in turn.
+   */
+  public Snapshot createSnapshot(String name, List<String> patterns, InputOptions options) {
+    List<String> workerIds = new ArrayList<>();
+    for (WorkerEngine worker : workers) {
+      workerIds.add(worker.getCapacity().workerId());
+    }
+    SnapshotDefinition definition = SnapshotDefinition.ofPatterns(name, patterns, options);
+    if (workerIds.size() > 1) {
+      List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
+      for (String path : transport.call(workerIds.getFirst(), new ListFiles(patterns)).paths()) {
+        shards.add(
+            new SnapshotDefinition.ManifestShard(
+                path,
+                List.of(new ShardLocation(workerIds.get(shards.size() % workerIds.size()), path))));
+      }
+      definition = SnapshotDefinition.ofManifest(name, shards, options);
+    }
+    return SnapshotBuilder.build(transport, workerIds, createTag(), definition);
+  }
+
+  public JobOutcome runJob(Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress) {
+    return runJob(snapshot, options, progress, SearchConfig.DEFAULT);
+  }
+
+  /** Runs a job, whose driver is on the first worker, with other than the default thresholds. */
+  public JobOutcome runJob(
+      Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress, SearchConfig config) {
+    JobSpecification specification =
+        new JobSpecification(
+            createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes);
+    return JobDriver.runJob(
+        workers.getFirst().getContext(), specification, createListener(progress), config);
+  }
+
+  public Explanation explain(
+      Snapshot snapshot, List<String> lhs, @Nullable String rhs, boolean nullsDistinct) {
+    return Explainer.explain(
+        workers.getFirst().getContext(),
+        createTag(),
+        snapshot,
+        lhs,
+        rhs,
+        nullsDistinct,
+        createListener(_ -> {}));
+  }
+
+  public List<WorkerEngine> getWorkers() {
+    return Collections.unmodifiableList(workers);
+  }
+
+  @Override
+  public void close() {
+    for (WorkerEngine worker : workers) {
+      worker.close();
+    }
+  }
+
+  private static JobTag createTag() {
+    return new JobTag(
+        Long.toHexString(ThreadLocalRandom.current().nextLong()),
+        1,
+        "local",
+        JobOptions.Priority.NORMAL);
+  }
+
+  private JobListener createListener(Consumer<JobProgress> progress) {
+    return new JobListener() {
+      @Override
+      public List<WorkerCapacity> listLiveWorkers() {
+        List<WorkerCapacity> capacities = new ArrayList<>();
+        for (WorkerEngine worker : workers) {
+          capacities.add(worker.getCapacity());
+        }
+        return capacities;
+      }
+
+      @Override
+      public void reportProgress(JobProgress update) {
+        progress.accept(update);
+      }
+    };
+  }
+}

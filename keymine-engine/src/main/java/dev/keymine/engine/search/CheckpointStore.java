@@ -1,0 +1,63 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.worker.WorkerContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Other workers' checkpoints, in memory. Losing one costs only time. */
+public final class CheckpointStore {
+  private static final Duration RETENTION = Duration.ofMinutes(15);
+
+  private final WorkerContext context;
+
+  // Guarded by this.
+  private final Map<String, Entry> entries = new HashMap<>();
+
+  private record Entry(Checkpoint checkpoint, long saveNanos) {}
+
+  public CheckpointStore(WorkerContext context) {
+    this.context = context;
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(Checkpoint.Save.class, this::save);
+    router.register(Checkpoint.Load.class, this::load);
+  }
+
+  public synchronized void remove(String jobId) {
+    Entry entry = entries.remove(jobId);
+    if (entry != null) {
+      context.memory().release(entry.checkpoint.getSizeBytes());
+    }
+  }
+
+  /** Removes the checkpoints of jobs that were cancelled or lost. */
+  public synchronized void expire() {
+    for (Map.Entry<String, Entry> entry : Map.copyOf(entries).entrySet()) {
+      if (System.nanoTime() - entry.getValue().saveNanos > RETENTION.toNanos()) {
+        remove(entry.getKey());
+      }
+    }
+  }
+
+  private synchronized Acknowledgement save(Checkpoint.Save request) {
+    context.jobs().admit(request.tag());
+    if (context.memory().tryReserve(request.checkpoint().getSizeBytes())) {
+      remove(request.tag().jobId());
+      entries.put(request.tag().jobId(), new Entry(request.checkpoint(), System.nanoTime()));
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private synchronized Checkpoint.Stored load(Checkpoint.Load request) {
+    context.jobs().admit(request.tag());
+    Entry entry = entries.get(request.tag().jobId());
+    return entry == null
+        ? new Checkpoint.Stored(-1, null)
+        : new Checkpoint.Stored(
+            entry.checkpoint.measureProgress(), request.progressOnly() ? null : entry.checkpoint);
+  }
+}

@@ -1,0 +1,297 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.worker.FinishJob;
+import dev.keymine.engine.worker.ReadUsage;
+import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.storage.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A driver's view of the workers and of the encoded snapshot. It retries work across faults. */
+final class ClusterSession {
+  private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
+  private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
+
+  /** Memory and lost state come back within seconds, unless the job can never get them. */
+  private static final Duration MAX_FAILING_TIME = Duration.ofMinutes(2);
+
+  private static final Duration REDUCER_EXCLUSION = Duration.ofSeconds(30);
+
+  final WorkerContext context;
+  final JobTag tag;
+  final Snapshot snapshot;
+  final JobOptions options;
+  final SearchConfig config;
+  final Compute compute;
+  final long rowCount;
+  final JobMeter meter;
+
+  private final JobListener listener;
+  private final WorkerMonitor transport;
+
+  /** Until when each reducer that another worker could not reach is avoided. */
+  private final Map<String, Long> exclusionEndNanos = new ConcurrentHashMap<>();
+
+  private @Nullable Encoding encoding;
+  private List<WorkerCapacity> workers = List.of();
+  private Map<String, int[]> shardIndexesByWorker = Map.of();
+  private boolean stale = true;
+  private boolean holding = true;
+
+  ClusterSession(
+      WorkerContext context,
+      JobTag tag,
+      Snapshot snapshot,
+      JobOptions options,
+      SearchConfig config,
+      JobListener listener) {
+    this.context = context;
+    this.tag = tag;
+    this.snapshot = snapshot;
+    this.options = options;
+    this.config = config;
+    this.listener = listener;
+    compute = context.getCompute(tag);
+    rowCount = snapshot.countRows();
+    transport = new WorkerMonitor(context.transport());
+    meter = new JobMeter(rowCount, listener);
+  }
+
+  /**
+   * Runs {@code attempt} until it succeeds. After each fault the encoding is checked, and the job
+   * is held while a shard has no reachable copy.
+   */
+  <T> T retry(Supplier<T> attempt) {
+    Duration backoff = MIN_BACKOFF;
+    long failingNanos = 0;
+    while (true) {
+      long startNanos = System.nanoTime();
+      boolean waitingForWorkers = true;
+      try {
+        if (stale) {
+          refresh();
+        }
+        return attempt.get();
+      } catch (ShardsUnreachableException e) {
+        if (!holding) {
+          throw new KeymineException(
+              ErrorCode.SHARD_UNAVAILABLE, "No reachable copy of shards " + e.getShardIds(), e);
+        }
+        meter.setUnreachableShards(e.getShardIds());
+      } catch (KeymineException e) {
+        waitingForWorkers =
+            switch (e.getCode()) {
+              case UNAVAILABLE, SHARD_UNAVAILABLE -> true;
+              case STATE_LOST, MEMORY_EXHAUSTED -> false;
+              default -> throw e;
+            };
+        if (failingNanos > MAX_FAILING_TIME.toNanos()) {
+          throw e;
+        }
+        meter.count("retries", 1);
+        if (backoff.compareTo(MAX_BACKOFF) < 0) {
+          System.getLogger(getClass().getName())
+              .log(
+                  LOG_LEVEL,
+                  "job=" + tag.jobId() + " retries after " + e.getCode() + ": " + e.getMessage());
+        }
+      }
+      stale = true;
+      transport.pingSilentWorkers(tag);
+      Futures.sleep(
+          backoff.dividedBy(2).plusNanos(ThreadLocalRandom.current().nextLong(backoff.toNanos())));
+      failingNanos = waitingForWorkers ? 0 : failingNanos + System.nanoTime() - startNanos;
+      backoff = backoff.compareTo(MAX_BACKOFF) < 0 ? backoff.multipliedBy(2) : backoff;
+    }
+  }
+
+  /** Makes {@link #retry} fail with {@code SHARD_UNAVAILABLE} instead of holding. */
+  void refuseUnreachableShards() {
+    holding = false;
+  }
+
+  int[] getCodeBits(int[] columnIndexes) {
+    int[] codeBits = new int[columnIndexes.length];
+    for (int i = 0; i < codeBits.length; i++) {
+      codeBits[i] = getEncoding().columns().get(columnIndexes[i]).codeBits();
+    }
+    return codeBits;
+  }
+
+  /** Sends each worker a request about its shards, until all have answered. */
+  <R> List<R> callShardHolders(Function<int[], Request<R>> createRequest) {
+    return retry(() ->
+        callAll(
+            List.copyOf(shardIndexesByWorker.keySet()),
+            workerId ->
+                createRequest.apply(Objects.requireNonNull(shardIndexesByWorker.get(workerId)))));
+  }
+
+  /** Waits until the snapshot is encoded. */
+  void connect() {
+    retry(this::getEncoding);
+  }
+
+  Encoding getEncoding() {
+    return Objects.requireNonNull(encoding);
+  }
+
+  @Nullable Encoding findEncoding() {
+    return encoding;
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  Map<String, int[]> getShardIndexesByWorker() {
+    return shardIndexesByWorker;
+  }
+
+  /** Returns the workers that can reduce now. */
+  List<String> listReducerIds() {
+    transport.pingSilentWorkers(tag);
+    List<String> ids = new ArrayList<>();
+    long now = System.nanoTime();
+    for (WorkerCapacity worker : listReachableWorkers()) {
+      if (exclusionEndNanos.getOrDefault(worker.workerId(), now) - now <= 0) {
+        ids.add(worker.workerId());
+      }
+    }
+    return ids.isEmpty() ? List.of(context.config().workerId()) : ids;
+  }
+
+  /** Avoids a reducer that another worker could not reach, and returns the failure to throw. */
+  KeymineException excludeReducer(String workerId) {
+    exclusionEndNanos.put(workerId, System.nanoTime() + REDUCER_EXCLUSION.toNanos());
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE, "Reducer " + workerId + " did not answer another worker");
+  }
+
+  /** Returns the smallest memory pool of any worker. */
+  long getWorkerMemoryBytes() {
+    long bytes = context.config().memoryBytes();
+    for (WorkerCapacity worker : workers) {
+      bytes = Math.min(bytes, worker.memoryBytes());
+    }
+    return bytes;
+  }
+
+  int getWorkerThreadCount() {
+    int count = 1;
+    for (WorkerCapacity worker : workers) {
+      count = Math.max(count, worker.threadCount());
+    }
+    return count;
+  }
+
+  /**
+   * Sends each worker its request, and returns the replies in order. Any failure fails the call.
+   */
+  <R> List<R> callAll(List<String> workerIds, Function<String, Request<R>> createRequest) {
+    return Futures.mapConcurrently(
+        workerIds,
+        workerIds.size(),
+        workerId -> transport.call(workerId, createRequest.apply(workerId)));
+  }
+
+  /** Returns the replies of the workers that answer. */
+  <R> Map<String, R> askAvailable(List<String> workerIds, Request<R> request) {
+    Map<String, R> replies = new ConcurrentHashMap<>();
+    Futures.mapConcurrently(
+        workerIds,
+        workerIds.size(),
+        workerId -> {
+          try {
+            return !transport.isSilent(workerId)
+                && replies.put(workerId, transport.call(workerId, request)) == null;
+          } catch (KeymineException e) {
+            if (e.getCode() == ErrorCode.UNAVAILABLE) {
+              return false;
+            }
+            throw e;
+          }
+        });
+    return replies;
+  }
+
+  /** Sends a request whose loss costs only time or, until a lease ends, memory. */
+  void notifyWorker(String workerId, Request<?> request) {
+    Thread.startVirtualThread(() -> {
+      var _ = context.transport().send(workerId, request);
+    });
+  }
+
+  /** Ends the current phase, if any, with the workers' resource use, and starts the next. */
+  void startPhase(String name) {
+    List<String> workerIds = new ArrayList<>(transport.listContactedIds());
+    if (workerIds.isEmpty()) {
+      workerIds.addAll(
+          snapshot.shards().stream()
+              .map(shard -> shard.locations().getFirst().workerId())
+              .distinct()
+              .toList());
+    }
+    workerIds.retainAll(new HashSet<>(listReducerIds()));
+    meter.startPhase(name, askAvailable(workerIds, new ReadUsage(tag)).values());
+  }
+
+  void finish(boolean searchEnded) {
+    Set<String> workerIds = new HashSet<>(transport.listContactedIds());
+    workerIds.add(context.config().workerId());
+    for (String workerId : workerIds) {
+      notifyWorker(workerId, new FinishJob(tag, searchEnded));
+    }
+  }
+
+  private List<WorkerCapacity> listReachableWorkers() {
+    List<WorkerCapacity> reachable = new ArrayList<>(listener.listLiveWorkers());
+    reachable.removeIf(worker -> transport.isSilent(worker.workerId()));
+    return reachable;
+  }
+
+  private void refresh() {
+    workers = listReachableWorkers();
+    Encoding previous = encoding;
+    Encoding current = EncodingDriver.ensureEncoded(transport, tag, snapshot, workers);
+    Map<String, IntStream.Builder> builders = new TreeMap<>();
+    for (int i = 0; i < current.shardWorkerIds().size(); i++) {
+      builders.computeIfAbsent(current.shardWorkerIds().get(i), _ -> IntStream.builder()).add(i);
+    }
+    shardIndexesByWorker = new TreeMap<>();
+    builders.forEach(
+        (workerId, builder) -> shardIndexesByWorker.put(workerId, builder.build().toArray()));
+    current.receivedBytesByWorker().forEach(meter::countReceivedBytes);
+    encoding = current;
+    stale = false;
+    meter.setUnreachableShards(List.of());
+    if (previous != null && !previous.id().equals(current.id())) {
+      throw new EncodingReplacedException();
+    }
+  }
+}

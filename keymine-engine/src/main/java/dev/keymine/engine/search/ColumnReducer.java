@@ -1,0 +1,249 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.lattice.AgreeSetCollector;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnWeights;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Decides levels 0 and 1, and reduces the columns to classes of equivalent, non-constant ones. */
+final class ColumnReducer {
+  /** Bounds the comparisons of values that seed the cover. */
+  private static final int SEED_COMPARISON_COUNT = 1 << 21;
+
+  private static final int MIN_SEED_PAIR_COUNT = 32;
+
+  private final ClusterSession session;
+  private final RowSample sample;
+  private final double[] selectivityBits;
+  private final Knowledge knowledge;
+  private final RegionSearch search;
+  private final long memoryBytes;
+
+  /** Orders the columns by selectivity, and seeds the cover from the sample. */
+  ColumnReducer(
+      ClusterSession session,
+      RowSample sample,
+      Shuffler shuffler,
+      int[] columnIndexes,
+      long memoryBytes) {
+    this.session = session;
+    this.sample = sample;
+    this.memoryBytes = memoryBytes;
+    Frequencies[] frequencies = new Frequencies[session.snapshot.schema().columns().size()];
+    session.compute.runAll(
+        columnIndexes.length,
+        i -> frequencies[columnIndexes[i]] = sample.countValues(columnIndexes[i]));
+    List<int[]> classes = new ArrayList<>();
+    for (int columnIndex : columnIndexes) {
+      classes.add(new int[] {columnIndex});
+    }
+    classes.sort(
+        (a, b) -> Long.compare(frequencies[b[0]].pairCount(), frequencies[a[0]].pairCount()));
+    classes.addFirst(new int[0]);
+    ColumnSet empty = ColumnSet.empty(classes.size());
+    selectivityBits = new double[classes.size()];
+    List<ColumnSet> closures = new ArrayList<>(List.of(empty));
+    for (int bit = 1; bit < classes.size(); bit++) {
+      selectivityBits[bit] = frequencies[classes.get(bit)[0]].getSelectivityBits();
+      closures.add(empty.with(bit));
+    }
+    SearchSpace space =
+        new SearchSpace(
+            classes, ColumnWeights.create(selectivityBits, closures), empty, new int[0]);
+    knowledge = new Knowledge(session, space, space.getUniverse(), memoryBytes);
+    search = new RegionSearch(session, knowledge, sample, shuffler);
+    seedCover(frequencies);
+  }
+
+  /** Decides level 0, and returns the space without its constant columns, unmerged. */
+  SearchSpace findConstants() {
+    decide(List.of(knowledge.space.getEmptySet()));
+    List<ColumnSet> classes = new ArrayList<>();
+    for (int bit : getVariableColumns().toArray()) {
+      classes.add(knowledge.space.getEmptySet().with(bit));
+    }
+    return createSpace(classes, classes);
+  }
+
+  /** Decides level 1, and returns what is known in the reduced space. */
+  Knowledge mergeEquivalentColumns() {
+    List<ColumnSet> singletons = new ArrayList<>();
+    List<ColumnSet> likelyClosures = new ArrayList<>(List.of(knowledge.space.getEmptySet()));
+    for (int bit = 1; bit < selectivityBits.length; bit++) {
+      ColumnSet singleton = knowledge.space.getEmptySet().with(bit);
+      ColumnSet unrefuted = knowledge.cover.findUnrefuted(singleton);
+      likelyClosures.add(
+          unrefuted.contains(ItemBlock.KEY_BIT) ? singleton : unrefuted.below(bit).with(bit));
+    }
+    if (session.options.maxLhs() != 1) {
+      search.getProber().probeDisjointBlocks(ColumnWeights.create(selectivityBits, likelyClosures));
+    }
+    for (int bit : getVariableColumns().toArray()) {
+      singletons.add(knowledge.space.getEmptySet().with(bit));
+    }
+    decide(singletons);
+    // Equivalent columns have the same closure. Within a tie, a determined column sorts first.
+    Map<ColumnSet, ColumnSet> classesByClosure = new LinkedHashMap<>();
+    for (ColumnSet singleton : singletons) {
+      classesByClosure.merge(knowledge.computeClosure(singleton), singleton, ColumnSet::union);
+    }
+    List<ColumnSet> closures = new ArrayList<>(classesByClosure.keySet());
+    Function<ColumnSet, Double> selectivity =
+        closure ->
+            selectivityBits[Objects.requireNonNull(classesByClosure.get(closure)).toArray()[0]];
+    closures.sort(Comparator.comparing(selectivity).thenComparing(ColumnSet::size));
+    List<ColumnSet> classes = closures.stream().map(classesByClosure::get).toList();
+    return transferKnowledge(createSpace(classes, closures), classes, closures);
+  }
+
+  private ColumnSet getVariableColumns() {
+    return knowledge
+        .universe
+        .without(ItemBlock.KEY_BIT)
+        .minus(knowledge.computeClosure(knowledge.space.getEmptySet()));
+  }
+
+  /**
+   * Verifies or refutes every dependency with one of the left-hand sides, whose subsets are
+   * decided.
+   */
+  private void decide(List<ColumnSet> lhsList) {
+    NarrowValidator narrow = search.getNarrowValidator();
+    List<Item> open = findOpenItems(lhsList);
+    while (!open.isEmpty()
+        && session.config.shuffleMode() != SearchConfig.ShuffleMode.WIDE
+        && narrow.runChecks(
+            Objects.requireNonNull(narrow.planChecks(open, Double.POSITIVE_INFINITY)))) {
+      open = findOpenItems(lhsList);
+    }
+    for (Item item : open) {
+      search.search(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
+      knowledge.addVerified(new Item(item.lhs(), knowledge.cover.findUnrefuted(item.lhs())));
+    }
+  }
+
+  private List<Item> findOpenItems(List<ColumnSet> lhsList) {
+    List<Item> candidates = new ArrayList<>();
+    for (ColumnSet lhs : lhsList) {
+      candidates.add(new Item(lhs, knowledge.cover.findUnrefuted(lhs)));
+    }
+    return knowledge.removeImplied(candidates);
+  }
+
+  /**
+   * Adds the agree sets of sampled rows that share a value, and of some that are merely adjacent.
+   */
+  private void seedCover(Frequencies[] frequencies) {
+    List<int[]> classes = knowledge.space.classes();
+    int pairLimit =
+        Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / classes.size());
+    AgreeSetCollector agreeSets = new AgreeSetCollector(knowledge.universe.words().length);
+    session.compute.runAll(
+        classes.size(),
+        bit -> {
+          int[] firstRows = new int[Math.min(pairLimit, sample.getRowCount())];
+          int[] secondRows = new int[firstRows.length];
+          int pairCount = 0;
+          for (int row = sample.getRowCount() - 1; row > 0 && pairCount < firstRows.length; row--) {
+            firstRows[pairCount] = row;
+            secondRows[pairCount] =
+                bit == ItemBlock.KEY_BIT
+                    ? row / 2
+                    : frequencies[classes.get(bit)[0]].previousRows()[row];
+            pairCount += secondRows[pairCount] < 0 ? 0 : 1;
+          }
+          agreeSets.addAll(compareRows(firstRows, secondRows, pairCount), pairCount);
+        });
+    knowledge.addAgreeSets(agreeSets.toArrays());
+  }
+
+  private long[][] compareRows(int[] firstRows, int[] secondRows, int pairCount) {
+    long[][] sets = new long[knowledge.universe.words().length][pairCount];
+    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
+    for (int bit = 1; bit < selectivityBits.length; bit++) {
+      long[] codes = sample.readColumn(knowledge.space.classes().get(bit)[0]);
+      long[] words = sets[bit >>> 6];
+      for (int i = 0; i < pairCount; i++) {
+        long code = codes[firstRows[i]];
+        words[i] |= (code == codes[secondRows[i]] && code != unequalCode ? 1L : 0) << bit;
+      }
+    }
+    return sets;
+  }
+
+  /** Builds a space whose bit {@code i + 1} stands for the old bits {@code classes.get(i)}. */
+  private SearchSpace createSpace(List<ColumnSet> classes, List<ColumnSet> closures) {
+    ColumnSet unique = ColumnSet.empty(classes.size() + 1);
+    List<int[]> members = new ArrayList<>(List.of(new int[0]));
+    List<ColumnSet> lowerClosures = new ArrayList<>(List.of(unique));
+    double[] classSelectivityBits = new double[classes.size() + 1];
+    for (int i = 0; i < classes.size(); i++) {
+      members.add(getColumnIndexes(classes.get(i)));
+      classSelectivityBits[i + 1] = selectivityBits[classes.get(i).toArray()[0]];
+      lowerClosures.add(project(closures.get(i), classes).below(i + 2).without(ItemBlock.KEY_BIT));
+      unique = closures.get(i).contains(ItemBlock.KEY_BIT) ? unique.with(i + 1) : unique;
+    }
+    int[] constants = getColumnIndexes(knowledge.computeClosure(knowledge.space.getEmptySet()));
+    return new SearchSpace(
+        members, ColumnWeights.create(classSelectivityBits, lowerClosures), unique, constants);
+  }
+
+  private Knowledge transferKnowledge(
+      SearchSpace space, List<ColumnSet> classes, List<ColumnSet> closures) {
+    Knowledge reduced = new Knowledge(session, space, memoryBytes);
+    SetList sets = knowledge.cover.getSets();
+    long[][] projected = new long[reduced.universe.words().length][sets.size()];
+    for (int i = 0; i < classes.size(); i++) {
+      int bit = i + 1;
+      int oldBit = classes.get(i).toArray()[0];
+      long[] oldWords = sets.getWords()[oldBit >>> 6];
+      for (int set = 0; set < sets.size(); set++) {
+        projected[bit >>> 6][set] |= (oldWords[set] >>> oldBit & 1) << bit;
+      }
+      ColumnSet lhs = space.getEmptySet().with(bit);
+      reduced.addVerified(new Item(lhs, project(closures.get(i), classes).without(bit)));
+      for (int member : classes.get(i).toArray()) {
+        LhsStatistics statistics =
+            knowledge.getLhsStatistics().get(knowledge.space.getEmptySet().with(member));
+        if (statistics != null) {
+          reduced.recordDistinctCount(lhs, statistics.distinctCount(), statistics.exact());
+        }
+      }
+    }
+    reduced.addAgreeSets(projected);
+    return reduced;
+  }
+
+  private static ColumnSet project(ColumnSet columns, List<ColumnSet> classes) {
+    IntStream.Builder bits = IntStream.builder();
+    for (int bit = 0; bit <= classes.size(); bit++) {
+      if (bit == ItemBlock.KEY_BIT
+          ? columns.contains(bit)
+          : columns.containsAll(classes.get(bit - 1))) {
+        bits.add(bit);
+      }
+    }
+    return ColumnSet.empty(classes.size() + 1).with(bits.build().toArray());
+  }
+
+  private int[] getColumnIndexes(ColumnSet columns) {
+    int[] columnIndexes = columns.without(ItemBlock.KEY_BIT).toArray();
+    Arrays.setAll(columnIndexes, i -> knowledge.space.classes().get(columnIndexes[i])[0]);
+    Arrays.sort(columnIndexes);
+    return columnIndexes;
+  }
+}

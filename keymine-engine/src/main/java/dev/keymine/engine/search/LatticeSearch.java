@@ -1,0 +1,263 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.storage.TableColumn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search of one job, which can be stopped at any moment and then yields what it has verified.
+ *
+ * <p>All levels are searched together, pivot by pivot, because going level by level repeats the
+ * shuffles. Only if that does not fit the time or the memory are the levels finished one at a time.
+ */
+final class LatticeSearch {
+  /** The share of the timeout after which whole levels are secured. */
+  private static final double ALL_LEVELS_TIME_SHARE = 0.3;
+
+  /** The share of the timeout after which a search that was mostly done is resumed. */
+  private static final double SINGLE_LEVEL_TIME_SHARE = 0.5;
+
+  private final ClusterSession session;
+  private final Shuffler shuffler;
+  private final Checkpointer checkpointer;
+  private final int[] selectedColumns;
+  private final long memoryBytes;
+  private final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+
+  /** The deepest level that the job asks for. */
+  private final int targetLevel;
+
+  private @Nullable SearchSpace levelZeroSpace;
+  private @Nullable Checkpoint levelOneState;
+  private @Nullable Knowledge knowledge;
+  private @Nullable PivotResults results;
+  private List<LhsStatistics> lhsStatistics = List.of();
+  private boolean allLevelsTooLarge;
+
+  LatticeSearch(ClusterSession session, JobSpecification specification) {
+    this.session = session;
+    shuffler = new Shuffler(session);
+    checkpointer = new Checkpointer(session);
+    selectedColumns = session.options.selectColumns(session.snapshot.schema());
+    memoryBytes = specification.driverMemoryBytes();
+    timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
+    int maxLhs = session.options.maxLhs();
+    targetLevel = maxLhs < 0 || maxLhs >= selectedColumns.length ? PivotResults.ALL_LEVELS : maxLhs;
+  }
+
+  /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
+  void run() {
+    session.startPhase("encode");
+    session.connect();
+    while (session.rowCount > 1) {
+      try {
+        runOnEncoding();
+        break;
+      } catch (EncodingReplacedException e) {
+        session.meter.count("encodings_replaced", 1);
+      }
+    }
+    session.startPhase("");
+  }
+
+  boolean isLimitedByMaxLhs() {
+    return targetLevel != PivotResults.ALL_LEVELS;
+  }
+
+  boolean hasReachedTarget() {
+    return getCheckedLevel() == targetLevel;
+  }
+
+  /** Returns the verified items. The search must have stopped. */
+  ProfileResult getResult() {
+    List<ColumnStatistics> columns = new ArrayList<>();
+    Encoding encoding = session.findEncoding();
+    for (TableColumn column : session.snapshot.schema().columns()) {
+      Encoding.Column encoded = encoding == null ? null : encoding.columns().get(columns.size());
+      long nullCount = encoded == null ? 0 : encoded.nullCount();
+      columns.add(
+          new ColumnStatistics(
+              column.name(),
+              nullCount,
+              encoded == null
+                  ? 0
+                  : encoded.valueBytes() / Math.max(1.0, session.rowCount - nullCount)));
+    }
+    SearchSpace space = knowledge != null ? knowledge.space : levelZeroSpace;
+    int[] constants = space == null ? new int[0] : space.constantColumns();
+    List<ItemBlock> blocks = results == null ? List.of() : results.listBlocks();
+    if (session.rowCount <= 1 && encoding != null) {
+      ColumnSet empty = ColumnSet.empty(1);
+      constants = selectedColumns;
+      blocks = List.of(Item.toBlock(1, List.of(new Item(empty, empty.with(ItemBlock.KEY_BIT)))));
+    }
+    return new ProfileResult(
+        columns,
+        session.rowCount,
+        selectedColumns,
+        session.options.keysOnly(),
+        session.options.nullsDistinct(),
+        constants,
+        space == null ? List.of(new int[0]) : space.classes(),
+        blocks,
+        Math.min(getCheckedLevel(), selectedColumns.length),
+        lhsStatistics);
+  }
+
+  private int getCheckedLevel() {
+    if (session.rowCount <= 1 && session.findEncoding() != null) {
+      return targetLevel;
+    }
+    return Math.min(
+        targetLevel, results != null ? results.getCheckedLevel() : levelZeroSpace != null ? 0 : -1);
+  }
+
+  private void runOnEncoding() {
+    session.startPhase("seed");
+    RowSample sample = RowSample.collect(session, selectedColumns, memoryBytes / 4);
+    if (knowledge == null && checkpointer.load() instanceof Checkpoint checkpoint) {
+      session.meter.count("checkpoints_restored", 1);
+      restore(checkpoint);
+    }
+    if (knowledge == null) {
+      ColumnReducer reducer =
+          new ColumnReducer(session, sample, shuffler, selectedColumns, memoryBytes);
+      levelZeroSpace = reducer.findConstants();
+      if (targetLevel == 0) {
+        return;
+      }
+      knowledge = reducer.mergeEquivalentColumns();
+      results = new PivotResults(knowledge, session.options.keysOnly(), memoryBytes, null);
+      levelOneState = createCheckpoint();
+    }
+    session.startPhase("search");
+    try {
+      searchLevels(sample);
+    } catch (ResultTooLargeException e) {
+      rank(sample);
+      throw e;
+    }
+    rank(sample);
+  }
+
+  private void searchLevels(RowSample sample) {
+    try {
+      if (!allLevelsTooLarge && searchAllLevels(sample)) {
+        return;
+      }
+    } catch (ResultTooLargeException e) {
+      allLevelsTooLarge = true;
+      restore(Objects.requireNonNull(levelOneState));
+    }
+    while (!hasReachedTarget()) {
+      searchBand(getCheckedLevel() + 1, sample);
+    }
+  }
+
+  /**
+   * Searches all levels together, and returns false if the time is better spent on single levels.
+   */
+  private boolean searchAllLevels(RowSample sample) {
+    if (timeoutNanos == 0) {
+      searchBand(targetLevel, sample);
+      return true;
+    }
+    if (runUntil(ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, sample))) {
+      return true;
+    }
+    PivotResults pivots = Objects.requireNonNull(results);
+    // The first half of the pivots is usually cheap, so mostly done means past two thirds of them.
+    if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
+      return false;
+    }
+    runUntil(
+        SINGLE_LEVEL_TIME_SHARE,
+        () -> {
+          while (!hasReachedTarget()) {
+            searchBand(getCheckedLevel() + 1, sample);
+          }
+        });
+    searchBand(targetLevel, sample);
+    return true;
+  }
+
+  private boolean runUntil(double timeShare, Runnable work) {
+    return Deadlines.runWithin(
+        Duration.ofNanos(startNanos + (long) (timeShare * timeoutNanos) - System.nanoTime()), work);
+  }
+
+  private void searchBand(int level, RowSample sample) {
+    PivotResults pivots = Objects.requireNonNull(results);
+    RegionSearch search =
+        new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler);
+    session.meter.count("bands", 1);
+    double recentSeconds = 0;
+    for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
+      if (pivots.getStoredLevel(pivot) < level) {
+        long pivotStartNanos = System.nanoTime();
+        pivots.advance(pivot, level, search);
+        checkpointer.saveIfDue(this::createCheckpoint);
+        recentSeconds += ((System.nanoTime() - pivotStartNanos) / 1e9 - recentSeconds) / 4;
+        double remainingSeconds =
+            level == targetLevel ? recentSeconds * (pivots.getPivotCount() - pivot) : -1;
+        session.meter.setSearchProgress(
+            new JobMeter.SearchProgress(
+                pivot,
+                pivots.getPivotCount(),
+                Math.min(getCheckedLevel(), selectedColumns.length),
+                pivots.countItems(),
+                remainingSeconds));
+      }
+    }
+  }
+
+  private void rank(RowSample sample) {
+    session.startPhase("rank");
+    Knowledge known = Objects.requireNonNull(knowledge);
+    NarrowValidator narrow =
+        new RegionSearch(session, known, sample, shuffler).getNarrowValidator();
+    lhsStatistics =
+        LhsRanker.rank(
+            session, known, sample, narrow, Objects.requireNonNull(results).listBlocks());
+  }
+
+  private Checkpoint createCheckpoint() {
+    Knowledge known = Objects.requireNonNull(knowledge);
+    return new Checkpoint(
+        known.space,
+        known.cover.getSets().toArrays(),
+        List.copyOf(known.getVerifiedItems()),
+        Objects.requireNonNull(results).copyValidatedLevels(),
+        List.copyOf(known.getLhsStatistics().values()));
+  }
+
+  private void restore(Checkpoint checkpoint) {
+    SearchSpace space = checkpoint.space();
+    Knowledge restored = new Knowledge(session, space, memoryBytes);
+    restored.cover.addAll(checkpoint.agreeSets(), session.compute);
+    checkpoint.verifiedItems().forEach(restored::addVerified);
+    for (LhsStatistics statistics : checkpoint.lhsStatistics()) {
+      restored.recordDistinctCount(
+          space.getEmptySet().with(statistics.classIndexes()),
+          statistics.distinctCount(),
+          statistics.exact());
+    }
+    results =
+        new PivotResults(
+            restored, session.options.keysOnly(), memoryBytes, checkpoint.validatedLevels());
+    knowledge = restored;
+    levelOneState = checkpoint;
+  }
+}

@@ -1,0 +1,340 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.shuffle.KeyFunction;
+import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.engine.shuffle.StreamInput;
+import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.validation.CheckFingerprints;
+import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates a few candidates by shuffling, for each, a fingerprint of its LHS and the codes of its
+ * RHS. No conflict under equal fingerprints proves it. The rows of conflicting fingerprints are
+ * then shuffled whole, so a witness is always a complete agree set, and a collision only costs
+ * time.
+ */
+final class NarrowValidator {
+  /** The CPU time that a row costs in any stream, as bytes of network. */
+  static final int ROW_OVERHEAD_BYTES = 2;
+
+  private static final int PILOT_WAVE_DIVISOR = 32;
+  private static final int MAX_STREAM_COUNT = 64;
+  private static final int MIN_MERGE_SLOT_COUNT = 4096;
+
+  /**
+   * How many of too many suspects are followed up. They refute the candidate, but decide no more.
+   */
+  private static final int SAMPLED_SUSPECT_COUNT = 512;
+
+  private final ClusterSession session;
+  private final Knowledge knowledge;
+  private final RowSample sample;
+  private final Shuffler shuffler;
+  private final StreamFactory streams;
+
+  /** A candidate, its stream, and what the waves so far have found. */
+  static final class Check {
+    final Item item;
+    final StreamPlan stream;
+    final double estimatedRecordCount;
+    final SetList suspectKeys = new SetList(1);
+    boolean overflowed;
+    long distinctCount;
+
+    Check(Item item, StreamPlan stream, double estimatedRecordCount) {
+      this.item = item;
+      this.stream = stream;
+      this.estimatedRecordCount = estimatedRecordCount;
+    }
+
+    double getEstimatedBytes() {
+      return estimatedRecordCount * stream.layout().getByteCount();
+    }
+  }
+
+  NarrowValidator(
+      ClusterSession session,
+      Knowledge knowledge,
+      RowSample sample,
+      Shuffler shuffler,
+      StreamFactory streams) {
+    this.session = session;
+    this.knowledge = knowledge;
+    this.sample = sample;
+    this.shuffler = shuffler;
+    this.streams = streams;
+  }
+
+  /**
+   * Returns checks that imply all of {@code candidates} if they hold, or null if they would cost
+   * more than {@code budgetBytes}. Keys come first, because they need no RHS and imply the most.
+   */
+  @Nullable List<Check> planChecks(List<Item> candidates, double budgetBytes) {
+    List<Item> ordered = new ArrayList<>(candidates);
+    ordered.sort((a, b) ->
+        a.isKey() == b.isKey()
+            ? a.lhs().size() - b.lhs().size()
+            : Boolean.compare(b.isKey(), a.isKey()));
+    List<Item> assumed = new ArrayList<>(knowledge.getVerifiedItems());
+    List<Check> checks = new ArrayList<>();
+    double bytes = 0;
+    for (Item candidate : ordered) {
+      Item item = new Item(candidate.lhs(), chooseRhs(candidate, assumed));
+      if (!item.rhs().isEmpty()) {
+        assumed.add(item);
+        checks.add(createCheck(item, false));
+        bytes +=
+            checks.getLast().getEstimatedBytes() + (double) ROW_OVERHEAD_BYTES * session.rowCount;
+        if (bytes > budgetBytes) {
+          return null;
+        }
+      }
+    }
+    return checks;
+  }
+
+  /**
+   * Creates the check of an item. With {@code exact}, it counts distinct values exactly if it can.
+   */
+  Check createCheck(Item item, boolean exact) {
+    KeyFunction key = streams.createFingerprint(item.lhs(), exact);
+    RecordLayout layout = streams.createLayout(key.bits(), item.rhs().without(ItemBlock.KEY_BIT));
+    Frequencies frequencies = sample.countValues(key.columnIndexes());
+    double distinctCount = frequencies.estimateDistinctCount(session.rowCount);
+    int threadCount = session.getWorkerThreadCount();
+    double laneRowCount =
+        Math.max(
+            1, (double) session.rowCount / session.getShardIndexesByWorker().size() / threadCount);
+    double affordableSlotCount =
+        session.getWorkerMemoryBytes()
+            / (16.0 * threadCount * Long.BYTES * (layout.getWordCount() + 1));
+    double slotCount =
+        Math.min(
+            distinctCount < laneRowCount
+                ? Math.max(4 * distinctCount, MIN_MERGE_SLOT_COUNT)
+                : MIN_MERGE_SLOT_COUNT,
+            affordableSlotCount);
+    boolean merges =
+        frequencies.pairCount() > 0 || distinctCount < laneRowCount || item.lhs().isEmpty();
+    StreamPlan stream =
+        new StreamPlan(
+            key,
+            layout,
+            List.of(),
+            session.options.nullsDistinct(),
+            merges ? Integer.highestOneBit((int) Math.max(2, slotCount)) : 0,
+            null);
+    double missRate =
+        merges ? distinctCount / laneRowCount + distinctCount / stream.mergeSlotCount() : 1;
+    return new Check(item, stream, Math.max(1, Math.min(1, missRate) * session.rowCount));
+  }
+
+  /** Runs the checks, and returns whether any of them was decided or refuted. */
+  boolean runChecks(List<Check> checks) {
+    long initialVersion = knowledge.cover.getVersion();
+    int initialItemCount = knowledge.getVerifiedItems().size();
+    for (int start = 0; start < checks.size(); start += MAX_STREAM_COUNT) {
+      List<Check> batch = checks.subList(start, Math.min(start + MAX_STREAM_COUNT, checks.size()));
+      session.meter.countCandidates(batch.size());
+      session.meter.count("narrow_checks", batch.size());
+      shuffleFingerprints(batch);
+      List<Check> conflicting = new ArrayList<>();
+      for (Check check : batch) {
+        if (check.suspectKeys.size() == 0) {
+          knowledge.addVerified(check.item);
+        } else {
+          conflicting.add(check);
+        }
+        if (!check.overflowed) {
+          knowledge.recordDistinctCount(
+              check.item.lhs(), check.distinctCount, check.stream.key().isExact());
+        }
+      }
+      if (!conflicting.isEmpty()) {
+        shuffleSuspects(conflicting);
+      }
+    }
+    return knowledge.cover.getVersion() != initialVersion
+        || knowledge.getVerifiedItems().size() > initialItemCount;
+  }
+
+  /** Returns a small part of the candidate's RHS from which the rest follows. */
+  private ColumnSet chooseRhs(Item candidate, List<Item> assumed) {
+    ColumnSet chosen = knowledge.space.getEmptySet();
+    ColumnSet closure = Item.computeClosure(candidate.lhs(), assumed, knowledge.universe);
+    if (candidate.isKey()) {
+      return closure.contains(ItemBlock.KEY_BIT) ? chosen : chosen.with(ItemBlock.KEY_BIT);
+    }
+    int[] bits = candidate.rhs().toArray();
+    for (int i = bits.length - 1; i >= 0; i--) {
+      if (!closure.contains(bits[i])) {
+        chosen = chosen.with(bits[i]);
+        closure = Item.computeClosure(closure.with(bits[i]), assumed, knowledge.universe);
+      }
+    }
+    return chosen;
+  }
+
+  private void shuffleFingerprints(List<Check> checks) {
+    double totalBytes = 0;
+    double recordCount = 0;
+    for (Check check : checks) {
+      totalBytes += check.getEstimatedBytes();
+      recordCount += check.estimatedRecordCount;
+    }
+    int reducerCount = shuffler.chooseReducerCount(recordCount, totalBytes);
+    int bucketCount = shuffler.chooseBucketCount(totalBytes, reducerCount);
+    // Candidates that fail on many rows already fail in the pilot wave, and skip the rest.
+    int pilotBucketCount =
+        totalBytes >= session.config.minPilotBytes() ? bucketCount / PILOT_WAVE_DIVISOR : 0;
+    shuffleBuckets(checks, 0, pilotBucketCount, bucketCount, reducerCount);
+    List<Check> remaining = new ArrayList<>();
+    for (Check check : checks) {
+      check.overflowed |=
+          (long) check.suspectKeys.size() * PILOT_WAVE_DIVISOR > 2L * session.config.suspectLimit();
+      if (!check.overflowed) {
+        remaining.add(check);
+      }
+    }
+    // Each group fills about one wave, so that its columns are scanned once.
+    double groupLimitBytes = shuffler.getWaveCapacityBytes() * reducerCount;
+    for (int start = 0; start < remaining.size(); ) {
+      int end = start + 1;
+      double groupBytes = remaining.get(start).getEstimatedBytes();
+      while (end < remaining.size()
+          && groupBytes + remaining.get(end).getEstimatedBytes() <= groupLimitBytes) {
+        groupBytes += remaining.get(end++).getEstimatedBytes();
+      }
+      shuffleBuckets(
+          remaining.subList(start, end), pilotBucketCount, bucketCount, bucketCount, reducerCount);
+      start = end;
+    }
+  }
+
+  private void shuffleBuckets(
+      List<Check> checks, int startBucket, int endBucket, int bucketCount, int reducerCount) {
+    if (startBucket == endBucket) {
+      return;
+    }
+    List<StreamPlan> plans = new ArrayList<>();
+    double totalBytes = 0;
+    for (Check check : checks) {
+      plans.add(check.stream);
+      totalBytes += check.getEstimatedBytes();
+    }
+    double[] bucketBytes = new double[bucketCount];
+    Arrays.fill(bucketBytes, startBucket, endBucket, totalBytes / bucketCount);
+    shuffler.shuffle(plans, bucketBytes, reducerCount, wave -> findConflicts(checks, wave));
+  }
+
+  private void findConflicts(List<Check> checks, Wave wave) {
+    List<StreamInput> inputs = IntStream.range(0, checks.size()).mapToObj(wave::getInput).toList();
+    int limit = session.config.suspectLimit();
+    int reducerLimit = Math.min(limit, 64 + 4 * limit / wave.reducerIds().size());
+    List<CheckFingerprints.Reply> replies =
+        session.meter.time(
+            "check_microseconds",
+            () ->
+                session.callAll(
+                    wave.reducerIds(),
+                    reducerId -> {
+                      int reducerIndex = wave.reducerIds().indexOf(reducerId);
+                      long[] recordCounts = new long[checks.size()];
+                      Arrays.setAll(
+                          recordCounts, stream -> wave.getRecordCount(stream, reducerIndex));
+                      return new CheckFingerprints(session.tag, inputs, recordCounts, reducerLimit);
+                    }));
+    // Nothing below can fail, so a wave is counted once.
+    for (int stream = 0; stream < checks.size(); stream++) {
+      Check check = checks.get(stream);
+      check.distinctCount += wave.receipts().get(stream).nullRowCount();
+      for (CheckFingerprints.Reply reply : replies) {
+        CheckFingerprints.Conflicts conflicts = reply.streams().get(stream);
+        int keptCount = Math.min(conflicts.suspectKeys().length, limit - check.suspectKeys.size());
+        check.suspectKeys.addAll(new long[][] {conflicts.suspectKeys()}, keptCount);
+        check.overflowed |= conflicts.overflowed() || keptCount < conflicts.suspectKeys().length;
+        check.distinctCount += conflicts.distinctKeyCount();
+      }
+    }
+  }
+
+  private void shuffleSuspects(List<Check> checks) {
+    session.meter.count("suspect_checks", checks.size());
+    List<StreamPlan> plans = new ArrayList<>();
+    long keyCount = 0;
+    int recordBytes =
+        streams.createLayout(0, knowledge.universe.without(ItemBlock.KEY_BIT)).getByteCount();
+    int rowLimit =
+        (int)
+            Math.max(
+                64,
+                4
+                    * shuffler.getWaveCapacityBytes()
+                    / recordBytes
+                    / checks.size()
+                    / session.getShardIndexesByWorker().size());
+    for (Check check : checks) {
+      long[] keys =
+          Arrays.copyOf(
+              check.suspectKeys.getWords()[0],
+              Math.min(
+                  check.suspectKeys.size(),
+                  check.overflowed ? SAMPLED_SUSPECT_COUNT : Integer.MAX_VALUE));
+      KeyFunction rhs = streams.createRouteKey(check.item.rhs().without(ItemBlock.KEY_BIT));
+      plans.add(
+          streams.createWideStream(
+              check.item.lhs(),
+              check.stream.key(),
+              List.of(),
+              new StreamPlan.Suspects(keys, rhs, rowLimit)));
+      keyCount += keys.length;
+    }
+    double totalBytes = 4.0 * keyCount * recordBytes;
+    int reducerCount = shuffler.chooseReducerCount(64.0 * keyCount, totalBytes);
+    double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
+    Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
+    shuffler.shuffle(plans, bucketBytes, reducerCount, wave -> findWitnesses(checks, wave));
+    for (Check check : checks) {
+      if (!check.overflowed) {
+        knowledge.addDecided(check.item);
+      }
+    }
+  }
+
+  private void findWitnesses(List<Check> checks, Wave wave) {
+    List<ValidateRows.Reply> replies =
+        Futures.mapConcurrently(
+            IntStream.range(0, checks.size()).boxed().toList(),
+            8,
+            stream -> {
+              Item item = checks.get(stream).item;
+              ResidentRows rows =
+                  new ResidentRows(
+                      session,
+                      knowledge,
+                      wave,
+                      stream,
+                      item.lhs(),
+                      streams.getWideColumns(item.lhs()));
+              return rows.validate(
+                  Item.toBlock(item.lhs().words().length, List.of(item)),
+                  rows.getReducers(),
+                  16L * session.config.suspectLimit());
+            });
+    for (int stream = 0; stream < checks.size(); stream++) {
+      knowledge.addAgreeSets(replies.get(stream).agreeSets());
+      checks.get(stream).overflowed |=
+          wave.receipts().get(stream).truncated() || !replies.get(stream).reducers().isEmpty();
+    }
+  }
+}

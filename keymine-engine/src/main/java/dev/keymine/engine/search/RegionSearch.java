@@ -1,0 +1,134 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.shuffle.BucketFilter;
+import dev.keymine.lattice.Candidates;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.Region;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Completes the negative cover for a region, so that all of its remaining candidates hold. */
+final class RegionSearch {
+  /** More candidates than this go to a wide shuffle without being inspected. */
+  static final int MAX_INSPECTED_CANDIDATE_COUNT = 1024;
+
+  /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
+  private static final int MAX_FRUITLESS_COUNT = 2;
+
+  private final ClusterSession session;
+  private final Knowledge knowledge;
+  private final NarrowValidator narrow;
+  private final WideValidator wide;
+  private final NearDuplicateProber prober;
+
+  /** Probes are tried while they have been removing candidates. */
+  private int probeCredit = 2;
+
+  RegionSearch(ClusterSession session, Knowledge knowledge, RowSample sample, Shuffler shuffler) {
+    this.session = session;
+    this.knowledge = knowledge;
+    StreamFactory streams = new StreamFactory(session, knowledge.space);
+    narrow = new NarrowValidator(session, knowledge, sample, shuffler, streams);
+    wide = new WideValidator(session, knowledge, sample, shuffler, streams);
+    prober = new NearDuplicateProber(session, knowledge, narrow);
+  }
+
+  NarrowValidator getNarrowValidator() {
+    return narrow;
+  }
+
+  NearDuplicateProber getProber() {
+    return prober;
+  }
+
+  /** Searches {@code region}. The regions that hold its subsets must have been searched. */
+  void search(Region region) {
+    search(region, List.of());
+  }
+
+  static List<Item> listItems(ItemBlock block) {
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < block.size(); i++) {
+      items.add(Item.read(block, i));
+    }
+    return items;
+  }
+
+  /** Searches {@code region} on the rows that pass every filter of {@code scope}. */
+  private void search(Region region, List<BucketFilter> scope) {
+    if (findOpenItems(region) instanceof List<Item> open && open.isEmpty()) {
+      return;
+    }
+    WideValidator.Plan plan = wide.plan(region.required(), scope);
+    if (searchNarrow(region, plan)) {
+      return;
+    }
+    BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
+    wide.validate(region, plan, heavy);
+    if (heavy != null) {
+      // The rows of heavy values are shuffled again for each further column, which spreads them.
+      session.meter.count("heavy_splits", 1);
+      List<BucketFilter> heavyScope = new ArrayList<>(scope);
+      heavyScope.add(heavy);
+      for (Region part : region.split()) {
+        search(part, heavyScope);
+      }
+    }
+  }
+
+  /** Runs narrow shuffles until they finish the region, or would cost more than the wide one. */
+  private boolean searchNarrow(Region region, WideValidator.Plan plan) {
+    // Senders merge the rows of a narrow stream, so it alone copes with a heavy value of a whole
+    // LHS.
+    boolean wideIsSkewed = plan.heavyBuckets() != null && !region.isSplittable();
+    double budgetBytes =
+        switch (session.config.shuffleMode()) {
+          case CHEAPEST -> wideIsSkewed ? Double.POSITIVE_INFINITY : plan.costBytes();
+          case NARROW -> Double.POSITIVE_INFINITY;
+          case WIDE -> 0;
+        };
+    for (int fruitlessCount = 0; fruitlessCount < MAX_FRUITLESS_COUNT; ) {
+      List<Item> open = findOpenItems(region);
+      if (open != null && open.isEmpty()) {
+        return true;
+      }
+      List<NarrowValidator.Check> checks =
+          open == null ? null : narrow.planChecks(open, budgetBytes);
+      long startBytes = session.meter.getShuffledBytes();
+      if (checks != null) {
+        fruitlessCount += narrow.runChecks(checks) ? 0 : 1;
+        budgetBytes -=
+            session.meter.getShuffledBytes()
+                - startBytes
+                + (double) NarrowValidator.ROW_OVERHEAD_BYTES * checks.size() * session.rowCount;
+      } else if (probeCredit > 0 && budgetBytes > 0) {
+        probe(region);
+      } else {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private void probe(Region region) {
+    ItemBlock before = knowledge.enumerate(region, knowledge.getBatchSize()).items();
+    prober.probeCandidate(before);
+    Candidates after = knowledge.enumerate(region, knowledge.getBatchSize());
+    boolean productive = !after.overflowed() && after.items().size() < before.size() * 0.9;
+    probeCredit += productive ? 2 : -1;
+    session.meter.count(productive ? "productive_probes" : "fruitless_probes", 1);
+  }
+
+  /**
+   * Returns the candidates that are not known to hold, or null if there are too many to inspect.
+   */
+  private @Nullable List<Item> findOpenItems(Region region) {
+    Candidates candidates = knowledge.enumerate(region, knowledge.getBatchSize());
+    if (candidates.overflowed() || candidates.items().size() > MAX_INSPECTED_CANDIDATE_COUNT) {
+      return null;
+    }
+    return knowledge.removeImplied(listItems(candidates.items()));
+  }
+}

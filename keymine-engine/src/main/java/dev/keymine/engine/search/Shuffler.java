@@ -1,0 +1,214 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.shuffle.CloseExchange;
+import dev.keymine.engine.shuffle.Exchange;
+import dev.keymine.engine.shuffle.OpenExchange;
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.shuffle.StreamPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Runs shuffles as waves that fit the reducers' memory. A fault repeats only the current wave. */
+final class Shuffler {
+  /** The share of a worker's memory pool that one wave of one job may reserve. */
+  private static final double WAVE_MEMORY_SHARE = 0.4;
+
+  private static final int BUCKETS_PER_REDUCER = 32;
+  private static final int MAX_BUCKET_COUNT = 1 << 16;
+
+  /**
+   * A reducer is worth its messages once it gets a block of about this many rows from each peer.
+   */
+  private static final double BLOCK_ROW_COUNT = 8192;
+
+  private final ClusterSession session;
+  private final AtomicLong nextExchangeId = new AtomicLong();
+
+  Shuffler(ClusterSession session) {
+    this.session = session;
+  }
+
+  /** Returns the most record bytes that a reducer holds at once. */
+  double getWaveCapacityBytes() {
+    return Math.min(
+        (double) session.config.maxWaveBytes(),
+        session.getWorkerMemoryBytes() * WAVE_MEMORY_SHARE / Exchange.MEMORY_FACTOR);
+  }
+
+  int chooseReducerCount(double rowCount, double totalBytes) {
+    double count =
+        session.options.reducerCount() > 0
+            ? session.options.reducerCount()
+            : Math.ceil(
+                Math.max(
+                    Math.sqrt(rowCount / BLOCK_ROW_COUNT),
+                    totalBytes / getWaveCapacityBytes() / 8));
+    return (int) Math.clamp(count, 1, session.listReducerIds().size());
+  }
+
+  /**
+   * Returns enough buckets to balance the reducers of every wave, also of smaller waves on a retry.
+   */
+  int chooseBucketCount(double totalBytes, int reducerCount) {
+    double slotCount = Math.max(reducerCount, totalBytes / getWaveCapacityBytes());
+    return (int) Math.min(MAX_BUCKET_COUNT, (slotCount + 1) * BUCKETS_PER_REDUCER);
+  }
+
+  /**
+   * Sends the rows of every bucket whose estimated size is positive, and passes each wave to {@code
+   * reduce}. If that throws, it is called again with the same rows, possibly in several waves.
+   */
+  void shuffle(
+      List<StreamPlan> streams, double[] bucketBytes, int reducerCount, Consumer<Wave> reduce) {
+    session.meter.countShuffle();
+    double[] remainingBytes = bucketBytes.clone();
+    double[] capacityBytes = {getWaveCapacityBytes()};
+    for (int waveIndex = 0; Arrays.stream(remainingBytes).sum() > 0; waveIndex++) {
+      session.meter.count("later_waves", Math.min(waveIndex, 1));
+      WaveAssignment finished =
+          session.retry(() -> {
+            List<String> reducerIds = chooseReducers(reducerCount);
+            WaveAssignment assignment =
+                WaveAssignment.create(remainingBytes, reducerIds.size(), capacityBytes[0]);
+            try {
+              runWave(streams, assignment, reducerIds, reduce);
+            } catch (KeymineException e) {
+              if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED) {
+                capacityBytes[0] =
+                    Math.max(
+                        getWaveCapacityBytes() / 64,
+                        Math.min(capacityBytes[0], assignment.reducerBytes()[0]) / 2);
+              }
+              throw e;
+            }
+            return assignment;
+          });
+      for (int bucket = 0; bucket < remainingBytes.length; bucket++) {
+        remainingBytes[bucket] *= finished.reducerByBucket()[bucket] < 0 ? 1 : 0;
+      }
+    }
+  }
+
+  /**
+   * Returns the workers that have received the least, so that large buckets take turns among them.
+   */
+  private List<String> chooseReducers(int count) {
+    List<String> ids = new ArrayList<>(session.listReducerIds());
+    Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
+    ids.sort((a, b) ->
+        Long.compare(session.meter.getReceivedBytes(a), session.meter.getReceivedBytes(b)));
+    return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
+  }
+
+  private void runWave(
+      List<StreamPlan> streams,
+      WaveAssignment assignment,
+      List<String> reducerIds,
+      Consumer<Wave> reduce) {
+    long exchangeId = nextExchangeId.incrementAndGet();
+    CloseExchange close = new CloseExchange(session.tag, exchangeId);
+    boolean reduced = false;
+    try {
+      Wave wave =
+          session.meter.time(
+              "send_microseconds", () -> sendRows(exchangeId, streams, assignment, reducerIds));
+      reduce.accept(wave);
+      reduced = true;
+    } finally {
+      if (reduced && reducerIds.equals(List.of(session.context.config().workerId()))) {
+        session.getTransport().call(reducerIds.getFirst(), close);
+      } else {
+        reducerIds.forEach(reducerId -> session.notifyWorker(reducerId, close));
+      }
+    }
+  }
+
+  private Wave sendRows(
+      long exchangeId,
+      List<StreamPlan> streams,
+      WaveAssignment assignment,
+      List<String> reducerIds) {
+    session.callAll(
+        reducerIds,
+        id ->
+            new OpenExchange(
+                session.tag,
+                exchangeId,
+                (long)
+                    Math.min(
+                        getWaveCapacityBytes(),
+                        assignment.reducerBytes()[reducerIds.indexOf(id)])));
+    Map<String, int[]> shardIndexes = session.getShardIndexesByWorker();
+    List<SendRows.Receipt> receipts =
+        Futures.mapConcurrently(
+            List.copyOf(shardIndexes.entrySet()),
+            shardIndexes.size(),
+            sender -> {
+              SendRows.Receipt receipt =
+                  session
+                      .getTransport()
+                      .call(
+                          sender.getKey(),
+                          new SendRows(
+                              session.tag,
+                              exchangeId,
+                              session.getEncoding().id(),
+                              sender.getValue(),
+                              streams,
+                              assignment.reducerByBucket(),
+                              reducerIds));
+              if (receipt.failedReducerId() != null) {
+                throw session.excludeReducer(receipt.failedReducerId());
+              }
+              return receipt;
+            });
+    long[] attemptIds = new long[receipts.size()];
+    Arrays.setAll(attemptIds, i -> receipts.get(i).attemptId());
+    List<SendRows.StreamReceipt> totals = new ArrayList<>();
+    for (int stream = 0; stream < streams.size(); stream++) {
+      SendRows.StreamReceipt total = addReceipts(receipts, stream, reducerIds.size());
+      for (int reducer = 0; reducer < reducerIds.size(); reducer++) {
+        session.meter.countReceivedBytes(
+            reducerIds.get(reducer),
+            total.recordCounts()[reducer] * streams.get(stream).layout().getByteCount());
+      }
+      totals.add(total);
+    }
+    return new Wave(exchangeId, attemptIds, reducerIds, streams, totals);
+  }
+
+  /** Adds up the senders' receipts, which must account for exactly the snapshot's rows. */
+  private SendRows.StreamReceipt addReceipts(
+      List<SendRows.Receipt> receipts, int stream, int reducerCount) {
+    long[] recordCounts = new long[reducerCount];
+    long sentRowCount = 0;
+    long skippedRowCount = 0;
+    long nullRowCount = 0;
+    boolean truncated = false;
+    for (SendRows.Receipt sender : receipts) {
+      SendRows.StreamReceipt receipt = sender.streams().get(stream);
+      for (int reducer = 0; reducer < reducerCount; reducer++) {
+        recordCounts[reducer] += receipt.recordCounts()[reducer];
+        sentRowCount += receipt.recordCounts()[reducer];
+      }
+      skippedRowCount += receipt.skippedRowCount();
+      nullRowCount += receipt.nullRowCount();
+      truncated |= receipt.truncated();
+    }
+    if (sentRowCount + skippedRowCount + nullRowCount != session.rowCount) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "The receipts account for %d rows, but the snapshot has rowCount=%d"
+              .formatted(sentRowCount + skippedRowCount + nullRowCount, session.rowCount));
+    }
+    return new SendRows.StreamReceipt(recordCounts, skippedRowCount, nullRowCount, truncated);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keymine.engine.search;
+
+import java.util.Arrays;
+import java.util.PriorityQueue;
+
+/**
+ * The buckets of the next wave, spread over the reducers by size.
+ *
+ * @param reducerByBucket -1 for the buckets that are not in the wave
+ */
+record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
+  /**
+   * Assigns the largest buckets first, each to the least loaded reducer, so that the remaining
+   * buckets take equal waves of at most {@code capacityBytes} a reducer. Empty buckets are not
+   * assigned.
+   */
+  static WaveAssignment create(double[] bucketBytes, int reducerCount, double capacityBytes) {
+    double totalBytes = 0;
+    long[] order = new long[bucketBytes.length];
+    for (int bucket = 0; bucket < order.length; bucket++) {
+      totalBytes += bucketBytes[bucket];
+      order[bucket] = (long) Float.floatToIntBits((float) bucketBytes[bucket]) << 32 | bucket;
+    }
+    Arrays.sort(order);
+    double waveCount = Math.ceil(totalBytes / reducerCount / capacityBytes);
+    double limitBytes =
+        waveCount <= 1 ? Double.POSITIVE_INFINITY : totalBytes / reducerCount / waveCount;
+    double[] loads = new double[reducerCount];
+    PriorityQueue<Integer> reducers =
+        new PriorityQueue<>(
+            (a, b) -> loads[a] == loads[b] ? a - b : Double.compare(loads[a], loads[b]));
+    for (int reducer = 0; reducer < reducerCount; reducer++) {
+      reducers.add(reducer);
+    }
+    short[] reducerByBucket = new short[order.length];
+    Arrays.fill(reducerByBucket, (short) -1);
+    for (int i = order.length - 1; i >= 0; i--) {
+      int bucket = (int) order[i];
+      double load = loads[reducers.element()];
+      if (bucketBytes[bucket] > 0 && (load == 0 || load + bucketBytes[bucket] / 2 <= limitBytes)) {
+        int reducer = reducers.remove();
+        loads[reducer] += bucketBytes[bucket];
+        reducerByBucket[bucket] = (short) reducer;
+        reducers.add(reducer);
+      }
+    }
+    return new WaveAssignment(reducerByBucket, loads);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.shuffle.BucketFilter;
+import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.Candidates;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.Region;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates all candidates of a region together, on whole rows shuffled by its required columns.
+ */
+final class WideValidator {
+  /** A value is heavy if it would give its reducer this many times the mean load. */
+  private static final double HEAVY_LOAD_FACTOR = 1.25;
+
+  /** With this many buckets, the values of a small domain rarely share one. */
+  private static final int MIN_BUCKET_COUNT = 2048;
+
+  private static final double WITNESSES_PER_CANDIDATE =
+      Double.parseDouble(System.getProperty("wpc", "4"));
+
+  private final ClusterSession session;
+  private final Knowledge knowledge;
+  private final RowSample sample;
+  private final Shuffler shuffler;
+  private final StreamFactory streams;
+
+  /**
+   * A shuffle of the rows of a scope.
+   *
+   * @param heavyBuckets the buckets that are too large for one reducer, or null if there are none
+   */
+  record Plan(
+      ColumnSet route,
+      StreamPlan stream,
+      double[] bucketBytes,
+      int reducerCount,
+      @Nullable BucketFilter heavyBuckets,
+      double costBytes) {}
+
+  WideValidator(
+      ClusterSession session,
+      Knowledge knowledge,
+      RowSample sample,
+      Shuffler shuffler,
+      StreamFactory streams) {
+    this.session = session;
+    this.knowledge = knowledge;
+    this.sample = sample;
+    this.shuffler = shuffler;
+    this.streams = streams;
+  }
+
+  Plan plan(ColumnSet route, List<BucketFilter> scope) {
+    StreamPlan stream = streams.createWideStream(route, streams.createRouteKey(route), scope, null);
+    int recordBytes = stream.layout().getByteCount();
+    double tableBytes = (double) session.rowCount * recordBytes;
+    int reducerCount = shuffler.chooseReducerCount((double) session.rowCount, tableBytes);
+    int bucketCount =
+        Math.max(MIN_BUCKET_COUNT, shuffler.chooseBucketCount(tableBytes, reducerCount));
+    double[] bucketBytes = sample.estimateBucketRowCounts(stream.key(), scope, bucketCount);
+    // A reducer copies a large group while it splits it, so one group gets part of a wave only.
+    double heavyBytes =
+        Math.max(
+            (double) session.config.minHeavyRowCount() * recordBytes,
+            HEAVY_LOAD_FACTOR * tableBytes / reducerCount);
+    heavyBytes =
+        Math.min(
+            heavyBytes,
+            Math.max(shuffler.getWaveCapacityBytes() / 2, 4 * tableBytes / bucketCount));
+    boolean[] heavy = new boolean[bucketCount];
+    boolean anyHeavy = false;
+    double rowCount = 0;
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      rowCount += bucketBytes[bucket];
+      bucketBytes[bucket] *= recordBytes;
+      heavy[bucket] = bucketBytes[bucket] > heavyBytes;
+      anyHeavy |= heavy[bucket];
+    }
+    return new Plan(
+        route,
+        stream,
+        bucketBytes,
+        reducerCount,
+        anyHeavy ? new BucketFilter(stream.key(), heavy) : null,
+        rowCount * (recordBytes + 2 * NarrowValidator.ROW_OVERHEAD_BYTES));
+  }
+
+  /**
+   * Decides every candidate of {@code region} on the planned rows, less the {@code skipped}
+   * buckets.
+   */
+  void validate(Region region, Plan plan, @Nullable BucketFilter skipped) {
+    double[] bucketBytes = plan.bucketBytes.clone();
+    for (int bucket = 0; skipped != null && bucket < bucketBytes.length; bucket++) {
+      bucketBytes[bucket] *= skipped.selectedBuckets()[bucket] ? 0 : 1;
+    }
+    session.meter.count("wide_shuffles", 1);
+    shuffler.shuffle(
+        List.of(plan.stream),
+        bucketBytes,
+        plan.reducerCount,
+        wave -> {
+          ResidentRows rows =
+              new ResidentRows(
+                  session, knowledge, wave, 0, plan.route, streams.getWideColumns(plan.route));
+          validateResident(region, rows, rows.getReducers());
+        });
+  }
+
+  /**
+   * Alternates enumeration and validation until every partition is finished for the whole region.
+   */
+  private void validateResident(
+      Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
+    List<ValidateRows.Reducer> pending = reducers;
+    while (!pending.isEmpty()) {
+      Candidates candidates = knowledge.enumerate(region, knowledge.getBatchSize());
+      ItemBlock items = candidates.items();
+      if (candidates.overflowed()) {
+        session.meter.count("split_batches", 1);
+        for (Region part : region.split()) {
+          validateResident(part, rows, pending);
+        }
+        return;
+      }
+      if (items.size() == 0) {
+        return;
+      }
+      long budget =
+          Math.clamp(
+              (long) (WITNESSES_PER_CANDIDATE * items.size()),
+              session.config.minWitnessBudget(),
+              Math.max(session.config.minWitnessBudget(), knowledge.getBatchSize()));
+      List<ValidateRows.Reducer> current = pending;
+      ValidateRows.Reply reply =
+          session.meter.time("validate_microseconds", () -> rows.validate(items, current, budget));
+      session.meter.countCandidates(items.size());
+      session.meter.count("rounds", 1);
+      session.meter.count("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);
+      knowledge.addAgreeSets(reply.agreeSets());
+      pending = reply.reducers();
+    }
+  }
+}

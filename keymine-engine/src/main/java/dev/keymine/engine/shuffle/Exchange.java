@@ -1,0 +1,138 @@
+package dev.keymine.engine.shuffle;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.engine.worker.JobRegistry;
+import dev.keymine.engine.worker.MemoryPool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** The records that one reducer has received for one wave. */
+public final class Exchange implements JobRegistry.Resource {
+  /** Received blocks and their partitioned copy exist together, and the copy is padded to words. */
+  public static final double MEMORY_FACTOR = 2.25;
+
+  private final MemoryPool memory;
+  private final Map<Integer, StreamSlot> partitionedStreams = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final Map<BlockId, PushBlock> blocks = new HashMap<>();
+  private long receivedBytes;
+  private long reservedBytes;
+  private boolean released;
+
+  /** The key of an exchange in the job registry. */
+  public record Key(long exchangeId) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && key.exchangeId == exchangeId;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(exchangeId);
+    }
+  }
+
+  // Generated equals and hashCode methods would cost tens of milliseconds at startup.
+  private record BlockId(long attemptId, int sequence) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof BlockId id && id.attemptId == attemptId && id.sequence == sequence;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(attemptId) + sequence;
+    }
+  }
+
+  private static final class StreamSlot {
+    final ReentrantLock lock = new ReentrantLock();
+    long @Nullable [][] partitions;
+  }
+
+  Exchange(MemoryPool memory) {
+    this.memory = memory;
+  }
+
+  /** Makes sure that memory is reserved for {@code recordBytes} of records in all. */
+  synchronized void reserve(long recordBytes) {
+    if (released) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The exchange is closed");
+    }
+    long missingBytes = (long) (recordBytes * MEMORY_FACTOR) - reservedBytes;
+    if (missingBytes > 0) {
+      memory.reserve(missingBytes);
+      reservedBytes += missingBytes;
+    }
+  }
+
+  synchronized void add(PushBlock block) {
+    reserve(receivedBytes + block.records().length());
+    if (blocks.put(new BlockId(block.attemptId(), block.sequence()), block) == null) {
+      receivedBytes += block.records().length();
+    }
+  }
+
+  /**
+   * Returns the records of a stream, partitioned by key, as word-aligned records and a word of
+   * padding. Throws {@code STATE_LOST} unless there are exactly {@code expectedRecordCount}.
+   */
+  public long[][] getPartitions(
+      StreamInput input, long expectedRecordCount, int partitionCount, Compute compute) {
+    StreamSlot slot =
+        partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
+    slot.lock.lock();
+    try {
+      if (slot.partitions == null) {
+        slot.partitions =
+            RecordPartitioner.partition(
+                takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
+      }
+      return slot.partitions;
+    } finally {
+      slot.lock.unlock();
+    }
+  }
+
+  @Override
+  public synchronized void release() {
+    released = true;
+    memory.release(reservedBytes);
+    reservedBytes = 0;
+    blocks.clear();
+    partitionedStreams.clear();
+  }
+
+  private synchronized List<ByteSlice> takeBlocks(StreamInput input, long expectedRecordCount) {
+    LongIndex acceptedAttempts = new LongIndex(input.attemptIds());
+    List<ByteSlice> accepted = new ArrayList<>();
+    long recordCount = 0;
+    for (Iterator<PushBlock> iterator = blocks.values().iterator(); iterator.hasNext(); ) {
+      PushBlock block = iterator.next();
+      if (block.streamIndex() == input.streamIndex()) {
+        iterator.remove();
+        if (acceptedAttempts.find(block.attemptId()) >= 0) {
+          accepted.add(block.records());
+          recordCount += block.records().length() / input.layout().getByteCount();
+        }
+      }
+    }
+    if (recordCount != expectedRecordCount) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "Exchange %d has recordCount=%d, but the receipts add up to %d"
+              .formatted(input.exchangeId(), recordCount, expectedRecordCount));
+    }
+    return accepted;
+  }
+}

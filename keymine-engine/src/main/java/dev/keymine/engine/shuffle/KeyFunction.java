@@ -1,0 +1,77 @@
+package dev.keymine.engine.shuffle;
+
+import dev.keymine.engine.encoding.EncodedShard;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps a row to a key of {@code bits} bits, which is equal for rows that agree on the columns. The
+ * key is the concatenated codes if they fit, and then also tells rows apart; otherwise it is a
+ * hash.
+ *
+ * @param columnIndexes table indexes
+ */
+public record KeyFunction(int[] columnIndexes, int[] codeBits, int bits, long seed) {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Returns whether equal keys imply equal values. */
+  public boolean isExact() {
+    int total = 0;
+    for (int width : codeBits) {
+      total += width;
+    }
+    return total <= bits;
+  }
+
+  /** Computes the keys. If {@code hasNull} is given, sets it for rows with a NULL in any column. */
+  public void computeKeys(CodeSource source, long[] keys, boolean @Nullable [] hasNull) {
+    int rowCount = source.getRowCount();
+    boolean exact = isExact();
+    Arrays.fill(keys, 0, rowCount, exact ? 0 : seed);
+    for (int c = 0; c < columnIndexes.length; c++) {
+      long[] codes = source.readColumn(columnIndexes[c]);
+      if (exact) {
+        appendCodes(keys, codes, rowCount, codeBits[c]);
+      } else {
+        hashCodes(keys, codes, rowCount);
+      }
+      for (int i = 0; hasNull != null && i < rowCount; i++) {
+        hasNull[i] |= codes[i] == EncodedShard.NULL_CODE;
+      }
+    }
+    int shift = Long.SIZE - bits;
+    for (int i = 0; !exact && i < rowCount; i++) {
+      keys[i] = keys[i] * MULTIPLIER >>> shift;
+    }
+  }
+
+  /** Returns the bucket that routes {@code key} between workers. */
+  public int getBucket(long key, int bucketCount) {
+    return (int) ((mix(key ^ seed) >>> 32) * bucketCount >>> 32);
+  }
+
+  /** Returns the partition of {@code key} within a reducer, independent of its bucket. */
+  public int getPartition(long key, int partitionCount) {
+    return (int) ((mix(key ^ seed) & 0xFFFFFFFFL) * partitionCount >>> 32);
+  }
+
+  /** A bijection in which every input bit affects every output bit. */
+  public static long mix(long value) {
+    long mixed = (value ^ value >>> 32) * MULTIPLIER;
+    mixed = (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L;
+    return mixed ^ mixed >>> 32;
+  }
+
+  private static void appendCodes(long[] keys, long[] codes, int rowCount, int width) {
+    for (int i = 0; i < rowCount; i++) {
+      keys[i] = keys[i] << width | codes[i];
+    }
+  }
+
+  private static void hashCodes(long[] keys, long[] codes, int rowCount) {
+    for (int i = 0; i < rowCount; i++) {
+      long product = (keys[i] ^ codes[i]) * MULTIPLIER;
+      keys[i] = product ^ product >>> 29;
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package dev.keymine.engine.shuffle;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.engine.worker.WorkerContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of {@link SendRows}. Each lane packs a batch on a compute thread while its previous
+ * batch is in the network.
+ */
+final class RowSender {
+  private static final long MIN_BATCH_BYTES = 64 << 10;
+  private static final long BLOCK_BYTES = 48 << 10;
+
+  /** A batch is in the record buffer, in a flushed copy, and in a copy that is being sent. */
+  private static final int BATCH_COPY_COUNT = 4;
+
+  /** Bounds the duration of a task that selects few rows. */
+  private static final int MAX_TASK_ROW_COUNT = 1 << 19;
+
+  private final WorkerContext context;
+  private final SendRows request;
+  private final Compute compute;
+  private final List<Chunk> chunks;
+  private final List<StreamState> streams = new ArrayList<>();
+  private final long attemptId = ThreadLocalRandom.current().nextLong();
+  private final AtomicInteger nextSequence = new AtomicInteger();
+  private final long batchBytes;
+  private final boolean wholeTable;
+  private volatile @Nullable String failedReducerId;
+
+  private final class StreamState {
+    final StreamPlan plan;
+    final @Nullable SuspectFilter suspectFilter;
+    final AtomicInteger nextChunkIndex = new AtomicInteger();
+    final AtomicLongArray recordCounts = new AtomicLongArray(request.reducerIds().size());
+    final AtomicLong skippedRowCount = new AtomicLong();
+    final AtomicLong nullRowCount = new AtomicLong();
+
+    StreamState(StreamPlan plan) {
+      this.plan = plan;
+      suspectFilter = plan.suspects() == null ? null : new SuspectFilter(plan.suspects());
+    }
+
+    boolean hasChunks() {
+      return nextChunkIndex.get() < chunks.size();
+    }
+
+    SendRows.StreamReceipt createReceipt() {
+      long[] counts = new long[recordCounts.length()];
+      Arrays.setAll(counts, recordCounts::get);
+      return new SendRows.StreamReceipt(
+          counts,
+          skippedRowCount.get(),
+          nullRowCount.get(),
+          suspectFilter != null && suspectFilter.isTruncated());
+    }
+  }
+
+  RowSender(WorkerContext context, SendRows request, List<Chunk> chunks) {
+    this.context = context;
+    this.request = request;
+    this.compute = context.getCompute(request.tag());
+    this.chunks = chunks;
+    for (StreamPlan plan : request.streams()) {
+      streams.add(new StreamState(plan));
+    }
+    long affordableBytes =
+        context.memory().getCapacityBytes() / (16L * BATCH_COPY_COUNT * compute.getThreadCount());
+    batchBytes =
+        Math.max(
+            MIN_BATCH_BYTES,
+            Math.min(affordableBytes, BLOCK_BYTES * (request.reducerIds().size() + 4)));
+    boolean allBuckets = true;
+    for (short reducer : request.reducerByBucket()) {
+      allBuckets &= reducer >= 0;
+    }
+    wholeTable = allBuckets;
+  }
+
+  SendRows.Receipt sendRows() {
+    int laneCount = Math.min(compute.getThreadCount(), chunks.size() * streams.size());
+    long laneBytes = 0;
+    for (StreamState stream : streams) {
+      laneBytes =
+          Math.max(
+              laneBytes,
+              BATCH_COPY_COUNT * batchBytes
+                  + stream.plan.mergeSlotCount()
+                      * (stream.plan.layout().getWordCount() + 1L)
+                      * Long.BYTES);
+    }
+    context.memory().reserve(laneCount * laneBytes);
+    try {
+      Futures.mapConcurrently(
+          IntStream.range(0, laneCount).boxed().toList(), laneCount, this::runLane);
+    } catch (KeymineException e) {
+      if (failedReducerId == null) {
+        throw e;
+      }
+    } finally {
+      context.memory().release(laneCount * laneBytes);
+    }
+    List<SendRows.StreamReceipt> receipts = new ArrayList<>();
+    for (StreamState stream : streams) {
+      receipts.add(stream.createReceipt());
+    }
+    return new SendRows.Receipt(attemptId, receipts, failedReducerId);
+  }
+
+  private Acknowledgement runLane(int laneIndex) {
+    RowSelection selection = new RowSelection(chunks);
+    Map<String, Future<Acknowledgement>> inFlight = new HashMap<>();
+    for (int i = 0; i < streams.size(); i++) {
+      // Lanes start on different streams, so that fewer merge caches see each stream.
+      int streamIndex =
+          (i + laneIndex * streams.size() / compute.getThreadCount()) % streams.size();
+      StreamState stream = streams.get(streamIndex);
+      if (!stream.hasChunks()) {
+        continue;
+      }
+      RecordBuffer buffer = new RecordBuffer(stream.plan.layout());
+      RecordMerger merger = RecordMerger.create(stream.plan);
+      while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
+        ByteSlice[] slices = compute.call(() -> packBatch(stream, selection, buffer, merger));
+        if (slices.length > 0) {
+          awaitBlocks(inFlight);
+          pushBlocks(streamIndex, slices, inFlight);
+        }
+      }
+    }
+    awaitBlocks(inFlight);
+    return Acknowledgement.INSTANCE;
+  }
+
+  /** Returns the next batch, or no slices if the task ended before the batch was full. */
+  private ByteSlice[] packBatch(
+      StreamState stream,
+      RowSelection selection,
+      RecordBuffer buffer,
+      @Nullable RecordMerger merger) {
+    int scannedRowCount = 0;
+    while (buffer.getSizeBytes() < batchBytes) {
+      if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
+        return new ByteSlice[0];
+      }
+      int chunkIndex = stream.nextChunkIndex.getAndIncrement();
+      if (chunkIndex >= chunks.size()) {
+        break;
+      }
+      Chunk chunk = chunks.get(chunkIndex);
+      int nullRowCount = selectRows(stream, chunk, selection);
+      int recordCount =
+          buffer.append(selection, stream.plan.key(), request.reducerByBucket(), merger);
+      stream.nullRowCount.addAndGet(nullRowCount);
+      stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount - nullRowCount);
+      scannedRowCount += chunk.getRowCount();
+    }
+    return buffer.flush(request.reducerIds().size());
+  }
+
+  /** Selects the rows to send, and returns how many it dropped for a NULL in the key. */
+  private int selectRows(StreamState stream, Chunk chunk, RowSelection selection) {
+    selection.selectAll(chunk);
+    for (BucketFilter filter : stream.plan.scope()) {
+      selection.apply(filter);
+    }
+    KeyFunction key = stream.plan.key();
+    selection.computeKeys(key, stream.plan.nullsDistinct());
+    int nullRowCount = 0;
+    if (!wholeTable || stream.plan.nullsDistinct()) {
+      long[] keys = selection.getKeys();
+      boolean[] dropped = selection.getDropped();
+      short[] reducerByBucket = request.reducerByBucket();
+      for (int i = 0; i < selection.getRowCount(); i++) {
+        boolean outside = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)] < 0;
+        nullRowCount += dropped[i] && !outside ? 1 : 0;
+        dropped[i] |= outside;
+      }
+      selection.removeDropped();
+    }
+    if (stream.suspectFilter != null) {
+      stream.suspectFilter.apply(selection);
+    }
+    return nullRowCount;
+  }
+
+  private void pushBlocks(
+      int streamIndex, ByteSlice[] slices, Map<String, Future<Acknowledgement>> inFlight) {
+    StreamState stream = streams.get(streamIndex);
+    // A random first reducer keeps the senders from converging on one.
+    int first = ThreadLocalRandom.current().nextInt(slices.length);
+    for (int i = 0; i < slices.length; i++) {
+      int reducer = (first + i) % slices.length;
+      if (slices[reducer].length() > 0) {
+        String reducerId = request.reducerIds().get(reducer);
+        stream.recordCounts.addAndGet(
+            reducer, slices[reducer].length() / stream.plan.layout().getByteCount());
+        PushBlock block =
+            new PushBlock(
+                request.tag(),
+                request.exchangeId(),
+                attemptId,
+                nextSequence.getAndIncrement(),
+                streamIndex,
+                slices[reducer]);
+        inFlight.put(reducerId, context.transport().send(reducerId, block));
+      }
+    }
+  }
+
+  private void awaitBlocks(Map<String, Future<Acknowledgement>> inFlight) {
+    for (Map.Entry<String, Future<Acknowledgement>> entry : inFlight.entrySet()) {
+      try {
+        Futures.await(entry.getValue());
+      } catch (KeymineException e) {
+        if (e.getCode() == ErrorCode.UNAVAILABLE) {
+          failedReducerId = entry.getKey();
+        }
+        throw e;
+      }
+    }
+    inFlight.clear();
+  }
+}

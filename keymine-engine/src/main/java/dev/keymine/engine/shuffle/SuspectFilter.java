@@ -1,0 +1,64 @@
+package dev.keymine.engine.shuffle;
+
+/**
+ * Selects the rows with a suspect key. A suspect can be a heavy value, so a sender keeps only a few
+ * rows for each of its first few right-hand-side values, which still include a conflict if it has
+ * one.
+ */
+final class SuspectFilter {
+  private static final int VALUES_PER_KEY = 4;
+  private static final int ROWS_PER_VALUE = 4;
+
+  private final StreamPlan.Suspects suspects;
+  private final LongIndex index;
+
+  // Guarded by this.
+  private final long[] values;
+  private final byte[] rowCounts;
+  private int totalRowCount;
+  private boolean truncated;
+
+  SuspectFilter(StreamPlan.Suspects suspects) {
+    this.suspects = suspects;
+    index = new LongIndex(suspects.keys());
+    values = new long[suspects.keys().length * VALUES_PER_KEY];
+    rowCounts = new byte[values.length];
+  }
+
+  void apply(RowSelection selection) {
+    long[] keys = selection.getKeys();
+    boolean[] dropped = selection.getDropped();
+    for (int i = 0; i < selection.getRowCount(); i++) {
+      dropped[i] = index.find(keys[i]) < 0;
+    }
+    selection.removeDropped();
+    long[] rhsValues = new long[selection.getRowCount()];
+    suspects.rhs().computeKeys(selection, rhsValues, null);
+    synchronized (this) {
+      for (int i = 0; i < rhsValues.length; i++) {
+        dropped[i] = !admitRow(index.find(keys[i]), rhsValues[i]);
+        truncated |= dropped[i];
+      }
+    }
+    selection.removeDropped();
+  }
+
+  synchronized boolean isTruncated() {
+    return truncated;
+  }
+
+  private boolean admitRow(int keyIndex, long value) {
+    for (int slot = keyIndex * VALUES_PER_KEY; slot < (keyIndex + 1) * VALUES_PER_KEY; slot++) {
+      if (rowCounts[slot] == 0 || values[slot] == value) {
+        if (rowCounts[slot] == ROWS_PER_VALUE || totalRowCount == suspects.rowLimit()) {
+          return false;
+        }
+        values[slot] = value;
+        rowCounts[slot]++;
+        totalRowCount++;
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.common.Compute;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.shuffle.Exchange;
+import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.engine.shuffle.StreamInput;
+import dev.keymine.lattice.SetList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Finds the conflicting keys of one narrow stream. */
+final class FingerprintChecker {
+  private static final int PARTITION_WORD_COUNT = 1 << 14;
+  private static final int MAX_PARTITION_COUNT = 2048;
+
+  private final RecordLayout layout;
+  private final boolean nullsDistinct;
+  private final int suspectLimit;
+  private final AtomicLong distinctKeyCount = new AtomicLong();
+
+  // Guarded by this.
+  private final SetList suspectKeys = new SetList(1);
+  private volatile boolean overflowed;
+
+  private FingerprintChecker(StreamInput input, int suspectLimit) {
+    this.layout = input.layout();
+    this.nullsDistinct = input.nullsDistinct();
+    this.suspectLimit = suspectLimit;
+  }
+
+  static CheckFingerprints.Conflicts findConflicts(
+      Exchange exchange, StreamInput input, long recordCount, int suspectLimit, Compute compute) {
+    int partitionCount =
+        Math.clamp(
+            recordCount * input.layout().getWordCount() / PARTITION_WORD_COUNT,
+            1,
+            MAX_PARTITION_COUNT);
+    long[][] partitions = exchange.getPartitions(input, recordCount, partitionCount, compute);
+    FingerprintChecker checker = new FingerprintChecker(input, suspectLimit);
+    compute.runAll(partitions.length, i -> checker.checkPartition(partitions[i]));
+    return new CheckFingerprints.Conflicts(
+        checker.suspectKeys.toArrays()[0], checker.overflowed, checker.distinctKeyCount.get());
+  }
+
+  private void checkPartition(long[] records) {
+    if (overflowed) {
+      return;
+    }
+    int wordCount = layout.getWordCount();
+    long keyMask = RecordLayout.createMask(layout.getKeyBits());
+    // A slot holds one more than the start of a key's first record, negated once the key is
+    // reported.
+    int[] slots = new int[Integer.highestOneBit(records.length / wordCount + 1) * 8];
+    int slotShift = Long.numberOfLeadingZeros(slots.length) + 1;
+    int keyCount = 0;
+    for (int start = 0; start < records.length - 1; start += wordCount) {
+      long key = records[start] & keyMask;
+      int slot = (int) (key * 0xD6E8FEB86659FD93L >>> slotShift);
+      while (slots[slot] != 0 && (records[Math.abs(slots[slot]) - 1] & keyMask) != key) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      if (slots[slot] == 0) {
+        slots[slot] = start + 1;
+        keyCount++;
+      } else if (slots[slot] > 0 && conflict(records, slots[slot] - 1, start, wordCount)) {
+        slots[slot] = -slots[slot];
+        if (!reportSuspect(key)) {
+          return;
+        }
+      }
+    }
+    distinctKeyCount.addAndGet(keyCount);
+  }
+
+  private boolean conflict(long[] records, int first, int second, int wordCount) {
+    long difference = 0;
+    for (int w = 0; w < wordCount; w++) {
+      difference |= records[first + w] ^ records[second + w];
+    }
+    int fieldCount = layout.columnIndexes().length;
+    for (int field = 0; nullsDistinct && field < fieldCount; field++) {
+      difference |= layout.readField(records, first, field) == EncodedShard.NULL_CODE ? 1 : 0;
+    }
+    return difference != 0 || fieldCount == 0;
+  }
+
+  private synchronized boolean reportSuspect(long key) {
+    if (suspectKeys.size() < suspectLimit) {
+      suspectKeys.add(new long[] {key});
+    } else {
+      overflowed = true;
+    }
+    return !overflowed;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.keymine.engine.validation;
+
+import java.util.Arrays;
+
+/** A stripped partition: groups of two or more records, named by their start offsets. Reusable. */
+final class Groups {
+  int[] rows = {};
+  int[] ends = {};
+  int count;
+
+  /** Returns one group of all the records of a padded array. */
+  static Groups createSingle(long[] records, int wordCount) {
+    Groups groups = new Groups();
+    groups.rows = new int[(records.length - 1) / wordCount];
+    Arrays.setAll(groups.rows, i -> i * wordCount);
+    groups.ends = new int[] {groups.rows.length};
+    groups.count = groups.rows.length > 1 ? 1 : 0;
+    return groups;
+  }
+
+  int getStart(int group) {
+    return group == 0 ? 0 : ends[group - 1];
+  }
+
+  int getRowCount() {
+    return getStart(count);
+  }
+
+  void ensureCapacity(int rowCount) {
+    if (rows.length < rowCount) {
+      rows = Arrays.copyOf(rows, Math.max(rowCount, 2 * rows.length));
+      ends = Arrays.copyOf(ends, rows.length / 2);
+    }
+  }
+}

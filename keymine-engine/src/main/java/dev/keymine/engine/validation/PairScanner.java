@@ -1,0 +1,151 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.engine.shuffle.RecordLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds the pairs of rows of each group whose equal columns may weigh enough to refute a candidate.
+ *
+ * <p>For a window of 64 rows and one column, a table maps an 8-bit signature to the set of rows
+ * that have it, so one lookup compares a row with the whole window. The weights are then summed
+ * bit-sliced, by carry-save adders whose loops the compiler vectorizes. Equal signatures only pass
+ * a pair on; the caller compares the codes.
+ */
+final class PairScanner {
+  static final int MAX_GROUP_SIZE = 4096;
+  static final int MAX_COLUMN_COUNT = 128;
+
+  private static final int CAPACITY = MAX_GROUP_SIZE + 512;
+
+  /** An entry compares one row with one window. */
+  private static final int ENTRY_CAPACITY = 512;
+
+  /** The signature of a NULL that equals nothing. */
+  private static final int NULL_SIGNATURE = 256;
+
+  /** Receives the start offsets of two records. */
+  interface PairConsumer {
+    void accept(int first, int second);
+  }
+
+  // By position in the batch.
+  private final int[] rows = new int[CAPACITY];
+  private final int[] groupStarts = new int[CAPACITY];
+  private final int[] groupEnds = new int[CAPACITY];
+  private final List<short[]> signatures = new ArrayList<>();
+  private int rowCount;
+
+  private final long[] rowsBySignature = new long[NULL_SIGNATURE + 1];
+  private final int[] entryRows = new int[ENTRY_CAPACITY];
+  private final int[] entryWindows = new int[ENTRY_CAPACITY];
+  private final ThresholdAdder adder = new ThresholdAdder(ENTRY_CAPACITY);
+  private int entryCount;
+
+  boolean hasRoom(int groupSize) {
+    return rowCount + groupSize <= CAPACITY;
+  }
+
+  /** Adds the group {@code groupRows[start..end)} to the batch. */
+  void addGroup(int[] groupRows, int start, int end) {
+    int batchEnd = rowCount + end - start;
+    System.arraycopy(groupRows, start, rows, rowCount, end - start);
+    Arrays.fill(groupStarts, rowCount, batchEnd, rowCount);
+    Arrays.fill(groupEnds, rowCount, batchEnd, batchEnd);
+    rowCount = batchEnd;
+  }
+
+  /** Empties the batch, and passes on every pair of one group that may reach {@code threshold}. */
+  void scan(
+      long[] records,
+      RowComparator comparator,
+      int[] columns,
+      int[] weightsByBit,
+      int threshold,
+      PairConsumer consumer) {
+    if (rowCount == 0) {
+      return;
+    }
+    int[] weights = new int[columns.length];
+    for (int c = 0; c < columns.length; c++) {
+      weights[c] = weightsByBit[columns[c]];
+      if (c == signatures.size()) {
+        signatures.add(new short[CAPACITY]);
+      }
+      computeSignatures(records, comparator, columns[c], signatures.get(c));
+    }
+    adder.ensureInputCount(columns.length);
+    for (int window = 0; window < rowCount; window += Long.SIZE) {
+      int windowEnd = Math.min(window + Long.SIZE, rowCount);
+      for (int start = groupStarts[window]; start < windowEnd - 1; ) {
+        int count = Math.min(windowEnd - 1 - start, ENTRY_CAPACITY - entryCount);
+        addEntries(columns.length, window, windowEnd, start, count);
+        start += count;
+        if (entryCount == ENTRY_CAPACITY) {
+          reportEntries(weights, threshold, consumer);
+        }
+      }
+    }
+    reportEntries(weights, threshold, consumer);
+    rowCount = 0;
+  }
+
+  private void computeSignatures(
+      long[] records, RowComparator comparator, int column, short[] target) {
+    int offset = comparator.getOffset(column);
+    int bits = comparator.getCodeBits(column);
+    long mask = RecordLayout.createMask(bits);
+    long multiplier = bits <= Byte.SIZE ? 1L << 56 : 0x9E3779B97F4A7C15L;
+    long nullSignature = comparator.areNullsDistinct() && bits > 0 ? NULL_SIGNATURE : 0;
+    for (int i = 0; i < rowCount; i++) {
+      long code = RecordLayout.readBits(records, rows[i], offset) & mask;
+      target[i] = (short) (code * multiplier >>> 56 | (code - 1) >> 63 & nullSignature);
+    }
+  }
+
+  private void addEntries(int columnCount, int window, int windowEnd, int start, int count) {
+    for (int c = 0; c < columnCount; c++) {
+      compareWithWindow(signatures.get(c), window, windowEnd, start, count, adder.getInput(c));
+    }
+    for (int i = 0; i < count; i++) {
+      entryRows[entryCount + i] = start + i;
+    }
+    Arrays.fill(entryWindows, entryCount, entryCount + count, window);
+    entryCount += count;
+  }
+
+  private void compareWithWindow(
+      short[] column, int window, int windowEnd, int start, int count, long[] matches) {
+    long[] table = rowsBySignature;
+    for (int i = window; i < windowEnd; i++) {
+      table[column[i]] |= 1L << i;
+    }
+    table[NULL_SIGNATURE] = 0;
+    int target = entryCount;
+    for (int i = 0; i < count; i++) {
+      matches[target + i] = table[column[start + i]];
+    }
+    for (int i = window; i < windowEnd; i++) {
+      table[column[i]] = 0;
+    }
+  }
+
+  private void reportEntries(int[] weights, int threshold, PairConsumer consumer) {
+    long[] reached = adder.findReached(weights, threshold, entryCount);
+    for (int entry = 0; entry < entryCount; entry++) {
+      if (reached[entry] != 0) {
+        int row = entryRows[entry];
+        int window = entryWindows[entry];
+        long partners =
+            reached[entry]
+                & RecordLayout.createMask(Math.min(groupEnds[row] - window, Long.SIZE))
+                & ~RecordLayout.createMask(Math.max(row + 1 - window, 0));
+        for (; partners != 0; partners &= partners - 1) {
+          consumer.accept(rows[row], rows[window + Long.numberOfTrailingZeros(partners)]);
+        }
+      }
+    }
+    entryCount = 0;
+  }
+}

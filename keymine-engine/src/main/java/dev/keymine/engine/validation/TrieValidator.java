@@ -1,0 +1,257 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.lattice.CandidateTrie;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates groups of rows against a subtree of candidates, on one thread at a time. Large groups
+ * are refined by the columns of the trie, and the pairs of small ones are examined directly. Work
+ * beyond a cache-sized chunk is copied and forked.
+ */
+final class TrieValidator {
+  /** How many witnesses a group that is too large for all its pairs gives. */
+  private static final int MAX_SAMPLED_WITNESS_COUNT = 64;
+
+  /** A task forks what it has left once it has examined about this many pairs. */
+  private static final long TASK_PAIR_COUNT = 1 << 25;
+
+  /** Visiting a row takes as long as scanning this many pairs. */
+  private static final int PAIRS_PER_ROW_VISIT = 32;
+
+  private final ValidationRound round;
+  private final RowComparator comparator;
+  private final ValidationLimits limits;
+  private final GroupRefiner refiner = new GroupRefiner();
+  private final List<Groups> groupsByDepth = new ArrayList<>();
+  private final long[] agreeSet;
+  private @Nullable PairScanner scanner;
+  private int partition;
+  private long work;
+  private long survivorCount;
+
+  TrieValidator(ValidationRound round) {
+    this.round = round;
+    comparator = round.comparator;
+    limits = round.task.limits();
+    agreeSet = new long[round.task.candidates().wordCount()];
+  }
+
+  void setPartition(int partition) {
+    this.partition = partition;
+    work = 0;
+  }
+
+  void validatePartition(CandidateTrie root, long[] records) {
+    if (root.getDescendantCount() > 0) {
+      validateChildren(root, 0, records);
+    } else {
+      // The route is empty, so the only candidate is at the root.
+      validateOwnItem(root, records, Groups.createSingle(records, comparator.getWordCount()));
+    }
+  }
+
+  /** Validates the descendants of {@code node} on {@code records}, which form one group. */
+  private void validateChildren(CandidateTrie node, int depth, long[] records) {
+    Groups group = Groups.createSingle(records, comparator.getWordCount());
+    CandidateTrie[] children = node.getChildren();
+    for (int i = 1; i < children.length; i++) {
+      CandidateTrie child = children[i];
+      round.fork(
+          partition,
+          validator -> validator.validateChild(child, depth + 1, records, group, new int[] {0}, 1));
+    }
+    validateChild(children[0], depth + 1, records, group, new int[] {0}, 1);
+  }
+
+  /**
+   * Refines some groups of the parent by the column of {@code child}, and validates its subtree.
+   */
+  private void validateChild(
+      CandidateTrie child,
+      int depth,
+      long[] records,
+      Groups parent,
+      int[] groupIndexes,
+      int groupCount) {
+    while (groupsByDepth.size() <= depth) {
+      groupsByDepth.add(new Groups());
+    }
+    Groups groups = groupsByDepth.get(depth);
+    groups.count = 0;
+    for (int i = 0; i < groupCount; i++) {
+      int start = parent.getStart(groupIndexes[i]);
+      int end = parent.ends[groupIndexes[i]];
+      refiner.refine(records, parent.rows, start, end, comparator, child.getColumn(), groups);
+      work += (long) (end - start) * PAIRS_PER_ROW_VISIT;
+    }
+    if (groups.count == 0 || round.abandonIfBudgetSpent(partition)) {
+      return;
+    }
+    validateOwnItem(child, records, groups);
+    if (child.getDescendantCount() == 0) {
+      return;
+    }
+    if (groups.count > 1 && groups.getRowCount() > 2 * limits.chunkRowCount()) {
+      forkChunks(child, depth, records, groups, 0);
+    } else {
+      validateDescendants(child, depth, records, groups);
+    }
+  }
+
+  /** Checks the candidate whose LHS is the path, in time linear in the rows that satisfy it. */
+  private void validateOwnItem(CandidateTrie node, long[] records, Groups groups) {
+    if (round.task.equalColumns().containsAll(node.getOwnRhs())) {
+      return;
+    }
+    int[] rows = groups.rows;
+    for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
+      int start = groups.getStart(group);
+      int end = groups.ends[group];
+      int violationCount = 0;
+      for (int i = start + 1; i < end && violationCount < MAX_SAMPLED_WITNESS_COUNT; i++) {
+        violationCount += checkOwnPair(node, records, rows[i - 1], rows[i]) ? 1 : 0;
+      }
+      if (violationCount > 0 && end - start > limits.exhaustiveGroupSize()) {
+        round.markUnfinished(partition);
+      } else if (violationCount > 0) {
+        for (int i = start + 2; i < end; i++) {
+          for (int j = start; j < i - 1; j++) {
+            checkOwnPair(node, records, rows[j], rows[i]);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean checkOwnPair(CandidateTrie node, long[] records, int first, int second) {
+    comparator.computeAgreeSet(records, first, second, agreeSet);
+    boolean refuted = node.refutesOwn(agreeSet);
+    if (refuted) {
+      round.addWitness(agreeSet);
+    }
+    return refuted;
+  }
+
+  private void validateDescendants(CandidateTrie node, int depth, long[] records, Groups groups) {
+    NodePlan plan = NodePlan.get(node, round.task.weights());
+    int[] refinedGroups = new int[groups.count];
+    int refinedCount = 0;
+    long pairCount = 0;
+    survivorCount = 0;
+    for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
+      if (work + pairCount > TASK_PAIR_COUNT) {
+        forkChunks(node, depth, records, groups, group);
+        break;
+      }
+      int start = groups.getStart(group);
+      int size = groups.ends[group] - start;
+      ValidationLimits.Method method = chooseMethod(plan, depth, size);
+      if (method == ValidationLimits.Method.COMPARE) {
+        compareAllPairs(node, records, groups.rows, start, start + size);
+      } else if (method == ValidationLimits.Method.SCAN) {
+        if (!getScanner().hasRoom(size)) {
+          scanPairs(node, plan, records);
+        }
+        getScanner().addGroup(groups.rows, start, start + size);
+      } else if (size > limits.chunkRowCount()) {
+        long[] copy = copyRecords(records, groups.rows, start, start + size);
+        round.fork(partition, validator -> validator.validateChildren(node, depth, copy));
+      } else {
+        refinedGroups[refinedCount++] = group;
+      }
+      pairCount += method == ValidationLimits.Method.REFINE ? 0 : size * (size - 1L) / 2;
+    }
+    scanPairs(node, plan, records);
+    plan.recordPairs(pairCount, survivorCount);
+    work += pairCount + survivorCount * 8 * PAIRS_PER_ROW_VISIT;
+    if (refinedCount > 0) {
+      for (CandidateTrie child : node.getChildren()) {
+        validateChild(child, depth + 1, records, groups, refinedGroups, refinedCount);
+      }
+    }
+  }
+
+  private ValidationLimits.Method chooseMethod(NodePlan plan, int depth, int groupSize) {
+    // Unsent columns are known to be equal only between rows that agree on the whole route.
+    if (depth < round.routeSize || groupSize > PairScanner.MAX_GROUP_SIZE) {
+      return ValidationLimits.Method.REFINE;
+    }
+    return limits.method() == ValidationLimits.Method.CHEAPEST
+        ? plan.chooseMethod(groupSize)
+        : limits.method();
+  }
+
+  private void compareAllPairs(CandidateTrie node, long[] records, int[] rows, int start, int end) {
+    for (int i = start + 1; i < end; i++) {
+      for (int j = start; j < i; j++) {
+        checkPair(node, records, rows[j], rows[i]);
+      }
+    }
+  }
+
+  private void scanPairs(CandidateTrie node, NodePlan plan, long[] records) {
+    if (scanner != null) {
+      scanner.scan(
+          records,
+          comparator,
+          plan.getOpenColumns(),
+          round.task.weights().weights(),
+          node.getThreshold(),
+          (first, second) -> {
+            if (!round.abandonIfBudgetSpent(partition)) {
+              checkPair(node, records, first, second);
+            }
+          });
+    }
+  }
+
+  private void checkPair(CandidateTrie node, long[] records, int first, int second) {
+    comparator.computeAgreeSet(records, first, second, agreeSet);
+    if (node.reachesThreshold(agreeSet)) {
+      survivorCount++;
+      if (node.refutesDescendant(agreeSet)) {
+        round.addWitness(agreeSet);
+      }
+    }
+  }
+
+  /** Forks the groups from {@code firstGroup} on, in chunks of whole groups. */
+  private void forkChunks(
+      CandidateTrie node, int depth, long[] records, Groups groups, int firstGroup) {
+    for (int first = firstGroup; first < groups.count; ) {
+      int start = groups.getStart(first);
+      int last = first;
+      while (last + 1 < groups.count && groups.ends[last + 1] - start <= limits.chunkRowCount()) {
+        last++;
+      }
+      long[] copy = copyRecords(records, groups.rows, start, groups.ends[last]);
+      Groups chunk = Groups.createSingle(copy, comparator.getWordCount());
+      chunk.count = last - first + 1;
+      chunk.ends = Arrays.copyOfRange(groups.ends, first, last + 1);
+      for (int i = 0; i < chunk.count; i++) {
+        chunk.ends[i] -= start;
+      }
+      round.fork(partition, validator -> validator.validateDescendants(node, depth, copy, chunk));
+      first = last + 1;
+    }
+  }
+
+  private long[] copyRecords(long[] records, int[] rows, int start, int end) {
+    int wordCount = comparator.getWordCount();
+    long[] copy = new long[(end - start) * wordCount + 1];
+    for (int i = start; i < end; i++) {
+      System.arraycopy(records, rows[i], copy, (i - start) * wordCount, wordCount);
+    }
+    return copy;
+  }
+
+  private PairScanner getScanner() {
+    if (scanner == null) {
+      scanner = new PairScanner();
+    }
+    return scanner;
+  }
+}

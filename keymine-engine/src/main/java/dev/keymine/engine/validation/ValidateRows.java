@@ -1,0 +1,66 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.shuffle.StreamInput;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnWeights;
+import dev.keymine.lattice.ItemBlock;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks reducers for the agree sets of the row pairs of a wide stream that refute some candidate. It
+ * is sent to the first reducer, which passes it on to the others through a tree. Reducers keep no
+ * search state, so a repeated request cannot lose a witness.
+ */
+public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
+    implements Request<ValidateRows.Reply> {
+  /** A reducer's memory for a candidate, its trie nodes and its share of the witnesses. */
+  public static final int BYTES_PER_CANDIDATE_WORD = 256;
+
+  /**
+   * The part that all reducers share.
+   *
+   * @param route the columns of the stream's key; every candidate's LHS starts with them
+   * @param sentColumns the bits of the fields of the records, in the same order
+   * @param equalColumns the columns that the route determines; other unsent columns always differ
+   * @param coverRhs the right-hand sides for which the driver keeps agree sets
+   * @param witnessBudget the number of distinct agree sets at which a reducer stops
+   */
+  public record Task(
+      StreamInput input,
+      ColumnSet route,
+      ColumnSet sentColumns,
+      ColumnSet equalColumns,
+      ColumnWeights weights,
+      ItemBlock candidates,
+      ColumnSet coverRhs,
+      int witnessBudget,
+      ValidationLimits limits) {}
+
+  /**
+   * The rows of one reducer.
+   *
+   * @param finished by partition, whether to skip it; its length is the partition count
+   */
+  public record Reducer(String workerId, long recordCount, boolean[] finished) {
+    public boolean isFinished() {
+      for (boolean partitionFinished : finished) {
+        if (!partitionFinished) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /**
+   * What the reducers found. A partition is finished once {@code agreeSets} refute all that its
+   * violating pairs refute; that decides every superset of the candidates on it.
+   *
+   * @param failedReducerId a reducer that did not answer, which voids the reply; or null
+   */
+  public record Reply(
+      long[][] agreeSets, List<Reducer> reducers, @Nullable String failedReducerId) {}
+}

@@ -1,0 +1,24 @@
+package dev.keymine.engine.validation;
+
+/**
+ * Thresholds of the validation of wide streams.
+ *
+ * @param chunkRowCount groups are validated together, in cache, up to this many rows
+ * @param exhaustiveGroupSize all violating pairs are reported for groups up to this size
+ * @param method how the pairs of a group are examined
+ */
+public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Method method) {
+  /** How a group of rows at a trie node is checked against the node's descendants. */
+  public enum Method {
+    /**
+     * The cheapest of the others, by estimate. The others are forced only to test or measure them.
+     */
+    CHEAPEST,
+    /** Compute the agree set of each pair. */
+    COMPARE,
+    /** Filter the pairs by weight, 64 at a time, and compare the rest. */
+    SCAN,
+    /** Split the group by the column of each child. */
+    REFINE
+  }
+}

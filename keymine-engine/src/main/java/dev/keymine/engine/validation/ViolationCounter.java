@@ -1,0 +1,71 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.common.Compute;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.shuffle.Exchange;
+import dev.keymine.engine.shuffle.RecordLayout;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Executes {@link CountViolations}. */
+final class ViolationCounter {
+  private static final int PARTITION_RECORD_COUNT = 1 << 13;
+  private static final int MAX_PARTITION_COUNT = 4096;
+
+  private ViolationCounter() {}
+
+  static CountViolations.Reply countViolations(
+      Exchange exchange, CountViolations request, Compute compute) {
+    int partitionCount =
+        Math.clamp(request.recordCount() / PARTITION_RECORD_COUNT, 1, MAX_PARTITION_COUNT);
+    long[][] partitions =
+        exchange.getPartitions(request.input(), request.recordCount(), partitionCount, compute);
+    CountViolations.Reply[] replies = new CountViolations.Reply[partitions.length];
+    compute.runAll(
+        partitions.length,
+        i -> {
+          Collection<CountViolations.Group> groups = collectGroups(partitions[i], request);
+          replies[i] =
+              request.spread()
+                  ? new CountViolations.Reply(0, 0, List.copyOf(groups))
+                  : CountViolations.Reply.summarize(groups);
+        });
+    if (request.spread()) {
+      return new CountViolations.Reply(
+          0, 0, Arrays.stream(replies).flatMap(reply -> reply.groups().stream()).toList());
+    }
+    return Arrays.stream(replies).reduce(CountViolations.Reply::add).orElseThrow();
+  }
+
+  private static Collection<CountViolations.Group> collectGroups(
+      long[] records, CountViolations request) {
+    RecordLayout layout = request.input().layout();
+    int codeCount = layout.columnIndexes().length - 1;
+    Map<List<Long>, Long> rowCountsByCodes = new HashMap<>();
+    for (int start = 0; start < records.length - 1; start += layout.getWordCount()) {
+      Long[] codes = new Long[codeCount];
+      for (int i = 0; i < codeCount; i++) {
+        codes[i] = layout.readField(records, start, i + 1);
+      }
+      rowCountsByCodes.merge(List.of(codes), layout.readField(records, start, 0), Long::sum);
+    }
+    Map<List<Long>, CountViolations.Group> groups = new HashMap<>();
+    boolean isKey = codeCount == request.lhsColumnCount();
+    rowCountsByCodes.forEach((codes, rowCount) -> {
+      List<Long> lhsCodes = List.copyOf(codes.subList(0, request.lhsColumnCount()));
+      long rhsCode = isKey ? EncodedShard.NULL_CODE : codes.getLast();
+      boolean rowsDiffer = isKey || (request.nullsDistinct() && rhsCode == EncodedShard.NULL_CODE);
+      if (!request.nullsDistinct() || !lhsCodes.contains(EncodedShard.NULL_CODE)) {
+        groups.merge(
+            lhsCodes,
+            new CountViolations.Group(
+                lhsCodes, rowCount, rowsDiffer ? 1 : rowCount, rhsCode, rhsCode),
+            CountViolations.Group::merge);
+      }
+    });
+    return groups.values();
+  }
+}

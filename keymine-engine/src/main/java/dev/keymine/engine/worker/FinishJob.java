@@ -1,0 +1,8 @@
+package dev.keymine.engine.worker;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+
+/** Releases a job's state on a worker, and its checkpoint too if the search has ended. */
+public record FinishJob(JobTag tag, boolean searchEnded) implements Request<Acknowledgement> {}

@@ -1,0 +1,94 @@
+package dev.keymine.engine.worker;
+
+import dev.keymine.common.ComputePool;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.CheckpointStore;
+import dev.keymine.engine.shuffle.ShuffleOperators;
+import dev.keymine.engine.snapshot.SnapshotOperators;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.validation.ValidationOperators;
+import dev.keymine.storage.DataRoot;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** All operators of one worker, independent of the transport. */
+public final class WorkerEngine implements AutoCloseable {
+  /** A job's state is released after this long without a request, since its driver is then gone. */
+  private static final Duration JOB_LEASE = Duration.ofMinutes(3);
+
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(15);
+  private static final long PROCESS_ID = ThreadLocalRandom.current().nextLong();
+
+  private final WorkerContext context;
+  private final EncodingOperators encodings;
+  private final CheckpointStore checkpoints;
+  private final Thread expiryThread;
+
+  public WorkerEngine(EngineConfig config, Transport transport, DataRoot dataRoot) {
+    context =
+        new WorkerContext(
+            config,
+            transport,
+            dataRoot,
+            new ComputePool(config.threadCount()),
+            new MemoryPool(config.memoryBytes()),
+            new JobRegistry());
+    encodings = new EncodingOperators(context);
+    checkpoints = new CheckpointStore(context);
+    expiryThread = Thread.startVirtualThread(this::expireState);
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    new SnapshotOperators(context).registerHandlers(router);
+    encodings.registerHandlers(router);
+    new ShuffleOperators(context, encodings).registerHandlers(router);
+    new ValidationOperators(context).registerHandlers(router);
+    checkpoints.registerHandlers(router);
+    router.register(ReadUsage.class, this::readUsage);
+    router.register(FinishJob.class, this::finishJob);
+  }
+
+  public WorkerContext getContext() {
+    return context;
+  }
+
+  public WorkerCapacity getCapacity() {
+    return new WorkerCapacity(
+        context.config().workerId(),
+        context.config().threadCount(),
+        context.config().memoryBytes());
+  }
+
+  @Override
+  public void close() {
+    expiryThread.interrupt();
+    encodings.close();
+    context.computePool().close();
+  }
+
+  private ReadUsage.Reply readUsage(ReadUsage request) {
+    context.jobs().admit(request.tag());
+    long cpuNanos =
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
+  }
+
+  private Acknowledgement finishJob(FinishJob request) {
+    context.jobs().finish(request.tag());
+    if (request.searchEnded()) {
+      checkpoints.remove(request.tag().jobId());
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private void expireState() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
+      context.jobs().expire(JOB_LEASE);
+      checkpoints.expire();
+    }
+  }
+}
