@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.EncodingDriver;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;

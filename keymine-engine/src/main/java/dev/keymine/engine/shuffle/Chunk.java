@@ -1,6 +1,7 @@
 package dev.keymine.engine.shuffle;
 
 import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.encoding.EncodingOperators;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle;
 
+import dev.keymine.engine.encoding.EncodingOperators;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;

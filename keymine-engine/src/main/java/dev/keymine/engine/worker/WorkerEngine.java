@@ -1,6 +1,7 @@
 package dev.keymine.engine.worker;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.encoding.EncodingOperators;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.search.CheckpointStore;
 import dev.keymine.engine.shuffle.ShuffleOperators;
