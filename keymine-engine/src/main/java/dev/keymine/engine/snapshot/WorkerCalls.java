@@ -24,9 +24,11 @@ record WorkerCalls(Transport transport, List<String> workerIds) {
                 .formatted(workerId, e.getMessage()),
             e);
       }
-      throw workerIds.size() == 1
-          ? e
-          : new KeymineException(e.getCode(), workerId + ": " + e.getMessage(), e);
+      // No snapshot exists yet, so an unreadable file is bad input, not a shard to wait for.
+      ErrorCode code =
+          e.getCode() == ErrorCode.SHARD_UNAVAILABLE ? ErrorCode.INVALID_INPUT : e.getCode();
+      throw new KeymineException(
+          code, (workerIds.size() == 1 ? "" : workerId + ": ") + e.getMessage(), e);
     }
   }
 

@@ -1,0 +1,279 @@
+package dev.keymine.engine.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ComputePool;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
+import dev.keymine.engine.transport.InMemoryTransport;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.JobRegistry;
+import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.storage.CsvDialect;
+import dev.keymine.storage.DataRoot;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotBuilderTest {
+  private static final JobTag TAG = new JobTag("snapshot", 0, "user", JobOptions.Priority.NORMAL);
+  private static final String HEADER = "id,city\n";
+
+  private final InMemoryTransport transport = new InMemoryTransport();
+  private final ComputePool computePool = new ComputePool(2);
+  private final List<String> workerIds = new ArrayList<>();
+  private final AtomicInteger scanCount = new AtomicInteger();
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void closePool() {
+    computePool.close();
+  }
+
+  @Test
+  void decidesDialectFromFirstFileWithContent() throws IOException {
+    addWorker("a.csv", "");
+    addWorker("a.csv", "id;city\n1;Oslo\n2;Bern\n", "_SUCCESS", "");
+    addWorker("a.csv", "city;id\nRome;3\n");
+    Snapshot snapshot = buildSnapshot(-1, EqualFiles.REFUSE);
+    assertThat(snapshot.schema().csvDialect()).isEqualTo(new CsvDialect(";", true, 0, ""));
+    assertThat(snapshot.shards())
+        .extracting(Shard::id)
+        .containsExactly("w0:a.csv", "w1:a.csv", "w2:a.csv");
+    assertThat(snapshot.shards()).extracting(Shard::rowCount).containsExactly(0L, 2L, 1L);
+    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).id()).isNotEqualTo(snapshot.id());
+  }
+
+  @Test
+  void needsAnswerFromEveryWorker() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n");
+    addWorker();
+    transport.removeNode("w1");
+    assertRefused(
+        () -> buildSnapshot(1, EqualFiles.REFUSE),
+        ErrorCode.UNAVAILABLE,
+        "Worker w1 did not answer");
+  }
+
+  @Test
+  void workerWithoutFilesNeedsShardCount() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n");
+    addWorker();
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.REFUSE),
+        ErrorCode.INVALID_INPUT,
+        "(w1)",
+        "--expect-shards");
+    assertRefused(
+        () -> buildSnapshot(2, EqualFiles.REFUSE), ErrorCode.INVALID_INPUT, "Found 1 shards");
+    assertThat(scanCount).hasValue(0);
+    assertThat(buildSnapshot(1, EqualFiles.REFUSE).countRows()).isEqualTo(1);
+  }
+
+  @Test
+  void equalFilesNeedPolicyUnlessTheyHaveNoRows() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n", "c.csv", HEADER);
+    addWorker("b.csv", HEADER + "1,Oslo\n", "c.csv", HEADER);
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.REFUSE),
+        ErrorCode.INVALID_INPUT,
+        "w0:a.csv and w1:b.csv",
+        "--equal-files");
+    assertThat(buildSnapshot(4, EqualFiles.DISTINCT).countRows()).isEqualTo(2);
+    assertThat(buildSnapshot(2, EqualFiles.REPLICAS).shards().getFirst().locations())
+        .containsExactly(new ShardLocation("w0", "a.csv"), new ShardLocation("w1", "b.csv"));
+    assertRefused(
+        () -> buildSnapshot(4, EqualFiles.REPLICAS), ErrorCode.INVALID_INPUT, "Found 2 shards");
+    Files.delete(directory.resolve("w1/b.csv"));
+    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).shards()).hasSize(3);
+  }
+
+  @Test
+  void refusesReplicasThatDiffer() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n");
+    addWorker("a.csv", HEADER + "1,Bern\n");
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.REPLICAS),
+        ErrorCode.INVALID_INPUT,
+        "w0:a.csv",
+        "w1:a.csv",
+        "differ");
+    assertRefused(
+        () -> buildManifest("w0:a.csv w1:a.csv"), ErrorCode.INVALID_INPUT, "differ", "'shard-0'");
+  }
+
+  @Test
+  void manifestNamesShardsAndReplicas() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n", "ignored.csv", "x\n");
+    addWorker("b.csv", HEADER + "1,Oslo\n", "c.csv", HEADER + "2,Bern\n");
+    addWorker();
+    Snapshot snapshot = buildManifest("w1:c.csv", "w0:a.csv w1:b.csv");
+    assertThat(snapshot.shards()).extracting(Shard::id).containsExactly("shard-0", "shard-1");
+    assertThat(snapshot.shards())
+        .extracting(shard -> shard.locations().size())
+        .containsExactly(1, 2);
+    assertRefused(
+        () -> buildManifest("w0:a.csv", "w0:./a.csv"), ErrorCode.INVALID_ARGUMENT, "twice");
+    assertRefused(() -> buildManifest("w9:a.csv"), ErrorCode.INVALID_ARGUMENT, "not registered");
+    assertRefused(() -> buildManifest("w0:missing.csv"), ErrorCode.INVALID_INPUT, "missing.csv");
+    assertRefused(
+        () -> buildManifest("w0:../w1/c.csv"),
+        ErrorCode.PERMISSION_DENIED,
+        "outside the data root");
+  }
+
+  @Test
+  void overlappingPatternsListFileOnceAndEachMustMatch() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n");
+    Files.createSymbolicLink(directory.resolve("w0/link.csv"), Path.of("a.csv"));
+    assertThat(buildPatterns("a.csv", "link.csv", "*.csv", ".").shards())
+        .extracting(Shard::id)
+        .containsExactly("a.csv");
+    assertRefused(() -> buildPatterns("a.csv", "typo.csv"), ErrorCode.INVALID_ARGUMENT, "typo.csv");
+  }
+
+  @Test
+  void refusesTableWithoutContent() throws IOException {
+    addWorker("a.csv", "\n");
+    assertRefused(() -> buildPatterns("a.csv"), ErrorCode.INVALID_INPUT, "no columns");
+  }
+
+  @Test
+  void scansEachFileOfThousandWorkersOnce() throws IOException {
+    for (int i = 0; i < 1000; i++) {
+      addWorker("a.csv", HEADER + i + ",Oslo\n", "b.csv", HEADER + i + ",Bern\n");
+    }
+    assertThat(buildSnapshot(2000, EqualFiles.REFUSE).countRows()).isEqualTo(2000);
+    assertThat(scanCount).hasValue(2000);
+  }
+
+  @Test
+  void readsRowOnlyFromUnchangedFile() throws IOException {
+    String text =
+        HEADER + IntStream.range(0, 200_000).mapToObj(i -> i + ",\n").collect(Collectors.joining());
+    addWorker("a.csv", text);
+    Snapshot snapshot = buildPatterns("a.csv");
+    IntFunction<ReadRow> request =
+        rowIndex ->
+            new ReadRow(
+                TAG, "a.csv", snapshot.schema(), snapshot.shards().getFirst().checksum(), rowIndex);
+    for (int rowIndex : new int[] {0, 4096, 199_999}) {
+      assertThat(transport.call("w0", request.apply(rowIndex)).values())
+          .containsExactly(String.valueOf(rowIndex), null);
+    }
+    assertRefused(
+        () -> transport.call("w0", request.apply(200_000)),
+        ErrorCode.INVALID_ARGUMENT,
+        "rowCount=200000");
+    Files.writeString(directory.resolve("w0/a.csv"), text + "7,Oslo\n");
+    assertRefused(
+        () -> transport.call("w0", request.apply(0)), ErrorCode.SHARD_UNAVAILABLE, "has changed");
+  }
+
+  private static void assertRefused(
+      ThrowingCallable call, ErrorCode expectedCode, String... expectedTexts) {
+    assertThatThrownBy(call)
+        .hasFieldOrPropertyWithValue("code", expectedCode)
+        .hasMessageContainingAll(expectedTexts);
+  }
+
+  private Snapshot buildSnapshot(int expectedShardCount, EqualFiles equalFiles) {
+    return SnapshotBuilder.build(
+        transport,
+        workerIds,
+        TAG,
+        new SnapshotDefinition(
+            "table",
+            List.of("*"),
+            List.of(),
+            expectedShardCount,
+            equalFiles,
+            InputOptions.DEFAULT));
+  }
+
+  private Snapshot buildPatterns(String... patterns) {
+    return SnapshotBuilder.build(
+        transport,
+        workerIds,
+        TAG,
+        SnapshotDefinition.ofPatterns("table", List.of(patterns), InputOptions.DEFAULT));
+  }
+
+  /** Each argument lists the replicas of one shard as {@code worker:path}. */
+  private Snapshot buildManifest(String... replicaLists) {
+    List<ManifestShard> shards = new ArrayList<>();
+    for (String replicas : replicaLists) {
+      shards.add(
+          new ManifestShard(
+              "shard-" + shards.size(),
+              Stream.of(replicas.split(" "))
+                  .map(replica -> replica.split(":"))
+                  .map(parts -> new ShardLocation(parts[0], parts[1]))
+                  .toList()));
+    }
+    return SnapshotBuilder.build(
+        transport,
+        workerIds,
+        TAG,
+        SnapshotDefinition.ofManifest("table", shards, InputOptions.DEFAULT));
+  }
+
+  private void addWorker(String... namesAndContents) throws IOException {
+    String workerId = "w" + workerIds.size();
+    Path rootDirectory = Files.createDirectory(directory.resolve(workerId));
+    for (int i = 0; i < namesAndContents.length; i += 2) {
+      Files.writeString(rootDirectory.resolve(namesAndContents[i]), namesAndContents[i + 1]);
+    }
+    DataRoot root = DirectoryDataRoot.createConfined(rootDirectory);
+    EngineConfig config =
+        new EngineConfig(workerId, 2, 1 << 20, directory.resolve("cache"), 0, false, 64);
+    RequestRouter router = new RequestRouter();
+    new SnapshotOperators(
+            new WorkerContext(
+                config, transport, root, computePool, new MemoryPool(1 << 20), new JobRegistry()))
+        .registerHandlers(router);
+    router.register(ScanShard.class, request -> scanShard(root, request));
+    transport.addNode(workerId, router);
+    workerIds.add(workerId);
+  }
+
+  /** Scans without staging any columns. */
+  private ScanShard.Result scanShard(DataRoot root, ScanShard request) {
+    scanCount.incrementAndGet();
+    AtomicLong rowCount = new AtomicLong();
+    try (ShardReader reader =
+        ShardReaders.open(root.resolveFile(request.path()), request.schema())) {
+      for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
+        split.parse(batch -> rowCount.addAndGet(batch.getRowCount()));
+      }
+      return new ScanShard.Result(reader.getSizeBytes(), reader.getChecksum(), rowCount.get());
+    }
+  }
+}
