@@ -1,0 +1,179 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.Explainer;
+import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.engine.worker.WorkerEngine;
+import dev.keymine.server.network.SocketTransport;
+import dev.keymine.server.protocol.DeferredTransport;
+import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.server.protocol.IdentifyWorker;
+import dev.keymine.server.protocol.NodeLifetime;
+import dev.keymine.server.protocol.ReadResultChunk;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.storage.DirectoryDataRoot;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A worker: the engine's operators, the drivers that it hosts, and its link to the leader. */
+public final class WorkerNode implements AutoCloseable {
+  private final NodeLifetime lifetime = new NodeLifetime();
+  private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
+
+  private WorkerNode() {}
+
+  /** Returns once the port is open. The worker registers as soon as the cluster has a leader. */
+  public static WorkerNode start(WorkerConfig config, NodeCredentials credentials) {
+    return start(config, credentials, JobDriver::runJob);
+  }
+
+  /** Starts a worker whose drivers run {@code runner} instead of the search. */
+  public static WorkerNode start(
+      WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
+    WorkerNode node = new WorkerNode();
+    try {
+      node.startServices(config, credentials, runner);
+      return node;
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Returns the advertised host and the bound port, as {@code host:port}. */
+  public String getAddress() {
+    return registration.join().getAddress();
+  }
+
+  /** Returns when the node is closed, or throws if another process has its id. */
+  public void awaitTermination() {
+    lifetime.awaitTermination();
+  }
+
+  @Override
+  public void close() {
+    lifetime.close();
+  }
+
+  private void startServices(WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
+    lockCacheDirectory(config.engine().cacheDirectory());
+    DeferredTransport transport = new DeferredTransport();
+    LeaderClient leader = new LeaderClient(transport, config.coordinators().keySet());
+    MembershipCache membership = new MembershipCache(leader::call);
+    WorkerEngine engine =
+        lifetime.addResource(
+            new WorkerEngine(
+                config.engine(), transport, DirectoryDataRoot.createConfined(config.dataRoot())));
+    WorkerContext context = engine.getContext();
+    DriverHost driverHost =
+        new DriverHost(
+            (specification, listener) -> runner.runJob(context, specification, listener),
+            leader,
+            membership);
+    RequestRouter router = new RequestRouter();
+    engine.registerHandlers(router);
+    router.register(IdentifyWorker.class, _ -> registration.join());
+    router.register(ReadResultChunk.class, driverHost::readResultChunk);
+    router.register(ExplainItem.class, request -> explainItem(context, membership, request));
+    SocketTransport sockets =
+        lifetime.addResource(
+            SocketTransport.start(
+                config.transport(),
+                credentials,
+                router,
+                nodeId -> {
+                  InetSocketAddress coordinator = config.coordinators().get(nodeId);
+                  return coordinator == null ? membership.resolveAddress(nodeId) : coordinator;
+                }));
+    transport.connect(sockets);
+    registration.complete(
+        new WorkerRegistration(
+            engine.getCapacity(),
+            UUID.randomUUID().toString(),
+            config.advertisedHost(),
+            sockets.getLocalAddress().getPort(),
+            config.driverMemoryBytes()));
+    // Closed before the sockets, so that no driver reports the shutdown as its own failure.
+    lifetime.addResource(driverHost);
+    startAgent(
+        new WorkerAgent(
+            registration.join(),
+            leader,
+            membership,
+            driverHost,
+            context.memory()::getReservedBytes));
+  }
+
+  /** A platform thread, so that busy virtual threads cannot delay the heartbeats. */
+  private void startAgent(WorkerAgent agent) {
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("heartbeat")
+            .uncaughtExceptionHandler((_, failure) -> lifetime.fail(failure))
+            .start(agent::sendHeartbeats);
+    lifetime.addResource(() -> {
+      thread.interrupt();
+      thread.join();
+    });
+  }
+
+  /** A second process would delete the first one's files before the leader could refuse its id. */
+  private void lockCacheDirectory(Path directory) {
+    Path lockFile = directory.toAbsolutePath().resolveSibling(directory.getFileName() + ".lock");
+    try {
+      Files.createDirectories(directory);
+      FileChannel channel =
+          lifetime.addResource(
+              FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "Another worker uses the cache directory " + directory, e);
+    } catch (IOException e) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "Cannot lock " + lockFile + ": " + e, e);
+    }
+  }
+
+  private static Explanation explainItem(
+      WorkerContext context, MembershipCache membership, ExplainItem request) {
+    membership.refresh();
+    JobListener listener =
+        new JobListener() {
+          @Override
+          public List<WorkerCapacity> listLiveWorkers() {
+            return membership.listLiveWorkers();
+          }
+
+          @Override
+          public void reportProgress(JobProgress progress) {}
+        };
+    return Explainer.explain(
+        context,
+        request.tag(),
+        request.snapshot(),
+        request.lhs(),
+        request.rhs(),
+        request.nullsDistinct(),
+        listener);
+  }
+}
