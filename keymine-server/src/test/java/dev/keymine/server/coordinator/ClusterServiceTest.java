@@ -1,0 +1,377 @@
+package dev.keymine.server.coordinator;
+
+import static dev.keymine.server.coordinator.TestCluster.TIMEOUT;
+import static dev.keymine.server.coordinator.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOptions.Priority;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.FormatOptions;
+import dev.keymine.report.ItemFilter;
+import dev.keymine.report.ResultFile;
+import dev.keymine.report.ResultFormat;
+import dev.keymine.report.ResultReader;
+import dev.keymine.server.worker.WorkerNode;
+import dev.keymine.storage.InputOptions;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterServiceTest {
+  /** The last row of the second shard is the only one that breaks zip -> city. */
+  private static final List<String> SHARDS =
+      List.of("id,zip,city\n1,10,a\n2,20,b\n3,20,b\n", "id,zip,city\n4,30,a\n5,10,c\n");
+
+  private static final String EXPECTED = "FD 0->1\nFD 0->2\nUCC 0\n";
+  private static final User ADMIN = User.ADMIN;
+  private static final User ANA = new User("ana", false, false);
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  // The drivers of blockDrivers wait for the latch before they search.
+  private final BlockingQueue<JobTag> startedDrivers = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Boolean> driversReleased = new CompletableFuture<>();
+  private final AtomicInteger interruptCount = new AtomicInteger();
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void runsAJobAndAnswersAnEqualOneFromItsResult() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    JobView job = assertCompletes(submitJob(JobOptions.DEFAULT));
+    assertThat(job.keyCount()).isEqualTo(1);
+    assertThat(job.dependencyCount()).isEqualTo(2);
+    assertThat(job.statistics().rowCount()).isEqualTo(5);
+
+    JobView repeated = service.submitJob(ANA, "places", JobOptions.DEFAULT, "request");
+    assertThat(repeated.state()).isEqualTo(JobState.COMPLETE);
+    assertThat(repeated.reusedJobId()).isEqualTo(job.id());
+    service.deleteJob(ADMIN, job.id());
+    service.deleteSnapshot(ADMIN, "places");
+    assertThat(service.submitJob(ANA, "places", JobOptions.DEFAULT, "request").id())
+        .isEqualTo(repeated.id());
+    assertThat(assertCompletes(repeated.id()).resultChecksum()).isEqualTo(job.resultChecksum());
+  }
+
+  @Test
+  void enforcesTokensAndPermissions() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    assertThat(service.authenticate(cluster.getAdminToken())).isEqualTo(ADMIN);
+    String token = service.addUser(ADMIN, ANA);
+    assertThat(service.authenticate(token)).isEqualTo(ANA);
+    JobOptions high = Fixtures.createOptions(-1, 0, Priority.HIGH);
+    assertCode(() -> service.submitJob(ANA, "places", high, null), ErrorCode.PERMISSION_DENIED);
+    assertCode(
+        () -> service.addUser(ANA, new User("ben", true, true)), ErrorCode.PERMISSION_DENIED);
+    assertCode(() -> service.setWorkerDraining(ANA, "worker-0", true), ErrorCode.PERMISSION_DENIED);
+    assertCode(
+        () -> service.addUser(ADMIN, new User("a\nb", false, false)), ErrorCode.INVALID_ARGUMENT);
+
+    service.createSnapshot(ADMIN, defineSnapshot("shared", 2), List.of("ana"), null);
+    assertThat(service.explain(ANA, "shared", List.of("zip"), "city", false).witness())
+        .extracting(row -> row.values().get("city"))
+        .containsExactlyInAnyOrder("a", "c");
+    assertThat(service.explain(ANA, "places", List.of("zip"), "city", false).witness())
+        .hasSize(2)
+        .allMatch(row -> row.values().isEmpty());
+
+    service.revokeUser(ADMIN, "ana");
+    assertCode(() -> service.authenticate(token), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void createsASnapshotOncePerRequestAndOnlyWithEveryRegisteredWorker() throws IOException {
+    ClusterService service = startCluster(1, 3);
+    SnapshotDefinition definition = defineSnapshot("second", 2);
+    List<SnapshotView> views =
+        Futures.mapConcurrently(
+            List.of(0, 1, 2, 3), 4, _ -> service.createSnapshot(ANA, definition, List.of(), "r"));
+    assertThat(Set.copyOf(views)).containsExactly(service.getSnapshot("second"));
+    assertCode(
+        () -> service.createSnapshot(ANA, definition, List.of(), "other"), ErrorCode.CONFLICT);
+
+    assertCode(() -> service.removeWorker(ADMIN, "worker-2"), ErrorCode.CONFLICT);
+    cluster.stopWorker("worker-2");
+    SnapshotDefinition third = defineSnapshot("third", 2);
+    assertThatThrownBy(() -> service.createSnapshot(ANA, third, List.of(), null))
+        .hasMessageContaining("worker-2");
+    service.removeWorker(ADMIN, "worker-2");
+    assertThat(service.createSnapshot(ANA, third, List.of(), null).snapshot().countRows())
+        .isEqualTo(5);
+  }
+
+  @Test
+  void aChangeOfLeaderNeitherRestartsADriverNorLosesItsResult() throws Exception {
+    ClusterService oldLeader = startCluster(3, 2);
+    for (ClusterService service : cluster.listServices()) {
+      waitUntil(() -> service.getNodeStatus().ready());
+      if (!service.equals(oldLeader)) {
+        assertThatThrownBy(service::listSnapshots)
+            .hasFieldOrPropertyWithValue("leaderUrl", oldLeader.getNodeStatus().leaderUrl());
+      }
+    }
+    blockDrivers();
+    String jobId = submitJob(JobOptions.DEFAULT);
+    takeStartedDriver();
+    cluster.stopCoordinator(oldLeader.getNodeStatus().id());
+    driversReleased.complete(true);
+    assertCompletes(jobId);
+    assertThat(startedDrivers).isEmpty();
+    assertThat(interruptCount).hasValue(0);
+  }
+
+  @Test
+  void resultsAndRunningDriversSurviveARestartOfTheCoordinator() throws Exception {
+    startCluster(1, 2);
+    JobView before = assertCompletes(submitJob(JobOptions.DEFAULT));
+    blockDrivers();
+    String runningId = submitJob(Fixtures.createOptions(1, 0, Priority.NORMAL));
+    takeStartedDriver();
+    cluster.stopCoordinator("coordinator-0");
+    cluster.startCoordinator("coordinator-0");
+    cluster.waitForLiveWorkers(2);
+    assertThat(assertCompletes(before.id())).isEqualTo(before);
+    driversReleased.complete(true);
+    assertThat(cluster.getLeader().waitForJob(runningId, TIMEOUT).reason()).isEqualTo("max_lhs");
+    assertThat(startedDrivers).isEmpty();
+  }
+
+  @Test
+  void replacesALostDriverWithAHigherEpoch() throws Exception {
+    ClusterService service = startCluster(1, 4);
+    service.setWorkerDraining(ADMIN, "worker-0", true);
+    service.setWorkerDraining(ADMIN, "worker-1", true);
+    blockDrivers();
+    String jobId = submitJob(JobOptions.DEFAULT);
+    JobTag first = takeStartedDriver();
+    assertThat(service.getJob(jobId).driverWorkerId()).isEqualTo("worker-2");
+    cluster.stopWorker("worker-2");
+    assertThat(takeStartedDriver().epoch()).isGreaterThan(first.epoch());
+    driversReleased.complete(true);
+    assertThat(assertCompletes(jobId).driverWorkerId()).isEqualTo("worker-3");
+  }
+
+  @Test
+  void holdsAJobUntilItsShardReturnsOrItsTimeoutPasses() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    String shardId = service.getSnapshot("places").snapshot().shards().getLast().id();
+    cluster.stopWorker("worker-1");
+    cluster.waitForLiveWorkers(1);
+    String heldId = submitJob(JobOptions.DEFAULT);
+    JobView expired =
+        service.waitForJob(submitJob(Fixtures.createOptions(-1, 100, Priority.NORMAL)), TIMEOUT);
+    assertThat(expired.state()).isEqualTo(JobState.PARTIAL);
+    assertThat(expired.reason()).isEqualTo("timeout");
+    assertThat(expired.checkedLevel()).isEqualTo(-1);
+    assertThat(expired.unreachableShards()).containsExactly(shardId);
+    assertThat(readResult(expired.id())).isEmpty();
+    assertThat(service.getJob(heldId).state()).isEqualTo(JobState.HELD);
+    assertThat(service.getJob(heldId).unreachableShards()).containsExactly(shardId);
+    assertCode(() -> service.getResultFile(heldId), ErrorCode.CONFLICT);
+
+    cluster.startWorker("worker-1");
+    assertCompletes(heldId);
+  }
+
+  @Test
+  void cancelInterruptsTheDriverAndFreesItsSlot() throws Exception {
+    ClusterService service = startCluster(1, 2);
+    service.setWorkerDraining(ADMIN, "worker-1", true);
+    blockDrivers();
+    List<String> jobIds = Stream.generate(() -> submitJob(JobOptions.DEFAULT)).limit(4).toList();
+    takeStartedDriver();
+    takeStartedDriver();
+    waitUntil(() -> service.getJob(jobIds.get(2)).queuePosition() == 1);
+    assertThat(service.getJob(jobIds.get(3)).queuePosition()).isEqualTo(2);
+    assertThat(service.cancelJob(ADMIN, jobIds.getFirst()).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(takeStartedDriver().jobId()).isEqualTo(jobIds.get(2));
+    waitUntil(() -> interruptCount.get() == 1);
+  }
+
+  @Test
+  void aDriversFailureEndsTheJobWithItsCause() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    List<Long> shareBytes = new CopyOnWriteArrayList<>();
+    cluster.setRunner((_, specification, _) -> {
+      shareBytes.add(specification.driverMemoryBytes());
+      throw new OutOfMemoryError("injected");
+    });
+    JobView job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    assertThat(job.reason()).isEqualTo("memory_exhausted");
+    assertThat(shareBytes).containsExactly(16L << 20, 48L << 20);
+
+    cluster.setRunner((_, _, _) -> {
+      throw new KeymineException(ErrorCode.UNAVAILABLE, "injected");
+    });
+    job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    assertThat(job.reason()).isEqualTo("driver_lost");
+    assertThat(job.message()).endsWith("injected");
+  }
+
+  @Test
+  void deliversAResultOfSeveralChunks() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    int itemCount = 400_000;
+    long[] lhs = new Random(1).longs(itemCount).map(bits -> bits & -4L).toArray();
+    long[] rhs = LongStream.generate(() -> 2).limit(itemCount).toArray();
+    ProfileResult result =
+        new ProfileResult(
+            IntStream.range(0, 63).mapToObj(i -> new ColumnStatistics("c" + i, 0, 1)).toList(),
+            5,
+            IntStream.range(0, 63).toArray(),
+            false,
+            false,
+            new int[0],
+            IntStream.range(0, 64).mapToObj(i -> i == 0 ? new int[0] : new int[] {i - 1}).toList(),
+            List.of(new ItemBlock(new long[][] {lhs}, new long[][] {rhs})),
+            63,
+            List.of());
+    cluster.setRunner(
+        (_, _, _) -> new JobOutcome(null, List.of(), result, JobViews.createEmptyStatistics(5)));
+    JobView job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    assertThat(job.dependencyCount()).isEqualTo(itemCount);
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    ResultFile.write(result, expected).close();
+    assertThat(expected.size()).isGreaterThan(2 << 20);
+    assertThat(Files.readAllBytes(service.getResultFile(job.id())))
+        .isEqualTo(expected.toByteArray());
+  }
+
+  @Test
+  void refusesASecondProcessWithTheSameId() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    List<WorkerView> before = service.listWorkers();
+    assertCode(() -> cluster.createWorker("worker-0", "worker-0"), ErrorCode.CONFLICT);
+    try (WorkerNode duplicate = cluster.createWorker("worker-0", "duplicate")) {
+      assertThatThrownBy(duplicate::awaitTermination).hasMessageContaining("'worker-0' is in use");
+    }
+    assertThat(service.listWorkers().getFirst().address()).isEqualTo(before.getFirst().address());
+    assertCompletes(submitJob(JobOptions.DEFAULT));
+  }
+
+  @Test
+  void jobsLeaveNoThreadsMemoryOrFilesBehind() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    Set<Thread> driverThreads = ConcurrentHashMap.newKeySet();
+    cluster.setRunner((context, specification, listener) -> {
+      driverThreads.add(Thread.currentThread());
+      return JobDriver.runJob(context, specification, listener);
+    });
+    service.deleteSnapshot(ADMIN, "places");
+    for (int i = 0; i < 30; i++) {
+      service.createSnapshot(ADMIN, defineSnapshot("places", 2), List.of(), null);
+      service.deleteJob(ADMIN, assertCompletes(submitJob(JobOptions.DEFAULT)).id());
+      service.deleteSnapshot(ADMIN, "places");
+    }
+    assertThat(driverThreads).hasSize(30);
+    waitUntil(() -> driverThreads.stream().noneMatch(Thread::isAlive));
+    waitUntil(() ->
+        service.listWorkers().stream()
+            .allMatch(worker -> worker.reservedMemoryBytes() == 0 && worker.driverCount() == 0));
+    assertThat(service.getMetrics().resultBytes()).isZero();
+    for (String workerId : List.of("worker-0", "worker-1")) {
+      try (Stream<Path> files = Files.walk(directory.resolve("state").resolve(workerId))) {
+        assertThat(files.filter(Files::isRegularFile)).isEmpty();
+      }
+    }
+  }
+
+  /** Starts a cluster with the snapshot "places", whose shards are on the first two workers. */
+  private ClusterService startCluster(int coordinatorCount, int workerCount) throws IOException {
+    cluster = new TestCluster(directory, coordinatorCount, workerCount);
+    for (int i = 0; i < SHARDS.size(); i++) {
+      Files.writeString(cluster.getDataRoot("worker-" + i).resolve("part.csv"), SHARDS.get(i));
+    }
+    ClusterService service = cluster.getLeader();
+    service.createSnapshot(ADMIN, defineSnapshot("places", SHARDS.size()), List.of(), null);
+    return service;
+  }
+
+  private static SnapshotDefinition defineSnapshot(String name, int shardCount) {
+    return new SnapshotDefinition(
+        name,
+        List.of("*.csv"),
+        List.of(),
+        shardCount,
+        SnapshotDefinition.EqualFiles.REFUSE,
+        InputOptions.DEFAULT);
+  }
+
+  private void blockDrivers() {
+    cluster.setRunner((context, specification, listener) -> {
+      startedDrivers.add(specification.tag());
+      try {
+        Futures.await(driversReleased.copy());
+      } catch (KeymineException e) {
+        interruptCount.incrementAndGet();
+        throw e;
+      }
+      return JobDriver.runJob(context, specification, listener);
+    });
+  }
+
+  private JobTag takeStartedDriver() throws InterruptedException {
+    JobTag tag = startedDrivers.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(tag).isNotNull();
+    return tag;
+  }
+
+  private String submitJob(JobOptions options) {
+    return cluster.getLeader().submitJob(ADMIN, "places", options, null).id();
+  }
+
+  private JobView assertCompletes(String jobId) throws IOException {
+    JobView job = cluster.getLeader().waitForJob(jobId, TIMEOUT);
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
+    assertThat(readResult(jobId)).isEqualTo(EXPECTED);
+    return job;
+  }
+
+  private String readResult(String jobId) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ResultReader reader = ResultFile.open(cluster.getLeader().getResultFile(jobId))) {
+      ResultFormat.parse("canonical")
+          .write(reader, new FormatOptions("t", ItemFilter.ALL, 0), output);
+    }
+    return output.toString(StandardCharsets.UTF_8);
+  }
+
+  private static void assertCode(ThrowingCallable call, ErrorCode expected) {
+    assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", expected);
+  }
+}
