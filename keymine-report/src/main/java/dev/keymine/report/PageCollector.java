@@ -42,7 +42,7 @@ final class PageCollector {
         }
       }
     }
-    return new ResultPage(position, offset, pageItems);
+    return new ResultPage(position, offset, pageItems, columnNames);
   }
 
   private int getLevelCount() {

@@ -9,8 +9,10 @@ import java.util.List;
  * level; the order is the same on every read of one result.
  *
  * @param totalCount the number of items that the filter accepts
+ * @param columns the names that a filter can use
  */
-public record ResultPage(long totalCount, long offset, List<ResultItem> items) {
+public record ResultPage(
+    long totalCount, long offset, List<ResultItem> items, List<String> columns) {
   public static final int MAX_LIMIT = 10_000;
 
   /** Reads up to {@code limit} items from {@code offset}, in one scan of the merged items. */

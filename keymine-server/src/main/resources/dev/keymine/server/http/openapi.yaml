@@ -557,6 +557,7 @@ components:
       properties:
         total_count: {type: integer}
         offset: {type: integer}
+        columns: {$ref: "#/components/schemas/Names", description: The names that a filter can use}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
     Summary:
       type: object

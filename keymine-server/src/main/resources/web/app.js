@@ -1,0 +1,75 @@
+// Sign-in and routing. A view is called with a context: {container, segments, query, signal, user}.
+
+import {fetchJson, getToken, setToken} from './api.js';
+import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
+import {html, setChildren} from './dom.js';
+import {clearError, createActionListener, showError} from './tasks.js';
+import {showJob} from './views/job.js';
+import {showJobs} from './views/jobs.js';
+import {showSnapshot, showSnapshots} from './views/snapshots.js';
+import {showSubmitForm} from './views/submit.js';
+import {showWorkers} from './views/workers.js';
+
+const SECTIONS = new Map([
+  ['jobs', {label: 'Jobs', showList: showJobs, showDetails: showJob}],
+  ['snapshots', {label: 'Snapshots', showList: showSnapshots, showDetails: showSnapshot}],
+  ['workers', {label: 'Workers', showList: showWorkers}],
+  ['submit', {label: 'New job', showList: showSubmitForm}],
+]);
+
+let user = null;
+let viewController = new AbortController();
+
+async function showRoute() {
+  viewController.abort();
+  viewController = new AbortController();
+  const {signal} = viewController;
+  const container = html('div');
+  clearError();
+  setChildren(document.getElementById('view'), container);
+  if (getToken() === null) {
+    showSignIn(container);
+    return;
+  }
+  try {
+    user ??= await fetchJson(['user'], {signal});
+    const url = new URL(location.hash.slice(1), location.origin);
+    const [sectionName, ...segments] = url.pathname.split('/').slice(1).map(decodeURIComponent);
+    const section = SECTIONS.get(sectionName) ?? SECTIONS.get('jobs');
+    showHeader(section);
+    const showView = (segments.length > 0 && section.showDetails) || section.showList;
+    await showView({container, segments, query: url.searchParams, signal, user});
+  } catch (error) {
+    showError(error);
+  }
+}
+
+function showHeader(currentSection) {
+  setChildren(document.getElementById('navigation'), user && createLinks(
+      [...SECTIONS].map(([name, section]) => [section.label, `#/${name}`, section === currentSection])));
+  const signOut = () => {
+    setToken(null);
+    showRoute();
+  };
+  setChildren(document.getElementById('account'),
+      user && [html('bdi', {}, user.name), html('button', {onclick: signOut}, 'Sign out')]);
+}
+
+function showSignIn(container) {
+  user = null;
+  showHeader(null);
+  const input = html('input', {name: 'token', type: 'password', required: true, pattern: '\\s*[!-~]+\\s*', autocomplete: 'off'});
+  const onsubmit = createActionListener(() => {
+    setToken(input.value.trim());
+    return showRoute();
+  });
+  setChildren(container, html('form', {class: 'sign-in', onsubmit}, createCard('Sign in',
+      createField('Token', input),
+      createHint('The value of ', html('code', {}, 'token'), ' in your ', html('code', {}, 'client.properties'), '.'),
+      createSubmitButton('Sign in'))));
+  input.focus();
+}
+
+addEventListener('hashchange', showRoute);
+addEventListener('signout', showRoute);
+showRoute();

@@ -1,0 +1,101 @@
+// Elements that several views share.
+
+import {html, setChildren} from './dom.js';
+import {escapeInvisible} from './format.js';
+
+export function createHeading(title, ...actions) {
+  return html('div', {class: 'heading'}, html('h1', {}, title), html('div', {class: 'actions'}, actions));
+}
+
+export function createCard(title, ...children) {
+  return html('section', {class: 'card'}, title && html('h2', {}, title), children);
+}
+
+export function createHint(...children) {
+  return html('p', {class: 'hint'}, children);
+}
+
+export function createNotice(kind, ...children) {
+  return html('div', {class: `notice ${kind}`}, children);
+}
+
+export function createBadge(state) {
+  return html('span', {class: `badge ${state}`}, state);
+}
+
+export function createColumnList(names) {
+  return html('span', {class: 'columns'},
+      names.map((name) => html('code', {class: 'column'}, escapeInvisible(name))));
+}
+
+/** Takes [label, link, isCurrent] triples. */
+export function createLinks(links) {
+  return links.map(([label, href, isCurrent]) => html('a', {href, 'aria-current': isCurrent && 'page'}, label));
+}
+
+/** Takes [label, value] pairs. */
+export function createFigures(figures) {
+  return html('dl', {class: 'figures'},
+      figures.map(([label, value]) => html('div', {}, html('dt', {}, label), html('dd', {}, value))));
+}
+
+/** Each of `columns` is [title, row => content, optional CSS class]. */
+export function createTable(columns, rows, emptyText) {
+  if (rows.length === 0) {
+    return html('p', {class: 'empty'}, emptyText);
+  }
+  const createRow = (row) => html('tr', {},
+      columns.map(([, getContent, cssClass]) => html('td', {class: cssClass}, getContent(row))));
+  return html('div', {class: 'scroll'}, html('table', {},
+      html('thead', {}, html('tr', {}, columns.map(([title, , cssClass]) => html('th', {class: cssClass}, title)))),
+      html('tbody', {}, rows.map(createRow))));
+}
+
+export function createField(label, control) {
+  return html('label', {class: 'field'}, html('span', {}, label), control);
+}
+
+/** Takes [value, label] pairs. */
+export function createSelect(name, options, selectedValue) {
+  return html('select', {name}, options.map(([value, label]) =>
+    html('option', {value, selected: value === selectedValue}, escapeInvisible(label))));
+}
+
+export function listNameOptions(names) {
+  return names.map((name) => [name, name]);
+}
+
+export function createNullsField(selectedValue) {
+  return createField('NULLs', createSelect('nulls',
+      [['equal', 'equal to each other'], ['distinct', 'distinct']], selectedValue));
+}
+
+export function createSubmitButton(label) {
+  return html('button', {type: 'submit', class: 'primary'}, label);
+}
+
+/** Creates a field for a set of columns. Its getSelection() returns them in table order. */
+export function createColumnPicker(name, label, columnNames, initialNames = []) {
+  const selection = new Set(initialNames);
+  const getSelection = () => columnNames.filter((columnName) => selection.has(columnName));
+  const buttons = html('span', {class: 'columns'});
+  const select = createSelect(name, [['', 'Add a column…'], ...listNameOptions(columnNames)]);
+  const renderSelection = () => setChildren(buttons, getSelection().map((columnName) => html('button', {
+    type: 'button',
+    class: 'column',
+    title: 'Remove',
+    onclick: () => {
+      selection.delete(columnName);
+      renderSelection();
+    },
+  }, html('bdi', {}, escapeInvisible(columnName)), ' ×')));
+  select.setAttribute('aria-label', label);
+  select.addEventListener('change', () => {
+    selection.add(select.value);
+    select.value = '';
+    renderSelection();
+  });
+  renderSelection();
+  const element = html('div', {class: 'field'}, html('span', {}, label), html('div', {class: 'picker'}, select, buttons));
+  return {element, getSelection};
+}

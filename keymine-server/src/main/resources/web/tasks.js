@@ -1,0 +1,70 @@
+// Asynchronous work of the views, and the display of its failures.
+
+import {setToken} from './api.js';
+import {html, setChildren} from './dom.js';
+import {escapeInvisible} from './format.js';
+
+const POLL_INTERVAL_MILLIS = 1000;
+
+export function clearError() {
+  document.getElementById('alert').hidden = true;
+}
+
+export function showError(error) {
+  if (error.name === 'AbortError') {
+    return;
+  }
+  if (error.code === 'unauthenticated') {
+    setToken(null);
+    dispatchEvent(new Event('signout'));
+  }
+  const alert = document.getElementById('alert');
+  // The leader is another origin, so the user signs in again there.
+  const leaderLink = error.leaderUrl &&
+      html('a', {href: `${error.leaderUrl}/${location.hash}`}, 'Continue on the leader');
+  setChildren(alert, escapeInvisible(error.message), ' ', leaderLink);
+  alert.hidden = false;
+}
+
+/** Returns a listener that runs `action` with its button disabled, and shows a failure. */
+export function createActionListener(action) {
+  return async (event) => {
+    event.preventDefault();
+    const button = event.submitter ?? event.currentTarget;
+    button.disabled = true;
+    clearError();
+    try {
+      await action();
+    } catch (error) {
+      showError(error);
+    } finally {
+      button.disabled = false;
+    }
+  };
+}
+
+/** Calls `refresh` now, and then while the tab is visible until it returns true or `signal` aborts. */
+export async function startPolling(signal, refresh) {
+  let failed = false;
+  let first = true;
+  while (!signal.aborted) {
+    try {
+      const finished = (first || !document.hidden) && await refresh();
+      if (failed) {
+        clearError();
+      }
+      failed = false;
+      if (finished) {
+        return;
+      }
+    } catch (error) {
+      showError(error);
+      failed = true;
+      if (error.code === 'not_found') {
+        return;
+      }
+    }
+    first = false;
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+  }
+}

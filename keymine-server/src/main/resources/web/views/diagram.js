@@ -1,0 +1,105 @@
+// The top dependencies as a tree, drawn left to right from the table's best key.
+
+import {svg} from '../dom.js';
+import {escapeInvisible, formatCount, formatEstimate} from '../format.js';
+
+const BOX_WIDTH = 252;
+const COLUMN_GAP = 36;
+const ROW_GAP = 12;
+const PADDING = 10;
+const LINE_HEIGHT = 16;
+const MAX_BODY_LINES = 4;
+/** What fits a box in the 12 px monospace font of style.css. */
+const MAX_LINE_LENGTH = 32;
+/** A wider diagram scrolls instead of shrinking further. */
+const MIN_SCALE = 0.8;
+
+export function createDiagram(summary, linkToGroup) {
+  const root = buildTree(summary, linkToGroup);
+  const boxes = [];
+  const height = layOutSubtree(root, 1, 1, boxes) + 1;
+  const width = Math.max(...boxes.map((box) => box.x)) + BOX_WIDTH + 1;
+  const diagram = svg('svg', {class: 'diagram', viewBox: `0 0 ${width} ${height}`, width, 'aria-label': 'Top dependencies'},
+      boxes.flatMap((box) => box.children.map((child) => drawEdge(box, child))),
+      boxes.map(drawBox));
+  diagram.style.minWidth = `${width * MIN_SCALE}px`;
+  return diagram;
+}
+
+function buildTree(summary, linkToGroup) {
+  const groups = summary.dependencies;
+  const key = summary.keys[0]?.columns;
+  const root = createBox(key ?? ['All columns'], `${key ? 'key, ' : ''}${formatCount(summary.row_count)} rows`, [], null);
+  const boxes = groups.map((group) => {
+    const equivalents = group.lhs.length === 1 && summary.equivalent_columns.find(([first]) => first === group.lhs[0]);
+    return createBox(group.lhs, `${formatEstimate(group.distinct_count, group.exact)} distinct`,
+        [...(equivalents || []).slice(1), ...group.rhs], linkToGroup(group));
+  });
+  // Single columns cannot form a cycle, since columns that determine each other are merged.
+  groups.forEach((group, index) => {
+    const parentIndex = groups.findIndex((other) => other.lhs.length === 1 &&
+        group.lhs.every((name) => other.rhs.includes(name) || other.other_rhs.includes(name)));
+    (boxes[parentIndex] ?? root).children.push(boxes[index]);
+  });
+  return root;
+}
+
+function createBox(titleNames, subtitle, bodyNames, link) {
+  const lines = [
+    ...wrapNames(titleNames, Infinity).map((text) => ({text, cssClass: 'title'})),
+    {text: subtitle, cssClass: 'subtitle'},
+    ...wrapNames(bodyNames, MAX_BODY_LINES).map((text) => ({text, cssClass: 'body'})),
+  ];
+  const tooltip = escapeInvisible([titleNames, bodyNames].map((names) => names.join(', ')).filter(Boolean).join(' → '));
+  return {lines, tooltip, link, height: lines.length * LINE_HEIGHT + 2 * PADDING - 4, children: []};
+}
+
+/** Packs names into lines; the last one counts those beyond `maxLineCount`. */
+function wrapNames(names, maxLineCount) {
+  const lines = [];
+  for (const name of names.map(escapeInvisible)) {
+    if (lines.length > 0 && [...lines.at(-1), name].join(', ').length < MAX_LINE_LENGTH) {
+      lines.at(-1).push(name);
+    } else {
+      lines.push([name.length < MAX_LINE_LENGTH ? name : `${name.slice(0, MAX_LINE_LENGTH - 2)}…`]);
+    }
+  }
+  if (lines.length > maxLineCount) {
+    lines.push([`+${lines.splice(maxLineCount - 1).flat().length} more`]);
+  }
+  return lines.map((line, index) => line.join(', ') + (index < lines.length - 1 ? ',' : ''));
+}
+
+function countDescendants(box) {
+  return box.children.reduce((count, child) => count + 1 + countDescendants(child), 0);
+}
+
+/** Positions `box` and its descendants, appends them to `boxes`, and returns their bottom edge. */
+function layOutSubtree(box, x, y, boxes) {
+  boxes.push(Object.assign(box, {x, y}));
+  box.children.sort((left, right) => countDescendants(right) - countDescendants(left));
+  let nextY = y;
+  for (const child of box.children) {
+    nextY = layOutSubtree(child, x + BOX_WIDTH + COLUMN_GAP, nextY, boxes) + ROW_GAP;
+  }
+  return Math.max(y + box.height, nextY - ROW_GAP);
+}
+
+function drawEdge(parent, child) {
+  const anchorOffset = PADDING + LINE_HEIGHT / 2;
+  const startX = parent.x + BOX_WIDTH;
+  const endY = child.y + anchorOffset;
+  return svg('path', {
+    class: 'edge',
+    d: `M${startX} ${parent.y + anchorOffset}h${COLUMN_GAP / 2}V${endY}H${child.x - 1}m-6 -4l6 4l-6 4`,
+  });
+}
+
+function drawBox(box) {
+  return svg(box.link ? 'a' : 'g', {href: box.link, class: box.link ? 'box' : 'box root', transform: `translate(${box.x} ${box.y})`},
+      svg('title', {}, box.tooltip),
+      svg('rect', {width: BOX_WIDTH, height: box.height, rx: 8}),
+      // The nested viewport clips glyphs that are wider than the font's usual advance.
+      svg('svg', {width: BOX_WIDTH - 2, height: box.height}, box.lines.map(({text, cssClass}, index) =>
+        svg('text', {class: cssClass, x: PADDING, y: PADDING + (index + 1) * LINE_HEIGHT - 5}, text))));
+}

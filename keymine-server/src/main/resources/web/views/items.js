@@ -1,0 +1,57 @@
+import {fetchJson} from '../api.js';
+import {
+  createCard, createColumnList, createColumnPicker, createField, createSelect, createSubmitButton,
+  createTable, listNameOptions,
+} from '../components.js';
+import {html} from '../dom.js';
+import {formatCount, formatLink} from '../format.js';
+import {createDownloadButton} from './export.js';
+
+const PAGE_SIZE = 50;
+
+export async function createItemsPanel(job, query, signal) {
+  const filter = Object.fromEntries(
+      ['kind', 'min_level', 'max_level', 'column', 'lhs', 'rhs'].map((name) => [name, query.getAll(name)]));
+  const page = await fetchJson(['jobs', job.id, 'items'],
+      {query: {...filter, offset: query.get('offset'), limit: PAGE_SIZE}, signal});
+  const linkToItems = (parameters) => formatLink(['jobs', job.id, 'items'], parameters);
+  const columns = [
+    ['Kind', (item) => item.kind === 'key' ? 'key' : 'FD'],
+    ['Level', (item) => item.lhs.length],
+    ['LHS', (item) => item.lhs.length > 0 ? createColumnList(item.lhs) : html('span', {class: 'hint'}, 'no columns')],
+    ['RHS', (item) => item.rhs != null && createColumnList([item.rhs])],
+  ];
+  const createPageLink = (label, offset, enabled) =>
+    html('a', {class: 'button', href: enabled && linkToItems({...filter, offset}), 'aria-disabled': !enabled && 'true'}, label);
+  const end = page.offset + page.items.length;
+  return [
+    createCard(null, createFilterForm(page.columns, filter, linkToItems)),
+    createCard(null,
+        page.total_count > 0 && html('div', {class: 'pager'},
+            html('span', {}, page.items.length > 0 && `${formatCount(page.offset + 1)} to ${formatCount(end)} of `, formatCount(page.total_count)),
+            createDownloadButton(job, 'Download as CSV', {...filter, format: 'csv'}),
+            createPageLink('Previous', Math.max(0, page.offset - PAGE_SIZE), page.offset > 0),
+            createPageLink('Next', end, end < page.total_count)),
+        createTable(columns, page.items, 'No item matches.')),
+  ];
+}
+
+function createFilterForm(columnNames, filter, linkToItems) {
+  const anySide = createColumnPicker('column', 'On either side', columnNames, filter.column);
+  const lhs = createColumnPicker('lhs', 'In the LHS', columnNames, filter.lhs);
+  const createLevelInput = (name) => html('input', {name, type: 'number', min: 0, value: filter[name][0], placeholder: 'any'});
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const values = Object.fromEntries(['kind', 'min_level', 'max_level', 'rhs'].map((name) => [name, form.elements[name].value]));
+    location.hash = linkToItems({...values, column: anySide.getSelection(), lhs: lhs.getSelection()});
+  };
+  const form = html('form', {class: 'fields', onsubmit},
+      createField('Kind', createSelect('kind', [['', 'any'], ['key', 'keys'], ['fd', 'dependencies']], filter.kind[0])),
+      createField('From level', createLevelInput('min_level')),
+      createField('To level', createLevelInput('max_level')),
+      anySide.element,
+      lhs.element,
+      createField('RHS', createSelect('rhs', [['', 'any'], ...listNameOptions(columnNames)], filter.rhs[0])),
+      createSubmitButton('Filter'));
+  return form;
+}

@@ -1,0 +1,45 @@
+// What the job list and the job view both show of a job.
+
+import {sendRequest} from '../api.js';
+import {html} from '../dom.js';
+import {formatDuration} from '../format.js';
+import {createActionListener} from '../tasks.js';
+
+export const ACTIVE_STATES = ['running', 'held', 'queued'];
+
+const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking'};
+
+export function isActive(job) {
+  return ACTIVE_STATES.includes(job.state);
+}
+
+export function hasResult(job) {
+  return job.state === 'complete' || job.state === 'partial';
+}
+
+export function createCancelButton(job, user) {
+  const onclick = createActionListener(async () => {
+    if (confirm(`Cancel job ${job.id} on ${job.snapshot}? Its progress will be lost.`)) {
+      await sendRequest(['jobs', job.id, 'cancel'], {method: 'POST'});
+    }
+  });
+  return isActive(job) && (user.admin || user.name === job.owner) &&
+      html('button', {class: 'danger', 'data-job': job.id, onclick}, 'Cancel');
+}
+
+export function createProgress(job) {
+  if (job.state === 'queued') {
+    return job.queue_position ? `Position ${job.queue_position} in the queue` : 'Queued';
+  } else if (job.state === 'held') {
+    return 'Waiting for unreachable shards';
+  } else if (!job.progress) {
+    return 'Starting';
+  }
+  const {phase, finished_pivot_count: finished, pivot_count: total, remaining_seconds: remaining} = job.progress;
+  return html('div', {class: 'progress'},
+      html('progress', total > 0 ? {value: finished, max: total} : {}),
+      html('span', {},
+          PHASE_LABELS[phase] ?? phase,
+          total > 0 && `, ${finished} of ${total} pivots`,
+          remaining != null && `, about ${formatDuration(remaining)} left`));
+}

@@ -1,0 +1,102 @@
+import {fetchJson} from '../api.js';
+import {createBadge, createCard, createFigures, createHeading, createHint, createLinks, createNotice} from '../components.js';
+import {html, patchChildren, setChildren} from '../dom.js';
+import {escapeInvisible, formatBytes, formatCount, formatDuration, formatLevels, formatLink, formatQuantity, formatTime} from '../format.js';
+import {startPolling} from '../tasks.js';
+import {createExplainPanel} from './explain.js';
+import {createExportPanel} from './export.js';
+import {createItemsPanel} from './items.js';
+import {createCancelButton, createProgress, hasResult, isActive} from './job-status.js';
+import {createSummaryPanel} from './summary.js';
+
+const MAX_LISTED_SHARDS = 20;
+
+const TABS = new Map([
+  ['summary', {label: 'Summary', createPanel: createSummaryPanel}],
+  ['items', {label: 'All items', createPanel: createItemsPanel}],
+  ['explain', {label: 'Explain', createPanel: createJobExplainPanel}],
+  ['export', {label: 'Export', createPanel: createExportPanel}],
+]);
+
+async function createJobExplainPanel(job, query, signal) {
+  const snapshot = await fetchJson(['snapshots', job.snapshot], {signal});
+  return createExplainPanel(snapshot, query, signal, job.options.nulls);
+}
+
+export async function showJob({container, segments: [id, tabName], query, signal, user}) {
+  let job;
+  await startPolling(signal, async () => {
+    job = await fetchJson(['jobs', id], {signal});
+    patchChildren(container, createStatus(job, user));
+    return !isActive(job);
+  });
+  if (job && hasResult(job)) {
+    const currentTab = TABS.get(tabName) ?? TABS.get('summary');
+    const panel = html('div', {}, createHint('Loading…'));
+    container.append(
+        html('nav', {class: 'tabs', 'aria-label': 'Result'}, createLinks(
+            [...TABS].map(([name, tab]) => [tab.label, formatLink(['jobs', id, name]), tab === currentTab]))),
+        panel);
+    try {
+      setChildren(panel, await currentTab.createPanel(job, query, signal));
+    } catch (error) {
+      setChildren(panel);
+      throw error;
+    }
+  }
+}
+
+function createStatus(job, user) {
+  const counts = job.progress ?? job;
+  const suffix = isActive(job) ? ' so far' : '';
+  return [
+    createHeading(
+        [html('a', {href: formatLink(['snapshots', job.snapshot])}, job.snapshot), createBadge(job.state)],
+        createCancelButton(job, user)),
+    createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
+    isActive(job) && createCard(null, createProgress(job)),
+    createStateNotice(job),
+    (isActive(job) || hasResult(job)) && createFigures([
+      ['Rows', formatCount(job.stats.row_count)],
+      [`Keys${suffix}`, formatCount(counts.key_count)],
+      [`Dependencies${suffix}`, job.options.keys_only ? 'not searched' : formatCount(counts.dependency_count)],
+      ['Levels checked', job.state === 'complete' ? 'all' : formatLevels(counts.levels_checked)],
+      ['Time', formatDuration(job.stats.elapsed_seconds)],
+      ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
+  ];
+}
+
+function describeOptions({options, reused_job: reusedJob}) {
+  return [
+    options.max_lhs != null && `largest LHS ${options.max_lhs}`,
+    options.timeout_millis && `timeout ${formatDuration(options.timeout_millis / 1000)}`,
+    options.columns.length > 0 && `${formatQuantity(options.columns.length, 'column')} selected`,
+    options.exclude_columns.length > 0 && `${formatQuantity(options.exclude_columns.length, 'column')} excluded`,
+    options.nulls === 'distinct' && 'NULLs distinct',
+    options.priority !== 'normal' && `${options.priority} priority`,
+    reusedJob && `answered from job ${reusedJob}`,
+  ].filter(Boolean);
+}
+
+function createStateNotice(job) {
+  const shards = job.unreachable_shards;
+  const shardText = shards.length > 0 && ` ${formatQuantity(shards.length, 'shard')} unreachable: ` +
+      `${escapeInvisible(shards.slice(0, MAX_LISTED_SHARDS).join(', '))}${shards.length > MAX_LISTED_SHARDS ? ', …' : ''}`;
+  switch (job.state) {
+    case 'failed':
+      return createNotice('error', escapeInvisible(job.message ?? job.reason));
+    case 'cancelled':
+      return createNotice('warning', 'The job was cancelled and has no result.');
+    case 'held':
+      return createNotice('warning', 'The job resumes when its shards return.', shardText);
+    case 'partial':
+      return createNotice('warning', html('strong', {}, `Partial result (${job.reason}). `),
+          'Every listed item holds on all rows, but ',
+          job.levels_checked.length === 0
+            ? 'items of any size may be missing.'
+            : `items with more than ${formatQuantity(job.levels_checked.at(-1), 'LHS column')} may be missing.`,
+          shardText);
+    default:
+      return null;
+  }
+}

@@ -1,0 +1,55 @@
+import {fetchJson} from '../api.js';
+import {createCard, createColumnList, createFigures, createHeading, createHint, createTable} from '../components.js';
+import {html, patchChildren, setChildren} from '../dom.js';
+import {escapeInvisible, formatBytes, formatCount, formatLink, formatTime} from '../format.js';
+import {startPolling} from '../tasks.js';
+import {createExplainPanel} from './explain.js';
+
+const MAX_LISTED_SHARDS = 500;
+
+const SNAPSHOT_COLUMNS = [
+  ['Snapshot', ({name}) => html('a', {href: formatLink(['snapshots', name])}, name)],
+  ['Owner', (snapshot) => snapshot.owner],
+  ['Created', (snapshot) => formatTime(snapshot.created_at)],
+  ['Rows', (snapshot) => formatCount(snapshot.row_count), 'number'],
+  ['Columns', (snapshot) => formatCount(snapshot.columns.length), 'number'],
+  ['Shards', (snapshot) => formatCount(snapshot.shard_count), 'number'],
+  ['Size', (snapshot) => formatBytes(snapshot.size_bytes), 'number'],
+  ['', (snapshot) => createSubmitLink(snapshot, 'button'), 'number'],
+];
+
+const SHARD_COLUMNS = [
+  ['Shard', (shard) => escapeInvisible(shard.id)],
+  ['Workers', (shard) => shard.locations.map((location) => location.worker).join(', ')],
+  ['Rows', (shard) => formatCount(shard.row_count), 'number'],
+  ['Size', (shard) => formatBytes(shard.size_bytes), 'number'],
+];
+
+function createSubmitLink(snapshot, cssClass) {
+  return html('a', {class: cssClass, href: formatLink(['submit'], {snapshot: snapshot.name})}, 'Profile');
+}
+
+export function showSnapshots({container, signal}) {
+  return startPolling(signal, async () => {
+    const {snapshots} = await fetchJson(['snapshots'], {signal});
+    patchChildren(container, createHeading('Snapshots'), createCard(null,
+        createTable(SNAPSHOT_COLUMNS, snapshots, 'No snapshot exists. Create one with keymine snapshot create.')));
+  });
+}
+
+export async function showSnapshot({container, segments: [name], query, signal}) {
+  const snapshot = await fetchJson(['snapshots', name], {signal});
+  setChildren(container,
+      createHeading(snapshot.name, createSubmitLink(snapshot, 'button primary')),
+      createFigures([
+        ['Rows', formatCount(snapshot.row_count)],
+        ['Columns', formatCount(snapshot.columns.length)],
+        ['Shards', formatCount(snapshot.shard_count)],
+        ['Size', formatBytes(snapshot.size_bytes)]]),
+      createCard('Columns', createColumnList(snapshot.columns.map((column) => column.name))),
+      createExplainPanel(snapshot, query, signal),
+      createCard('Shards',
+          createTable(SHARD_COLUMNS, snapshot.shards.slice(0, MAX_LISTED_SHARDS)),
+          snapshot.shard_count > MAX_LISTED_SHARDS &&
+              createHint(`The first ${MAX_LISTED_SHARDS}; keymine snapshot show lists all.`)));
+}

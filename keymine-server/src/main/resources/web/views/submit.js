@@ -1,0 +1,66 @@
+import {fetchJson} from '../api.js';
+import {
+  createCard, createColumnPicker, createField, createHeading, createNotice, createNullsField,
+  createSelect, createSubmitButton, listNameOptions,
+} from '../components.js';
+import {html, setChildren} from '../dom.js';
+import {formatLink} from '../format.js';
+import {createActionListener} from '../tasks.js';
+
+export async function showSubmitForm({container, query, signal, user}) {
+  const {snapshots} = await fetchJson(['snapshots'], {signal});
+  if (snapshots.length === 0) {
+    setChildren(container, createHeading('New job'),
+        createNotice('warning', 'A job needs a snapshot. Create one with keymine snapshot create.'));
+    return;
+  }
+  const snapshotSelect = createSelect('snapshot', listNameOptions(snapshots.map(({name}) => name)), query.get('snapshot'));
+  const pickerRow = html('div', {class: 'fields'});
+  let included;
+  let excluded;
+  const resetPickers = () => {
+    const {columns} = snapshots[snapshotSelect.selectedIndex];
+    const names = columns.map(({name}) => name);
+    const unsupportedNames = columns.filter((column) => column.unsupported_reason).map(({name}) => name);
+    included = createColumnPicker('columns', 'Only these columns', names);
+    excluded = createColumnPicker('exclude_columns', 'Exclude columns', names, unsupportedNames);
+    setChildren(pickerRow, included.element, excluded.element);
+  };
+  snapshotSelect.addEventListener('change', resetPickers);
+  resetPickers();
+
+  // Submitting the same form again after a lost response returns the same job.
+  const requestIds = new Map();
+  const onsubmit = createActionListener(async () => {
+    const fields = form.elements;
+    const request = {
+      snapshot: snapshotSelect.value,
+      options: {
+        max_lhs: fields.max_lhs.value === '' ? null : fields.max_lhs.valueAsNumber,
+        timeout_millis: fields.timeout.value === '' ? null : fields.timeout.valueAsNumber * 1000,
+        columns: included.getSelection(),
+        exclude_columns: excluded.getSelection(),
+        keys_only: fields.kinds.value === 'keys',
+        nulls: fields.nulls.value,
+        priority: fields.priority.value,
+      },
+    };
+    const requestKey = JSON.stringify(request);
+    requestIds.set(requestKey, requestIds.get(requestKey) ?? crypto.randomUUID());
+    const job = await fetchJson(['jobs'], {method: 'POST', body: {...request, request_id: requestIds.get(requestKey)}});
+    location.hash = formatLink(['jobs', job.id]);
+  });
+  const priorities = ['low', 'normal', ...(user.admin || user.high_priority ? ['high'] : [])];
+  const form = html('form', {onsubmit},
+      html('div', {class: 'fields'},
+          createField('Snapshot', snapshotSelect),
+          createField('Find', createSelect('kinds', [['all', 'keys and dependencies'], ['keys', 'keys only']])),
+          createNullsField('equal')),
+      html('div', {class: 'fields'},
+          createField('Largest LHS', html('input', {name: 'max_lhs', type: 'number', min: 0, placeholder: 'no limit'})),
+          createField('Timeout in seconds', html('input', {name: 'timeout', type: 'number', min: 1, placeholder: 'none'})),
+          createField('Priority', createSelect('priority', listNameOptions(priorities), 'normal'))),
+      pickerRow,
+      createSubmitButton('Submit'));
+  setChildren(container, createHeading('New job'), createCard(null, form));
+}

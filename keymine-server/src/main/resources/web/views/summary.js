@@ -1,0 +1,66 @@
+import {fetchJson} from '../api.js';
+import {createCard, createColumnList, createHint, createTable} from '../components.js';
+import {html} from '../dom.js';
+import {formatCount, formatEstimate, formatLink} from '../format.js';
+import {createDiagram} from './diagram.js';
+
+const EXTENDED_TOP = 50;
+
+export async function createSummaryPanel(job, query, signal) {
+  const top = query.get('top');
+  const summary = await fetchJson(['jobs', job.id, 'summary'], {query: {top}, signal});
+  const linkToItems = (filter) => formatLink(['jobs', job.id, 'items'], filter);
+  const linkToGroup = ({lhs}) => linkToItems({kind: 'fd', lhs, max_level: lhs.length});
+  const hasEstimates = summary.dependencies.some((group) => !group.exact);
+  return [
+    html('div', {class: 'grid'}, createKeysCard(summary, linkToItems({kind: 'key'})), createColumnsCard(summary)),
+    summary.dependencies.length > 0 && [
+      createCard('Structure',
+          createHint('Each box is an LHS with the columns that it determines. An arrow leads to an LHS that the box determines.'),
+          html('div', {class: 'scroll'}, createDiagram(summary, linkToGroup))),
+      createCard('Top dependencies',
+          createHint('Redundancy is the number of rows minus the number of distinct LHS values.',
+              hasEstimates && ' ~ marks an estimate.'),
+          createDependencyTable(summary, linkToGroup)),
+    ],
+    !top && createHint(html('a', {href: formatLink(['jobs', job.id, 'summary'], {top: EXTENDED_TOP})}, `Show the top ${EXTENDED_TOP}`)),
+  ];
+}
+
+function createKeysCard(summary, allKeysLink) {
+  const columns = [
+    ['Columns', (key) => key.columns.length > 0 ? createColumnList(key.columns) : 'None: the table has fewer than two rows'],
+    ['NULLs in', (key) => key.nullable_columns.length > 0 ? createColumnList(key.nullable_columns) : 'none'],
+    ['Mean width', (key) => `${key.average_bytes.toFixed(1)} B`, 'number'],
+  ];
+  const emptyText = summary.complete
+    ? 'No key exists: at least two rows are equal in all profiled columns.'
+    : 'No key was found in the checked levels.';
+  return createCard('Best keys',
+      createTable(columns, summary.keys, emptyText),
+      summary.key_count > summary.keys.length && createHint('By size, NULLs and value width. ',
+          html('a', {href: allKeysLink}, `All ${formatCount(summary.key_count)} keys`)));
+}
+
+function createColumnsCard({equivalent_columns: groups, constant_columns: constants}) {
+  return createCard('Equivalent columns',
+      groups.length === 0 ? createHint('None found.') : [
+        createHint('Each determines the others; the first stands for its group.'),
+        html('ul', {class: 'groups'}, groups.map((group) => html('li', {}, createColumnList(group)))),
+      ],
+      html('h2', {}, 'Constant columns'),
+      constants.length === 0 ? createHint('None found.') : createColumnList(constants));
+}
+
+function createDependencyTable(summary, linkToGroup) {
+  return createTable([
+    ['LHS', (group) => createColumnList(group.lhs)],
+    ['Determines', (group) => [
+      createColumnList(group.rhs), ' ',
+      group.other_rhs.length > 0 && html('a', {class: 'more', href: linkToGroup(group)}, `+${group.other_rhs.length} more`)]],
+    ['Distinct values', (group) => formatEstimate(group.distinct_count, group.exact), 'number'],
+    ['Redundancy', (group) => [
+      formatEstimate(group.redundancy, group.exact), ' ',
+      html('progress', {value: group.redundancy, max: summary.row_count})], 'number'],
+  ], summary.dependencies);
+}

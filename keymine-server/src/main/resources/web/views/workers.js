@@ -1,0 +1,40 @@
+import {fetchJson} from '../api.js';
+import {createBadge, createCard, createFigures, createHeading, createTable} from '../components.js';
+import {html, patchChildren} from '../dom.js';
+import {formatBytes, formatCount} from '../format.js';
+import {startPolling} from '../tasks.js';
+
+const WORKER_COLUMNS = [
+  ['Worker', (worker) => worker.id],
+  ['State', (worker) => createBadge(!worker.alive ? 'down' : worker.draining ? 'draining' : 'up')],
+  ['Address', (worker) => worker.address],
+  ['Reserved memory', (worker) => [
+    html('progress', {value: worker.reserved_memory_bytes, max: worker.memory_bytes}),
+    ` ${formatBytes(worker.reserved_memory_bytes)} of ${formatBytes(worker.memory_bytes)}`]],
+  ['Threads', (worker) => worker.thread_count, 'number'],
+  ['Drivers', (worker) => worker.driver_count, 'number'],
+];
+
+const COORDINATOR_COLUMNS = [
+  ['Coordinator', (coordinator) => [coordinator.id, ' ', coordinator.leader && createBadge('leader')]],
+  ['URL', (coordinator) => coordinator.url],
+];
+
+export function showWorkers({container, signal}) {
+  return startPolling(signal, async () => {
+    const [{workers}, {coordinators}] =
+        await Promise.all([fetchJson(['workers'], {signal}), fetchJson(['coordinators'], {signal})]);
+    workers.sort((left, right) => left.alive - right.alive || left.id.localeCompare(right.id, 'en', {numeric: true}));
+    const liveWorkers = workers.filter((worker) => worker.alive);
+    const sumField = (name) => liveWorkers.reduce((sum, worker) => sum + worker[name], 0);
+    patchChildren(container,
+        createHeading('Workers'),
+        createFigures([
+          ['Up', `${formatCount(liveWorkers.length)} of ${formatCount(workers.length)}`],
+          ['Threads', formatCount(sumField('thread_count'))],
+          ['Memory', formatBytes(sumField('memory_bytes'))],
+          ['Running drivers', formatCount(sumField('driver_count'))]]),
+        createCard(null, createTable(WORKER_COLUMNS, workers, 'No worker has registered.')),
+        createCard(null, createTable(COORDINATOR_COLUMNS, coordinators)));
+  });
+}
