@@ -13,16 +13,10 @@ final class CsvBytes {
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
-  private static final long LOW_BITS = 0x7f * ONES;
-  private static final long HIGH_BITS = ~LOW_BITS;
-  private static final long QUOTES = QUOTE * ONES;
-
-  /** Sets the high bit of every seven-bit byte above CR when added. */
-  private static final long ABOVE_CR = (0x7f - '\r') * ONES;
-
-  /** Moves the high bits of a word's bytes to its top byte when multiplied. */
-  private static final long GATHER = 0x0002040810204081L;
+  static final long ONES = 0x0101010101010101L;
+  static final long LOW_BITS = 0x7f * ONES;
+  static final long HIGH_BITS = ~LOW_BITS;
+  static final long QUOTES = QUOTE * ONES;
 
   private CsvBytes() {}
 
@@ -58,20 +52,6 @@ final class CsvBytes {
       }
     }
     return true;
-  }
-
-  /** Returns a bit for each of 64 bytes that is a quote, the ASCII delimiter, or at most CR. */
-  static long findSpecialBytes(byte[] data, int offset, byte delimiter) {
-    long delimiters = delimiter * ONES;
-    long mask = 0;
-    for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
-      long word = (long) WORD.get(data, offset + i);
-      long low = word & LOW_BITS;
-      long ordinary =
-          ((low ^ delimiters) + LOW_BITS) & ((low ^ QUOTES) + LOW_BITS) & (low + ABOVE_CR);
-      mask = (mask >>> 8) | (((~(ordinary | word) & HIGH_BITS) * GATHER) & (0xffL << 56));
-    }
-    return mask;
   }
 
   /** Returns the offset of the first quote in the range, or a value of at least {@code end}. */

@@ -20,6 +20,7 @@ final class CsvParser implements RowBatch {
   private final byte[] nullToken;
   private final int[] fieldIndexes;
   private final int batchRowCount;
+  private final SpecialByteIndex specialBytes;
 
   // By field index, then row index.
   private final int[][] starts;
@@ -33,6 +34,7 @@ final class CsvParser implements RowBatch {
     this.delimiter = (byte) dialect.delimiter().charAt(0);
     this.nullToken = dialect.nullValue().getBytes(StandardCharsets.UTF_8);
     this.fieldIndexes = fieldIndexes;
+    specialBytes = new SpecialByteIndex(delimiter);
     batchRowCount =
         Math.clamp(
             BATCH_FIELD_COUNT / fieldIndexes.length, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
@@ -42,6 +44,7 @@ final class CsvParser implements RowBatch {
 
   void parse(CsvChunker.Chunk chunk, Consumer<RowBatch> consumer) {
     data = chunk.data();
+    specialBytes.setText(data);
     int offset = 0;
     while (offset < chunk.end()) {
       rowCount = 0;
@@ -63,17 +66,18 @@ final class CsvParser implements RowBatch {
     int rowIndex = rowCount;
     int fieldIndex = 0;
     int fieldStart = recordStart;
-    int blockStart = recordStart;
-    long mask = CsvBytes.findSpecialBytes(text, blockStart, delimiter);
+    int blockStart = recordStart & -CsvBytes.BLOCK_BYTES;
+    long mask = specialBytes.getMask(blockStart) & (-1L << recordStart);
     while (true) {
       while (mask == 0) {
         blockStart += CsvBytes.BLOCK_BYTES;
-        mask = CsvBytes.findSpecialBytes(text, blockStart, delimiter);
+        mask = specialBytes.getMask(blockStart);
       }
       int offset = blockStart + Long.numberOfTrailingZeros(mask);
       mask &= mask - 1;
       byte value = text[offset];
       int length = offset - fieldStart;
+      // An empty field becomes -1, which is NULL.
       length |= (length - 1) >> 31;
       if (value != delimiter) {
         if (value == CsvBytes.QUOTE && offset == fieldStart) {
@@ -81,12 +85,8 @@ final class CsvParser implements RowBatch {
           length = (int) (field >>> 32);
           offset = (int) field;
           value = text[offset];
-          if (offset - blockStart < CsvBytes.BLOCK_BYTES) {
-            mask &= -2L << (offset - blockStart);
-          } else {
-            mask = 0;
-            blockStart = offset + 1 - CsvBytes.BLOCK_BYTES;
-          }
+          blockStart = offset & -CsvBytes.BLOCK_BYTES;
+          mask = specialBytes.getMask(blockStart) & (-2L << offset);
         } else if (!CsvBytes.isLineBreak(value)) {
           continue;
         }

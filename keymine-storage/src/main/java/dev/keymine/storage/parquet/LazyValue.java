@@ -1,20 +1,20 @@
 package dev.keymine.storage.parquet;
 
-import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A decoded page or dictionary that several splits share. The reference is soft, so that a worker
- * short of memory decodes a large page again instead of keeping it for a later split.
+ * A decoded page or dictionary that several splits share. The reference is weak, so that a worker
+ * short of memory decodes a large page again instead of keeping it (journal/parquet-reader.md).
  */
 final class LazyValue<T> {
   private final Supplier<T> decoder;
   private final ReentrantLock lock = new ReentrantLock();
 
   // Guarded by lock.
-  private @Nullable SoftReference<T> reference;
+  private @Nullable WeakReference<T> reference;
 
   LazyValue(Supplier<T> decoder) {
     this.decoder = decoder;
@@ -26,7 +26,7 @@ final class LazyValue<T> {
       T value = reference == null ? null : reference.get();
       if (value == null) {
         value = decoder.get();
-        reference = new SoftReference<>(value);
+        reference = new WeakReference<>(value);
       }
       return value;
     } finally {
