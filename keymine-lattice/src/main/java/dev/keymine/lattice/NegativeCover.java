@@ -29,13 +29,18 @@ public final class NegativeCover {
     version++;
     sets.addAll(agreeSets, agreeSets[0].length);
     if (sets.size() >= Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize)) {
-      AgreeSetCollector distinct = new AgreeSetCollector(agreeSets.length);
-      distinct.addAll(sets.getWords(), sets.size());
-      long[][] maximal = MaximalSetFilter.retainMaximal(distinct.toArrays(), rhs, compute);
-      compactedSize = maximal[0].length;
-      sets = new SetList(maximal.length);
-      sets.addAll(maximal, compactedSize);
+      compact(compute);
     }
+  }
+
+  /** Removes the sets that refute nothing that the others do not. */
+  public void compact(Compute compute) {
+    AgreeSetCollector distinct = new AgreeSetCollector(rhs.words().length);
+    distinct.addAll(sets.getWords(), sets.size());
+    long[][] maximal = MaximalSetFilter.retainMaximal(distinct.toArrays(), rhs, compute);
+    compactedSize = maximal[0].length;
+    sets = new SetList(maximal.length);
+    sets.addAll(maximal, compactedSize);
   }
 
   /** Returns the right-hand sides that no known pair of rows refutes for {@code lhs}. */

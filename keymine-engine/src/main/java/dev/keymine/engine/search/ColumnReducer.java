@@ -63,7 +63,11 @@ final class ColumnReducer {
     }
     SearchSpace space =
         new SearchSpace(
-            classes, ColumnWeights.create(selectivityBits, closures), empty, new int[0]);
+            classes,
+            selectivityBits,
+            ColumnWeights.create(selectivityBits, closures),
+            empty,
+            new int[0]);
     knowledge = new Knowledge(session, space, space.getUniverse(), memoryBytes);
     search = new RegionSearch(session, knowledge, sample, shuffler);
     seedCover(frequencies);
@@ -82,16 +86,6 @@ final class ColumnReducer {
   /** Decides level 1, and returns what is known in the reduced space. */
   Knowledge mergeEquivalentColumns() {
     List<ColumnSet> singletons = new ArrayList<>();
-    List<ColumnSet> likelyClosures = new ArrayList<>(List.of(knowledge.space.getEmptySet()));
-    for (int bit = 1; bit < selectivityBits.length; bit++) {
-      ColumnSet singleton = knowledge.space.getEmptySet().with(bit);
-      ColumnSet unrefuted = knowledge.cover.findUnrefuted(singleton);
-      likelyClosures.add(
-          unrefuted.contains(ItemBlock.KEY_BIT) ? singleton : unrefuted.below(bit).with(bit));
-    }
-    if (session.options.maxLhs() != 1) {
-      search.getProber().probeDisjointBlocks(ColumnWeights.create(selectivityBits, likelyClosures));
-    }
     for (int bit : getVariableColumns().toArray()) {
       singletons.add(knowledge.space.getEmptySet().with(bit));
     }
@@ -199,7 +193,11 @@ final class ColumnReducer {
     }
     int[] constants = getColumnIndexes(knowledge.computeClosure(knowledge.space.getEmptySet()));
     return new SearchSpace(
-        members, ColumnWeights.create(classSelectivityBits, lowerClosures), unique, constants);
+        members,
+        classSelectivityBits,
+        ColumnWeights.create(classSelectivityBits, lowerClosures),
+        unique,
+        constants);
   }
 
   private Knowledge transferKnowledge(

@@ -44,6 +44,7 @@ final class LatticeSearch {
   private @Nullable Knowledge knowledge;
   private @Nullable PivotResults results;
   private List<LhsStatistics> lhsStatistics = List.of();
+  private boolean probed;
   private boolean allLevelsTooLarge;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
@@ -159,6 +160,7 @@ final class LatticeSearch {
       }
     } catch (ResultTooLargeException e) {
       allLevelsTooLarge = true;
+      probed = false;
       restore(Objects.requireNonNull(levelOneState));
     }
     while (!hasReachedTarget()) {
@@ -203,6 +205,10 @@ final class LatticeSearch {
     RegionSearch search =
         new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler);
     session.meter.count("bands", 1);
+    if (!probed && level > 1) {
+      search.probeNearDuplicates();
+      probed = true;
+    }
     double recentSeconds = 0;
     for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
       if (pivots.getStoredLevel(pivot) < level) {

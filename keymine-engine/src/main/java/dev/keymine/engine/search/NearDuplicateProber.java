@@ -1,86 +1,152 @@
 package dev.keymine.engine.search;
 
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * Looks for rows that agree on far more columns than chance explains, by checking nearly unique
- * blocks of columns as keys. One such pair refutes millions of candidates, and no sample contains
- * it.
+ * Looks for rows that agree on far more columns than chance explains, by checking blocks of columns
+ * as keys that chance alone would make unique. One such pair refutes millions of candidates, and no
+ * sample contains it.
  */
 final class NearDuplicateProber {
-  private static final int SEED_BLOCK_COUNT = Integer.getInteger("sbc", 2);
+  private static final int MAX_SEED_BLOCK_COUNT = 8;
 
-  /** A block may be this many bits short of unique, which gives a few hundred chance collisions. */
-  private static final int SLACK_BITS = 8;
+  /** With this many bits more than there are pairs of rows, a block rarely collides by chance. */
+  private static final int MARGIN_BITS = 2;
+
+  /**
+   * Before any evidence, how often near-duplicates differ in a column, and the weight of that
+   * guess.
+   */
+  private static final double PRIOR_ATTRIBUTE_DIFFERENCE_RATE = 0.05;
+
+  private static final double PRIOR_DIFFERENCE_RATE = 0.3;
+  private static final double PRIOR_PAIR_COUNT = 8;
 
   private final Knowledge knowledge;
+  private final SearchSpace space;
   private final NarrowValidator narrow;
-  private final int targetWeight;
+  private final ColumnSet columns;
+  private final double targetBits;
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** By bit, the column and the non-unique columns that determine it. */
+  private final List<ColumnSet> determinants = new ArrayList<>();
 
   NearDuplicateProber(ClusterSession session, Knowledge knowledge, NarrowValidator narrow) {
     this.knowledge = knowledge;
     this.narrow = narrow;
-    targetWeight =
-        2 * (2 * (Long.SIZE - Long.numberOfLeadingZeros(session.rowCount)) - 1 - SLACK_BITS);
+    space = knowledge.space;
+    columns = knowledge.universe.without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
+    targetBits = 2 * Math.log((double) session.rowCount) / Math.log(2) - 1 + MARGIN_BITS;
+    determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
+    for (int bit : columns.toArray()) {
+      for (int determined : space.weights().closures().get(bit).toArray()) {
+        determinants.set(determined, determinants.get(determined).with(bit));
+      }
+    }
+  }
+
+  /** Probes disjoint blocks until one finds no new near-duplicates. */
+  void probeDisjointBlocks() {
+    ColumnSet unused = columns;
+    Set<ColumnSet> known = findNearDuplicates();
+    for (int i = 0; i < MAX_SEED_BLOCK_COUNT; i++) {
+      ColumnSet block = extend(space.getEmptySet(), unused, known);
+      if (countBits(block) < targetBits) {
+        break;
+      }
+      probe(block);
+      if (!known.addAll(findNearDuplicates())) {
+        break;
+      }
+      unused = unused.minus(block);
+    }
+  }
+
+  /** Returns whether the table is known to have near-duplicates, so that it may have more. */
+  boolean hasNearDuplicates() {
+    return !findNearDuplicates().isEmpty();
+  }
+
+  /** Probes one of {@code candidates}, extended by columns that do not determine its RHS. */
+  void probeCandidate(ItemBlock candidates) {
+    Item candidate = Item.read(candidates, random.nextInt(candidates.size()));
+    ColumnSet padding = columns;
+    for (int bit : candidate.isKey() ? new int[0] : candidate.rhs().toArray()) {
+      padding = padding.minus(determinants.get(bit));
+    }
+    probe(extend(candidate.lhs(), padding, findNearDuplicates()));
+  }
+
+  private void probe(ColumnSet block) {
+    narrow.runChecks(
+        List.of(
+            narrow.createCheck(
+                new Item(block, space.getEmptySet().with(ItemBlock.KEY_BIT)), false)));
   }
 
   /**
-   * Probes disjoint blocks of the least selective columns, which are the least likely to be where
-   * two near-duplicates differ. The weights may rest on dependencies that are not verified.
+   * Adds the columns that give the most selectivity for their risk of differing in a
+   * near-duplicate.
    */
-  void probeDisjointBlocks(ColumnWeights weights) {
-    List<NarrowValidator.Check> checks = new ArrayList<>();
-    ColumnSet unused = knowledge.universe.without(ItemBlock.KEY_BIT);
-    while (checks.size() < SEED_BLOCK_COUNT) {
-      ColumnSet block = extend(knowledge.space.getEmptySet(), unused.toArray(), weights);
-      if (block.isEmpty() || weights.weigh(block) < targetWeight) {
-        break;
+  private ColumnSet extend(ColumnSet start, ColumnSet padding, Set<ColumnSet> nearDuplicates) {
+    double[] scores = new double[space.getBitCount()];
+    List<Integer> order = new ArrayList<>();
+    for (int bit : padding.toArray()) {
+      // An attribute, which is determined and determines nothing, is rarely part of a key.
+      boolean attribute =
+          determinants.get(bit).size() > 1 && space.weights().closures().get(bit).size() == 1;
+      double differenceCount =
+          PRIOR_PAIR_COUNT * (attribute ? PRIOR_ATTRIBUTE_DIFFERENCE_RATE : PRIOR_DIFFERENCE_RATE);
+      for (ColumnSet agreeSet : nearDuplicates) {
+        differenceCount += agreeSet.contains(bit) ? 0 : 1;
       }
-      checks.add(createCheck(block));
-      unused = unused.minus(block);
+      scores[bit] = space.selectivityBits()[bit] / (differenceCount + 0.02 * nearDuplicates.size());
+      order.add(bit);
     }
-    narrow.runChecks(checks);
-  }
-
-  /** Probes one of {@code candidates}, extended by columns that are not in its RHS. */
-  void probeCandidate(ItemBlock candidates) {
-    Item candidate = Item.read(candidates, random.nextInt(candidates.size()));
-    ColumnSet others =
-        knowledge.universe.without(ItemBlock.KEY_BIT).minus(knowledge.space.uniqueColumns());
-    List<Integer> padding = new ArrayList<>();
-    for (int bit : others.toArray()) {
-      if (candidate.isKey()
-          || knowledge.space.weights().closures().get(bit).intersect(candidate.rhs()).isEmpty()) {
-        padding.add(bit);
-      }
-    }
-    Collections.shuffle(padding, random);
-    ColumnSet block =
-        extend(
-            candidate.lhs(),
-            padding.stream().mapToInt(Integer::intValue).toArray(),
-            knowledge.space.weights());
-    narrow.runChecks(List.of(createCheck(block)));
-  }
-
-  private ColumnSet extend(ColumnSet start, int[] columns, ColumnWeights weights) {
+    order.sort((a, b) -> Double.compare(scores[b], scores[a]));
     ColumnSet block = start;
-    for (int i = 0; i < columns.length && weights.weigh(block) < targetWeight; i++) {
-      block = block.with(columns[i]);
+    for (int bit : order) {
+      double bits = countBits(block);
+      if (bits < targetBits && countBits(block.with(bit)) >= bits + space.selectivityBits()[bit]) {
+        block = block.with(bit);
+      }
     }
     return block;
   }
 
-  private NarrowValidator.Check createCheck(ColumnSet block) {
-    return narrow.createCheck(
-        new Item(block, knowledge.space.getEmptySet().with(ItemBlock.KEY_BIT)), false);
+  /** Returns the selectivity of a set. Of columns with a common determinant, only one counts. */
+  private double countBits(ColumnSet set) {
+    int[] members = set.toArray();
+    ColumnSet counted = space.getEmptySet();
+    double bits = 0;
+    for (int i = members.length - 1; i >= 0; i--) {
+      if (counted.intersect(determinants.get(members[i])).isEmpty()) {
+        counted = counted.union(determinants.get(members[i]));
+        bits += Math.floor(space.selectivityBits()[members[i]] * 16 + 1) / 16;
+      }
+    }
+    return bits;
+  }
+
+  private Set<ColumnSet> findNearDuplicates() {
+    Set<ColumnSet> nearDuplicates = new HashSet<>();
+    SetList sets = knowledge.cover.getSets();
+    for (int i = 0; i < sets.size(); i++) {
+      ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
+      if (2 * agreeSet.size() > columns.size() && countBits(agreeSet) > 1.5 * targetBits) {
+        nearDuplicates.add(agreeSet);
+      }
+    }
+    return nearDuplicates;
   }
 }

@@ -24,7 +24,7 @@ final class RegionSearch {
   private final NearDuplicateProber prober;
 
   /** Probes are tried while they have been removing candidates. */
-  private int probeCredit = 2;
+  private int probeCredit;
 
   RegionSearch(ClusterSession session, Knowledge knowledge, RowSample sample, Shuffler shuffler) {
     this.session = session;
@@ -39,8 +39,11 @@ final class RegionSearch {
     return narrow;
   }
 
-  NearDuplicateProber getProber() {
-    return prober;
+  /** Adds the near-duplicate rows of the table to the cover, before the first pivot. */
+  void probeNearDuplicates() {
+    prober.probeDisjointBlocks();
+    knowledge.cover.compact(session.compute);
+    probeCredit = prober.hasNearDuplicates() ? 2 : 0;
   }
 
   /** Searches {@code region}. The regions that hold its subsets must have been searched. */
@@ -117,7 +120,7 @@ final class RegionSearch {
     prober.probeCandidate(before);
     Candidates after = knowledge.enumerate(region, knowledge.getBatchSize());
     boolean productive = !after.overflowed() && after.items().size() < before.size() * 0.9;
-    probeCredit += productive ? 2 : -1;
+    probeCredit += productive ? 1 : -1;
     session.meter.count(productive ? "productive_probes" : "fruitless_probes", 1);
   }
 

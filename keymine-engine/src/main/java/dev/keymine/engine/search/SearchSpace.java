@@ -12,11 +12,16 @@ import java.util.stream.IntStream;
  * bit.
  *
  * @param classes by bit, table indexes
+ * @param selectivityBits by bit, an estimate of -log2 of the chance that two rows agree
  * @param uniqueColumns the bits on which no two rows agree
  * @param constantColumns table indexes of the columns that were removed as constant
  */
 public record SearchSpace(
-    List<int[]> classes, ColumnWeights weights, ColumnSet uniqueColumns, int[] constantColumns) {
+    List<int[]> classes,
+    double[] selectivityBits,
+    ColumnWeights weights,
+    ColumnSet uniqueColumns,
+    int[] constantColumns) {
   int getBitCount() {
     return classes.size();
   }

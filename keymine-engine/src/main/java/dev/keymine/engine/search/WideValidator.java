@@ -20,8 +20,7 @@ final class WideValidator {
   /** With this many buckets, the values of a small domain rarely share one. */
   private static final int MIN_BUCKET_COUNT = 2048;
 
-  private static final double WITNESSES_PER_CANDIDATE =
-      Double.parseDouble(System.getProperty("wpc", "4"));
+  private static final double WITNESSES_PER_CANDIDATE = 4;
 
   private final ClusterSession session;
   private final Knowledge knowledge;
