@@ -102,7 +102,7 @@ public final class ParquetShardReader implements ShardReader {
   private long startRowGroup(RowGroup rowGroup) {
     long rowCount = Objects.checkIndex(rowGroup.numRows(), Long.MAX_VALUE);
     long endOffset = 0;
-    long uncompressedBytes = 0;
+    long largestColumnBytes = 0;
     cursors.clear();
     for (ColumnConverter converter : converters) {
       if (converter == null) {
@@ -113,16 +113,18 @@ public final class ParquetShardReader implements ShardReader {
       cursors.add(new PageCursor(file, converter.getColumn(), chunk, rowCount));
       endOffset =
           Math.max(endOffset, chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize());
-      uncompressedBytes += chunk.metaData().totalUncompressedSize();
+      largestColumnBytes = Math.max(largestColumnBytes, chunk.metaData().totalUncompressedSize());
     }
     // The sequential read also brings the row group into the page cache.
     file.advanceChecksum(endOffset);
+
+    // Columns are decoded one at a time, so the largest one determines the memory of a split.
     remainingSplitCount =
         Math.min(
             rowCount,
             Math.max(
                 Math.ceilDiv(rowCount, maxSplitRowCount),
-                Math.ceilDiv(uncompressedBytes, maxSplitBytes)));
+                Math.ceilDiv(largestColumnBytes, maxSplitBytes)));
     return rowCount;
   }
 
