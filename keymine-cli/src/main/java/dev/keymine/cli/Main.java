@@ -3,6 +3,8 @@ package dev.keymine.cli;
 import dev.keymine.cli.admin.UserCommand;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.cli.job.JobCommand;
+import dev.keymine.cli.profile.ExplainCommand;
+import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.result.ResultCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
 import java.io.PrintWriter;
@@ -76,6 +78,8 @@ public final class Main {
   static Map<String, Supplier<Object>> listSubcommands() {
     // A constructor reference would load its class at once; a lambda loads it when it is called.
     Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
+    subcommands.put("profile", () -> new ProfileCommand());
+    subcommands.put("explain", () -> new ExplainCommand());
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());
     subcommands.put("job", () -> new JobCommand());

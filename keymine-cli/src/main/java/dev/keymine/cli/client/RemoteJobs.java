@@ -1,10 +1,13 @@
 package dev.keymine.cli.client;
 
 import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.server.coordinator.JobState;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +31,30 @@ public record RemoteJobs(ApiClient client) {
     return List.of("complete", "partial").contains(job.getString("state"));
   }
 
-  /** Shows the progress of {@code job} until it is final, and returns its final status. */
-  public JsonObject waitForJob(JsonObject job, JobReporter reporter) {
+  /**
+   * Shows the progress of {@code job} until it is final, and returns its final status.
+   *
+   * @param heldTimeout how long the job may stay held before this throws, or null for no limit
+   */
+  public JsonObject waitForJob(
+      JsonObject job, JobReporter reporter, @Nullable Duration heldTimeout) {
     ApiRequest poll =
         ApiRequest.create("GET", "jobs", job.getString("id"))
             .withParameter("wait_millis", POLL_MILLIS);
     JsonObject status = job;
+    long lastActiveNanos = System.nanoTime();
     while (!status.getEnum("state", JobState.QUEUED).isFinal()) {
       reporter.showStatus(status);
+      if (!status.getString("state").equals("held")) {
+        lastActiveNanos = System.nanoTime();
+      } else if (heldTimeout != null
+          && System.nanoTime() - lastActiveNanos > heldTimeout.toNanos()) {
+        throw new KeymineException(
+            ErrorCode.SHARD_UNAVAILABLE,
+            "The job was held for "
+                + heldTimeout.toSeconds()
+                + " s: a worker ended or a file changed");
+      }
       status = client.send(poll);
     }
     return status;

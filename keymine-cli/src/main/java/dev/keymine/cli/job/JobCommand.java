@@ -239,7 +239,7 @@ public final class JobCommand {
       ApiClient client, JsonObject job, ClientOptions options, ProcessEnvironment environment) {
     client.setRetryTimeout(options.getWaitRetryTimeout());
     try (JobReporter reporter = new JobReporter(environment)) {
-      return reporter.reportOutcome(new RemoteJobs(client).waitForJob(job, reporter));
+      return reporter.reportOutcome(new RemoteJobs(client).waitForJob(job, reporter, null));
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.keymine.cli.option;
 
-import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.server.json.JsonObject;
 import dev.keymine.storage.InputOptions;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +33,17 @@ public final class InputOptionsMixin {
   private @Nullable String nullValue;
 
   /** Tells the user of lines above the header that were skipped without {@code --skip-lines}. */
-  public void reportSkippedLines(int skippedLineCount, ProcessEnvironment environment) {
+  public void reportSkippedLines(int skippedLineCount, JobReporter reporter) {
     if (skipLineCount == null && skippedLineCount > 0) {
-      environment.printMessage(
+      reporter.printMessage(
           "Skipped "
               + skippedLineCount
               + " line(s) above the header; --skip-lines N overrides this");
     }
   }
 
-  public void reportSkippedLines(JsonObject snapshot, ProcessEnvironment environment) {
-    reportSkippedLines(snapshot.getObject("csv_dialect").getInt("skip_lines", 0, 0), environment);
+  public void reportSkippedLines(JsonObject snapshot, JobReporter reporter) {
+    reportSkippedLines(snapshot.getObject("csv_dialect").getInt("skip_lines", 0, 0), reporter);
   }
 
   public InputOptions toInputOptions() {

@@ -117,8 +117,8 @@ public final class SnapshotCommand {
       try (JobReporter reporter = new JobReporter(getEnvironment())) {
         reporter.showActivity("scan");
         snapshot = new RemoteSnapshots(client).createSnapshot(definition, readers, requestId);
+        inputOptions.reportSkippedLines(snapshot, reporter);
       }
-      inputOptions.reportSkippedLines(snapshot, getEnvironment());
       if (json) {
         getEnvironment().printLine(snapshot.format());
       } else {

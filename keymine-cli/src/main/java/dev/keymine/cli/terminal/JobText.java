@@ -76,7 +76,7 @@ public final class JobText {
     return checkedLevel < 0 ? "none" : checkedLevel == 0 ? "0" : "0-" + checkedLevel;
   }
 
-  static String formatShards(List<String> shardIds) {
+  public static String formatShards(List<String> shardIds) {
     int namedCount = Math.min(shardIds.size(), MAX_NAMED_SHARD_COUNT);
     return String.join(", ", shardIds.subList(0, namedCount))
         + (namedCount < shardIds.size() ? " and " + (shardIds.size() - namedCount) + " more" : "");

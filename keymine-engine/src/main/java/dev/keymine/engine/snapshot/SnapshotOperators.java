@@ -8,10 +8,7 @@ import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.TableSchema;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The worker side of {@link SnapshotBuilder}, and row look-ups. */
@@ -23,26 +20,10 @@ public final class SnapshotOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(ListFiles.class, this::listFiles);
+    router.register(ListFiles.class, request -> request.listUnder(context.dataRoot()));
     router.register(CheckFiles.class, this::checkFiles);
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
-  }
-
-  private ListFiles.Result listFiles(ListFiles request) {
-    Map<Path, String> paths = new LinkedHashMap<>();
-    List<String> unmatchedPatterns = new ArrayList<>();
-    for (String pattern : request.patterns()) {
-      List<String> matches = context.dataRoot().listFiles(pattern);
-      if (matches.isEmpty()) {
-        unmatchedPatterns.add(pattern);
-      }
-      for (String path : matches) {
-        paths.putIfAbsent(context.dataRoot().resolveFile(path), path);
-      }
-      SnapshotFiles.checkFileCount(paths.size());
-    }
-    return new ListFiles.Result(List.copyOf(paths.values()), unmatchedPatterns);
   }
 
   private Acknowledgement checkFiles(CheckFiles request) {

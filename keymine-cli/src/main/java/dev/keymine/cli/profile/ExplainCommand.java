@@ -1,0 +1,105 @@
+package dev.keymine.cli.profile;
+
+import dev.keymine.cli.BaseCommand;
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientOptions;
+import dev.keymine.cli.option.ColumnLists;
+import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.server.json.ExplanationJson;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.json.NullSemantics;
+import dev.keymine.storage.InputOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keymine explain}. */
+@Command(
+    name = "explain",
+    description = {
+      "Check one key or dependency on all rows, and show two rows that break it.",
+      "The exit status is 0 whether or not it holds, unless --check is given."
+    },
+    sortOptions = false,
+    customSynopsis = "keymine explain (PATH... | --snapshot NAME) --lhs A,B [--rhs C] [OPTIONS]",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  keymine explain shipments.csv --lhs order_id,line_number",
+      "  keymine explain --snapshot shipments --lhs postcode --rhs city --json"
+    })
+public final class ExplainCommand extends BaseCommand {
+  @Parameters(paramLabel = "PATH", description = "Files, directories or globs on this machine.")
+  private List<String> patterns = new ArrayList<>();
+
+  @Option(names = "--snapshot", paramLabel = "NAME", description = "A snapshot on a cluster.")
+  private @Nullable String snapshotName;
+
+  @Option(
+      names = "--lhs",
+      required = true,
+      paramLabel = "A,B",
+      description =
+          "The key or left-hand side; '' for none. Quote a name with a comma as in CSV: '\"a,b\",c'.")
+  private List<String> lhsLists = new ArrayList<>();
+
+  @Option(
+      names = "--rhs",
+      paramLabel = "C",
+      description = "The determined column. Omit it to check a key.")
+  private @Nullable String rhs;
+
+  @Option(
+      names = "--nulls",
+      paramLabel = "equal|distinct",
+      description = "Whether NULL equals NULL. Default: equal.")
+  private NullSemantics nulls = NullSemantics.EQUAL;
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  private boolean json;
+
+  @Option(names = "--check", description = "Exit with status 4 if it does not hold.")
+  private boolean check;
+
+  @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    OptionChecks.require(
+        patterns.isEmpty() != (snapshotName == null), "Give either PATH... or --snapshot NAME");
+    List<String> lhs = ColumnLists.parseLists(lhsLists);
+    JsonObject explanation;
+    try (JobReporter reporter = new JobReporter(getEnvironment())) {
+      explanation =
+          snapshotName == null ? explainFiles(lhs, reporter) : explainSnapshot(snapshotName, lhs);
+    }
+    getEnvironment()
+        .printLine(json ? explanation.format() : ExplanationText.format(explanation, lhs, rhs));
+    return check && !explanation.getBoolean("holds") ? ExitStatus.DIFFERENT : ExitStatus.SUCCESS;
+  }
+
+  private JsonObject explainFiles(List<String> lhs, JobReporter reporter) throws IOException {
+    try (LocalTable table = LocalTable.open(patterns, inputOptions, reporter)) {
+      return ExplanationJson.encodeExplanation(
+          table.explain(lhs, rhs, nulls == NullSemantics.DISTINCT));
+    }
+  }
+
+  private JsonObject explainSnapshot(String name, List<String> lhs) throws IOException {
+    OptionChecks.require(
+        inputOptions.toInputOptions().equals(InputOptions.DEFAULT),
+        "Input options apply to PATH; a snapshot has recorded its own");
+    JsonObject body = new JsonObject().set("lhs", lhs).set("rhs", rhs).set("nulls", nulls);
+    return clientOptions
+        .createClient(getEnvironment())
+        .send(ApiRequest.create("POST", "snapshots", name, "explain").withBody(body));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.keymine.cli.profile;
+
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.ShardLocation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The files that the arguments of {@code profile} name. */
+final class InputFiles {
+  static final Path FILE_SYSTEM_ROOT = Path.of("/");
+
+  private InputFiles() {}
+
+  /** Returns each matching file once, and refuses a pattern that matches nothing. */
+  static List<String> listFiles(List<String> patterns) {
+    ListFiles.Result listing =
+        new ListFiles(patterns).listUnder(DirectoryDataRoot.createUnconfined());
+    OptionChecks.require(
+        listing.unmatchedPatterns().isEmpty(),
+        "No data file matches " + String.join(", ", listing.unmatchedPatterns()));
+    return listing.paths();
+  }
+
+  /** Refuses an {@code outputFile} that would replace one of {@code files}. */
+  static void checkNotInput(String option, @Nullable Path outputFile, List<String> files)
+      throws IOException {
+    if (outputFile != null && Files.exists(outputFile)) {
+      for (String file : files) {
+        OptionChecks.require(
+            !Files.isSameFile(outputFile, Path.of(file)),
+            option + " " + outputFile + " is an input file");
+      }
+    }
+  }
+
+  /** Assigns the files round-robin to workers whose data root is {@link #FILE_SYSTEM_ROOT}. */
+  static List<ManifestShard> assignFiles(List<String> files, List<String> workerIds)
+      throws IOException {
+    List<ManifestShard> shards = new ArrayList<>();
+    for (String file : files) {
+      String path = Path.of(file).toRealPath().toString();
+      String workerId = workerIds.get(shards.size() % workerIds.size());
+      shards.add(new ManifestShard(file, List.of(new ShardLocation(workerId, path))));
+    }
+    return shards;
+  }
+}

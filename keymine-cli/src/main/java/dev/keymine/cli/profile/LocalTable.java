@@ -1,0 +1,100 @@
+package dev.keymine.cli.profile;
+
+import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.cli.terminal.JobText;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.storage.CsvDialect;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of local files, in an engine in this process. */
+final class LocalTable implements AutoCloseable {
+  private final ScratchDirectory scratchDirectory;
+  private final LocalEngine engine;
+  private final Snapshot snapshot;
+  private final JobReporter reporter;
+
+  private LocalTable(
+      ScratchDirectory scratchDirectory,
+      LocalEngine engine,
+      Snapshot snapshot,
+      JobReporter reporter) {
+    this.scratchDirectory = scratchDirectory;
+    this.engine = engine;
+    this.snapshot = snapshot;
+    this.reporter = reporter;
+  }
+
+  /** Scans the files that {@code patterns} match. */
+  static LocalTable open(
+      List<String> patterns, InputOptionsMixin inputOptions, JobReporter reporter)
+      throws IOException {
+    InputOptions options = inputOptions.toInputOptions();
+    ScratchDirectory scratchDirectory = ScratchDirectory.create();
+    LocalEngine engine = LocalEngine.create(scratchDirectory.getPath());
+    try {
+      reporter.showActivity("scan");
+      Snapshot snapshot = engine.createSnapshot("profile", patterns, options);
+      CsvDialect dialect = snapshot.schema().csvDialect();
+      inputOptions.reportSkippedLines(dialect == null ? 0 : dialect.skipLineCount(), reporter);
+      return new LocalTable(scratchDirectory, engine, snapshot, reporter);
+    } catch (RuntimeException failure) {
+      try (scratchDirectory;
+          engine) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Runs a job. It fails where a cluster would hold it, since no replica can return here. */
+  JobOutcome runJob(JobOptions options) {
+    Thread driverThread = Thread.currentThread();
+    AtomicReference<List<String>> changedFiles = new AtomicReference<>();
+    try {
+      return engine.runJob(
+          snapshot,
+          options,
+          progress -> {
+            if (progress.unreachableShards().isEmpty()) {
+              reporter.showProgress(progress);
+            } else if (changedFiles.compareAndSet(null, progress.unreachableShards())) {
+              driverThread.interrupt();
+            }
+          });
+    } catch (KeymineException failure) {
+      if (changedFiles.get() == null) {
+        throw failure;
+      }
+      throw new KeymineException(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "Changed or removed while being profiled: " + JobText.formatShards(changedFiles.get()),
+          failure);
+    } finally {
+      if (changedFiles.get() != null) {
+        Thread.interrupted();
+      }
+    }
+  }
+
+  Explanation explain(List<String> lhs, @Nullable String rhs, boolean nullsDistinct) {
+    reporter.showActivity("check");
+    return engine.explain(snapshot, lhs, rhs, nullsDistinct);
+  }
+
+  @Override
+  public void close() {
+    try (scratchDirectory) {
+      engine.close();
+    }
+  }
+}

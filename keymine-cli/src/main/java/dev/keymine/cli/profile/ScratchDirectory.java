@@ -1,0 +1,51 @@
+package dev.keymine.cli.profile;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.commons.io.FileUtils;
+
+/** A private temporary directory that is deleted on close, and also on Ctrl-C. */
+final class ScratchDirectory implements AutoCloseable {
+  private final Path path;
+  private final Thread shutdownHook = new Thread(this::deleteFiles);
+
+  private ScratchDirectory(Path path) {
+    this.path = path;
+  }
+
+  static ScratchDirectory create() throws IOException {
+    // Files.createTempDirectory initializes SecureRandom, which slows every start. Creation fails
+    // if the name exists, so the name need not be unpredictable.
+    Path path =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "keymine-" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    Files.createDirectory(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    ScratchDirectory directory = new ScratchDirectory(path);
+    Runtime.getRuntime().addShutdownHook(directory.shutdownHook);
+    return directory;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  @Override
+  public void close() {
+    deleteFiles();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  private synchronized void deleteFiles() {
+    try {
+      FileUtils.deleteDirectory(path.toFile());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

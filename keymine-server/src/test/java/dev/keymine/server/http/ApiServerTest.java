@@ -1,0 +1,226 @@
+package dev.keymine.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.ResultFile;
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.JobState;
+import dev.keymine.server.coordinator.JobView;
+import dev.keymine.server.coordinator.NodeStatus;
+import dev.keymine.server.coordinator.User;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP protocol, byte by byte, over a service that holds one result. */
+class ApiServerTest {
+  private static final String FINAL_CHUNK = "\r\n0\r\n\r\n";
+
+  @TempDir Path directory;
+  private ClusterService service;
+  private ApiServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    ProfileResult result =
+        new ProfileResult(
+            List.of(new ColumnStatistics("a", 0, 1), new ColumnStatistics("b", 0, 1)),
+            3,
+            new int[] {0, 1},
+            false,
+            false,
+            new int[0],
+            List.of(new int[0], new int[] {0}, new int[] {1}),
+            List.of(new ItemBlock(new long[][] {{0b010}}, new long[][] {{0b101}})),
+            2,
+            List.of());
+    try (OutputStream output = Files.newOutputStream(getResultFile())) {
+      ResultFile.write(result, output);
+    }
+    JobView job =
+        new JobView(
+            "1",
+            "table",
+            "admin",
+            JobOptions.DEFAULT,
+            JobState.COMPLETE,
+            null,
+            null,
+            0,
+            2,
+            List.of(),
+            1,
+            1,
+            null,
+            null,
+            null,
+            null,
+            null,
+            0,
+            0,
+            0,
+            0);
+    service =
+        (ClusterService)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ClusterService.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "authenticate" -> User.ADMIN;
+                      case "getResultFile" -> getResultFile();
+                      case "getJob" -> job;
+                      case "getNodeStatus" -> new NodeStatus("coordinator-0", true, true, null);
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    });
+    server =
+        ApiServer.start(service, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void endsAWholeResultWithTheFinalChunk() throws IOException {
+    assertThat(sendRequest("GET /api/v1/jobs/1/result?format=canonical HTTP/1.1"))
+        .startsWith("HTTP/1.1 200")
+        .contains("FD 0->1\n", "UCC 0\n")
+        .endsWith(FINAL_CHUNK);
+  }
+
+  @Test
+  void omitsTheFinalChunkAfterAFailureInTheMiddleOfAResult() throws IOException {
+    byte[] file = Files.readAllBytes(getResultFile());
+    int firstBlockOffset = 8;
+    file[firstBlockOffset] ^= 1;
+    Files.write(getResultFile(), file);
+    assertThat(sendRequest("GET /api/v1/jobs/1/result?format=csv HTTP/1.1"))
+        .startsWith("HTTP/1.1 200")
+        .contains("Transfer-Encoding: chunked")
+        .doesNotEndWith(FINAL_CHUNK);
+  }
+
+  @Test
+  void refusesAResultOverHttp10() throws IOException {
+    assertThat(sendRequest("GET /api/v1/jobs/1/result HTTP/1.0")).contains(" 426 ");
+  }
+
+  @Test
+  void refusesALargeBodyBeforeItIsSent() throws IOException {
+    assertThat(
+            sendRequest(
+                "POST /api/v1/jobs HTTP/1.1\r\nContent-Length: " + (Exchange.MAX_BODY_BYTES + 1)))
+        .startsWith("HTTP/1.1 413")
+        .contains("limit_exceeded");
+  }
+
+  @Test
+  void servesNoResourceOutsideTheWebDirectory() throws IOException {
+    for (String path :
+        List.of(
+            "/../META-INF/MANIFEST.MF",
+            "/%2e%2e/index.html",
+            "/dev/keymine/server/http/openapi.yaml")) {
+      assertThat(sendRequest("GET " + path + " HTTP/1.1"))
+          .as(path)
+          .containsPattern("^HTTP/1.1 40[04]")
+          .contains("\"error\"");
+    }
+  }
+
+  @Test
+  void refusesPlainHttpOffLoopback() {
+    InetSocketAddress address = InetSocketAddress.createUnresolved("coordinator.invalid", 0);
+    assertThatThrownBy(() -> ApiServer.start(service, address, null))
+        .hasMessageContaining("needs TLS");
+    assertThatThrownBy(() -> ApiServer.start(service, new InetSocketAddress(0), null))
+        .hasMessageContaining("needs TLS");
+  }
+
+  @Test
+  void describesExactlyTheRoutesInOpenApi() throws IOException {
+    JsonNode description =
+        new YAMLMapper().readTree(ApiServer.class.getResourceAsStream("openapi.yaml"));
+    List<String> described = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {
+      for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
+        if (operation.getKey().equals("parameters")) {
+          continue;
+        }
+        List<String> parameters =
+            operation
+                .getValue()
+                .path("parameters")
+                .valueStream()
+                .map(parameter ->
+                    parameter.has("$ref")
+                        ? description.at(parameter.get("$ref").asText().substring(1))
+                        : parameter)
+                .map(parameter -> parameter.get("name").asText())
+                .toList();
+        described.add(
+            formatRoute(
+                operation.getKey(),
+                path.getKey(),
+                operation.getValue().has("security"),
+                parameters));
+      }
+    }
+    assertThat(new ApiHandler(service).getRoutes())
+        .map(route ->
+            formatRoute(
+                route.method(),
+                route.pathTemplate(),
+                route.access() == Route.Access.PUBLIC,
+                route.queryParameters()))
+        .containsExactlyInAnyOrderElementsOf(described);
+  }
+
+  private static String formatRoute(
+      String method, String path, boolean isPublic, List<String> parameters) {
+    return method.toUpperCase(Locale.ROOT)
+        + " "
+        + path
+        + " public="
+        + isPublic
+        + new TreeSet<>(parameters);
+  }
+
+  private Path getResultFile() {
+    return directory.resolve("result");
+  }
+
+  private String sendRequest(String head) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.setSoTimeout(10_000);
+      String headers =
+          "\r\nHost: localhost\r\nAuthorization: Bearer token\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write((head + headers).getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
