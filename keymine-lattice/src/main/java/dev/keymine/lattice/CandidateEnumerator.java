@@ -20,6 +20,7 @@ public final class CandidateEnumerator {
   /** After a task has copied this many sets, it forks its remaining subtrees. */
   private static final int TASK_WORK = 1 << 19;
 
+  private static final double MIN_SHARING_FRACTION = 0.5;
   private static final int MIN_FORK_SET_COUNT = 8;
 
   private final int wordCount;
@@ -55,8 +56,40 @@ public final class CandidateEnumerator {
       rhs.add(task.rhs);
     }
     ItemBlock items =
-        new ItemBlock(SetList.concatenate(wordCount, lhs), SetList.concatenate(wordCount, rhs));
-    return new Candidates(items, items.size() > limit, enumerator.sizeLimited);
+        mergeEqualLhs(SetList.concatenate(wordCount, lhs), SetList.concatenate(wordCount, rhs));
+    return new Candidates(items, enumerator.itemCount.get() > limit, enumerator.sizeLimited);
+  }
+
+  /** Unites the right-hand sides of an LHS that several subtrees found. */
+  private static ItemBlock mergeEqualLhs(long[][] lhs, long[][] rhs) {
+    // A slot holds one more than the index of a kept item.
+    int[] slots = new int[Integer.highestOneBit(lhs[0].length + 1) * 4];
+    int slotShift = Long.numberOfLeadingZeros(slots.length) + 1;
+    int keptCount = 0;
+    for (int i = 0; i < lhs[0].length; i++) {
+      long hash = 0;
+      for (long[] words : lhs) {
+        hash = (hash ^ words[i] ^ words[i] >>> 29) * 0x9E3779B97F4A7C15L;
+      }
+      int slot = (int) (hash >>> slotShift);
+      while (slots[slot] != 0 && !SetList.areEqual(lhs, slots[slot] - 1, i)) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      boolean isNew = slots[slot] == 0;
+      if (isNew) {
+        slots[slot] = ++keptCount;
+      }
+      int kept = slots[slot] - 1;
+      for (int w = 0; w < lhs.length; w++) {
+        lhs[w][kept] = lhs[w][i];
+        rhs[w][kept] = rhs[w][i] | (isNew ? 0 : rhs[w][kept]);
+      }
+    }
+    for (int w = 0; w < lhs.length && keptCount < lhs[w].length; w++) {
+      lhs[w] = Arrays.copyOf(lhs[w], keptCount);
+      rhs[w] = Arrays.copyOf(rhs[w], keptCount);
+    }
+    return new ItemBlock(lhs, rhs);
   }
 
   private static final class Node {
@@ -71,6 +104,9 @@ public final class CandidateEnumerator {
 
     final long[] childAllowed;
 
+    /** The part of {@link #rhs} that the current children are for. */
+    final long[] childRhs;
+
     /** List 0 has the refuting sets, and the others the critical sets, the newest column first. */
     final int[] listEnds;
 
@@ -83,6 +119,7 @@ public final class CandidateEnumerator {
       rhs = new long[wordCount];
       allowed = new long[wordCount];
       childAllowed = new long[wordCount];
+      childRhs = new long[wordCount];
       listEnds = new int[depth + 1];
       sets = new long[wordCount][0];
     }
@@ -124,6 +161,7 @@ public final class CandidateEnumerator {
       boolean open = true;
       for (int i = required.length - 1; i >= 0 && open; i--) {
         System.arraycopy(allowed.below(required[i]).words(), 0, node.childAllowed, 0, wordCount);
+        System.arraycopy(node.rhs, 0, node.childRhs, 0, wordCount);
         open = evaluateChild(node, required[i], i == 0) && buildChild(node, required[i]);
         node = node.getChild();
       }
@@ -150,8 +188,10 @@ public final class CandidateEnumerator {
       do {
         // The right-hand sides that this set refutes need a column that it lacks.
         edge = chooseEdge(node);
+        boolean shared = isWorthSharing(node, edge);
         for (int w = 0; w < wordCount; w++) {
           node.childAllowed[w] = node.allowed[w] & node.sets[w][edge];
+          node.childRhs[w] = shared ? node.rhs[w] : node.rhs[w] & ~node.sets[w][edge];
         }
         for (int w = 0; w < wordCount; w++) {
           for (long rest = node.allowed[w] & ~node.sets[w][edge]; rest != 0; rest &= rest - 1) {
@@ -163,9 +203,22 @@ public final class CandidateEnumerator {
               node.childAllowed[w] |= 1L << column;
             }
           }
-          node.allowed[w] &= node.sets[w][edge];
+          node.allowed[w] &= shared ? node.sets[w][edge] : -1;
         }
       } while (SetList.retainMembers(node.sets, edge, node.rhs));
+    }
+
+    /**
+     * Returns whether the children also serve the right-hand sides that {@code edge} does not
+     * refute. That visits each LHS once for all of them, but forces columns on them that they may
+     * not need.
+     */
+    private boolean isWorthSharing(Node node, int edge) {
+      int rhsCount = 0;
+      for (long word : node.rhs) {
+        rhsCount += Long.bitCount(word);
+      }
+      return SetList.countMissing(node.sets, edge, node.rhs) >= MIN_SHARING_FRACTION * rhsCount;
     }
 
     private void descend(Node node) {
@@ -210,7 +263,7 @@ public final class CandidateEnumerator {
           commonWith &= words[i] | lacks;
           commonWithout &= words[i] | ~lacks;
         }
-        long minimal = node.rhs[w] & ~columnBit & ~commonWithout;
+        long minimal = node.childRhs[w] & ~columnBit & ~commonWithout;
         for (int list = 1; list <= node.depth && minimal != 0; list++) {
           long unproven = minimal;
           int end = node.listEnds[list];
@@ -245,7 +298,8 @@ public final class CandidateEnumerator {
         child.sets = new long[wordCount][parentSetCount + parentSetCount / 4 + 1];
       }
       System.arraycopy(node.childAllowed, 0, child.allowed, 0, wordCount);
-      int end = SetList.copyMatching(node.sets, 0, node.listEnds[0], column, 1, child.sets, 0);
+      int end =
+          SetList.copyRefuting(node.sets, 0, node.listEnds[0], column, 1, child.rhs, child.sets, 0);
       child.listEnds[0] = end;
       for (int i = 0; i < end; i++) {
         if (SetList.countMissing(child.sets, i, child.allowed) == 0
@@ -257,16 +311,19 @@ public final class CandidateEnumerator {
         sizeLimited = true;
         return false;
       }
-      end = SetList.copyMatching(node.sets, 0, node.listEnds[0], column, 0, child.sets, end);
+      end =
+          SetList.copyRefuting(
+              node.sets, 0, node.listEnds[0], column, 0, child.rhs, child.sets, end);
       child.listEnds[1] = end;
       for (int list = 1; list <= node.depth; list++) {
         end =
-            SetList.copyMatching(
+            SetList.copyRefuting(
                 node.sets,
                 node.listEnds[list - 1],
                 node.listEnds[list],
                 column,
                 1,
+                child.rhs,
                 child.sets,
                 end);
         child.listEnds[list + 1] = end;
