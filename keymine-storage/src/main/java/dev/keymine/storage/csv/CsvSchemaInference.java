@@ -157,6 +157,9 @@ public final class CsvSchemaInference {
   private static int countTitleRows(Path file, CsvSample sample) {
     int headerIndex = findHeaderCandidate(sample);
     if (headerIndex == 0) {
+      if (hasSecondHeader(sample)) {
+        throw createAmbiguousTitleError(file, sample, 1);
+      }
       return 0;
     }
     Row header = sample.rows().get(headerIndex);
@@ -181,9 +184,28 @@ public final class CsvSchemaInference {
       // The parser reports the first row whose field count differs, and names the options.
       return 0;
     }
-    throw InputErrors.createInvalidInput(
+    throw createAmbiguousTitleError(file, sample, headerIndex);
+  }
+
+  /** Returns whether names follow a first row that has gaps, as merged spreadsheet cells leave. */
+  private static boolean hasSecondHeader(CsvSample sample) {
+    if (sample.rows().size() < 2) {
+      return false;
+    }
+    Row first = sample.rows().getFirst();
+    Row second = sample.rows().get(1);
+    return (first.countValues() < first.fields().size() || second.afterBlankLine())
+        && second.countValues() == first.fields().size()
+        && HeaderEvidence.collectEvidence(sample.dropRows(1)).suggestsHeader();
+  }
+
+  private static KeymineException createAmbiguousTitleError(
+      Path file, CsvSample sample, int headerIndex) {
+    Row first = sample.rows().getFirst();
+    Row header = sample.rows().get(headerIndex);
+    return InputErrors.createInvalidInput(
         file,
-        "line %d could be a title or a header with empty names; pass --skip-lines %d if line %d is the header, or else --skip-lines 0"
+        "line %d could be a title or the header; pass --skip-lines %d if line %d is the header, or else --skip-lines 0"
             .formatted(first.lineIndex() + 1, header.lineIndex(), header.lineIndex() + 1));
   }
 }

@@ -61,17 +61,19 @@ class CsvSchemaInferenceTest {
       delimiter = '|',
       textBlock =
           """
-          1,Oslo/2,Bern/ | --no-header
-          2019,2020/5,6/ | --header
-          2027-01-07,x/2027-01-08,y/ | --no-header
-          red,small/red,large/blue,small/ | --no-header
-          a,b;c/d,e;f/ | --delimiter
-          name/Smith, John/Doe, Jane/ | --delimiter
-          Title,,/name,city,land/x,y,z/ | --skip-lines 1
+              1,Oslo/2,Bern/ | --no-header
+              2019,2020/5,6/ | --header
+              2027-01-07,x/2027-01-08,y/ | --no-header
+              red,small/red,large/blue,small/ | --no-header
+              a,b;c/d,e;f/ | --delimiter
+              name/Smith, John/Doe, Jane/ | --delimiter
+              Title,,/name,city,land/x,y,z/ | --skip-lines 1
+              Details,,Values,/id,city,weight,size/1,Oslo,2,3/ | --skip-lines 1
+          Weights, by id//id,weight/1,2/ | --skip-lines 2
           a,b/1,2,3/4,5,6/ | line 2: the row has 3 fields, expected 2
-          a,b/x,y/p,q,r/1,2,3/4,5,6/ | line 3: the row has 3 fields, expected 2
-          a;b/1/2/ | line 2: the row has 1 field, expected 2
-          "a,b/1,2/ | line 1: a quoted field is unclosed
+              a,b/x,y/p,q,r/1,2,3/4,5,6/ | line 3: the row has 3 fields, expected 2
+              a;b/1/2/ | line 2: the row has 1 field, expected 2
+              "a,b/1,2/ | line 1: a quoted field is unclosed
           """)
   void refusesAmbiguousFileAndNamesOption(String text, String expectedMessage) throws IOException {
     Path file = writeFile("table.csv", text);

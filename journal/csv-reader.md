@@ -1,0 +1,60 @@
+# CSV reader
+
+## Problem
+
+The nightly job parses 10 GB on each 4-core node. The CSV libraries that were surveyed read 200 to 500 MB/s, none
+splits one file over threads without an index pass, and most cannot tell `""` from an empty field. The goal was 1 GB/s
+per core, with a sequential part that is several times faster.
+
+## Measurements
+
+One thread on two pinned cores of a shared AMD EPYC VM, cached file, every field's length summed. The host was busy
+(load 12 to 44), and repeats differ by up to 1.6x. Ranges span the warm passes of one process. MB/s:
+
+| Reader | planted, 234 MB | lineitem 0.1, 76 MB |
+|---|---|---|
+| deephaven-csv 0.19.0, cell grabber, no checksum | 333-493 | 281-333 |
+| FastCSV 4.4.1, callback, no checksum | 418-504 | 356-398 |
+| Own reader, first version, with checksum | 534-590 | 598-699 |
+| of which the sequential part (read, checksum, boundary) | 1,208-1,464 | 1,818-2,399 |
+| of which parsing | 958-989 | 891-988 |
+
+Limits of the sequential part, on planted: `FileInputStream` alone 2,480-2,860, `FileChannel` alone 2,850-2,920, and
+XXH3-128 (hash4j) alone 4,750-5,650. Reading and hashing in turn cannot exceed about 2,000 on this machine, so the hope of
+"several GB/s" was wrong: the copies from the page cache are the limit, not the boundary search. `FileChannel` was not
+adopted: the gain is within the noise, and it caches a direct buffer for each thread.
+
+With every field quoted, the first version parsed 570-640 MB/s. Gzip is bound by zlib: the sequential part read 66 MB/s of
+compressed flights-3m.
+
+## Finding the special bytes
+
+| Option, run alternately | Parsing, first pair | Parsing, second pair | All steps, second pair |
+|---|---|---|---|
+| Eight `VarHandle` loads for each 64-byte block, inside the field loop | 935-1,330 | 1,534-1,542 | 900-908 |
+| Copy 8 KiB to a `long[]` and classify it in a separate loop (kept) | 1,061-1,354 | 1,619-1,722 | 903-979 |
+
+The gain is under 10%. The second option was expected to warm up faster too, and did not: the first pass over an 8 MB file
+took 133 and 137 ms, against 154 and 114 ms. The Vector API was not tried, because it prints a warning and disables the
+AOT cache.
+
+## Record boundaries
+
+Counting quotes is wrong when unquoted fields contain them (`5" pipe`), and a forward state machine costs a branch for each
+quote. `RecordBoundary` reads backwards instead. An odd run of quotes that follows an ordinary byte leaves the state "outside
+quotes" whether it closed a field or was literal, so the search stops at the first such run. A file without quotes costs one
+word-wise scan. A property test compares 3,000 arbitrary texts at split sizes of 1 to 15 bytes with one split.
+
+## Errors
+
+Splits do not count lines. After a malformed quote a later split may also start inside a record and report a false cause.
+So any syntax error triggers one sequential parse of the file, which reports the first error with its physical line.
+
+## Dialect
+
+A wrong guess that drops a row changes the result silently, so inference refuses where two readings are plausible. Running 122
+generated variants of two small tables found one silent misread of the layout: a header of two rows, the first with gaps from
+merged cells. It is now refused with `--skip-lines`. Rows of delimiters alone, of totals and of units remain data, because no
+rule separates them from real rows.
+
+Gzip uses Commons Compress, which reports a damaged header of a later member. A test truncates such a member at every byte.
