@@ -56,6 +56,9 @@ final class FollowerTracker {
       id = appender.getFollowerId().toString();
       term = appender.getServer().getInfo().getCurrentTerm();
       incarnationCount = incarnations.getCount(id);
+      // Ratis assumes that a new follower has a snapshot of index 0. If the leader's log starts at
+      // index 1, it would send that entry to an empty follower forever, instead of the snapshot.
+      clearIndexes(appender.getFollower().getNextIndex());
     }
 
     boolean hasRestarted() {
@@ -74,12 +77,16 @@ final class FollowerTracker {
           Math.min(info.getNextIndex(), division.getRaftLog().getLastCommittedIndex() + 1);
       // Ratis computes the commit index under this lock.
       synchronized (division) {
-        // This is the only method that lowers the match index.
-        info.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
-        info.setNextIndex(nextIndex);
+        clearIndexes(nextIndex);
       }
       incarnationCount = currentCount;
       return nextIndex;
+    }
+
+    private void clearIndexes(long nextIndex) {
+      // This sets all three indexes, and is the only method that lowers the match index.
+      appender.getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      appender.getFollower().setNextIndex(nextIndex);
     }
 
     /** Keeps the leader from stepping down while this follower is reachable but slow. */

@@ -10,9 +10,11 @@ import dev.keymine.server.raft.MemberMessages.RaftCall;
 import dev.keymine.server.raft.MemberMessages.RaftReply;
 import dev.keymine.server.raft.MemberMessages.RejoinPhase;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -20,12 +22,15 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
 /**
  * Passes to the local Ratis server those RPCs of other members that the {@link RejoinGuard} allows.
  */
-final class RaftReceiver implements AutoCloseable {
+final class RaftReceiver {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
   private final RaftServer.Division division;
   private final IncarnationLog incarnations;
   private final RejoinGuard guard;
@@ -108,7 +113,7 @@ final class RaftReceiver implements AutoCloseable {
     return reply;
   }
 
-  private AppendEntriesReplyProto appendEntries(
+  private synchronized AppendEntriesReplyProto appendEntries(
       RejoinGuard.Fence fence, AppendEntriesRequestProto request) throws IOException {
     if (!fence.allowsLeader(request.getLeaderTerm())) {
       return RaftReplies.rejectLeader(request, getEffectiveTerm());
@@ -120,12 +125,13 @@ final class RaftReceiver implements AutoCloseable {
     return reply;
   }
 
-  private InstallSnapshotReplyProto installSnapshot(
+  private synchronized InstallSnapshotReplyProto installSnapshot(
       RejoinGuard.Fence fence, InstallSnapshotRequestProto request) throws IOException {
     if (!fence.allowsLeader(request.getLeaderTerm())) {
       throw new IOException(
           "Leader term " + request.getLeaderTerm() + " is below term " + fence.term());
     }
+    truncateConflictingEntries(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
     InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
       DurableFiles.sync(division.getRaftStorage().getStorageDir().getRoot().toPath());
@@ -134,12 +140,27 @@ final class RaftReceiver implements AutoCloseable {
     return reply;
   }
 
+  /**
+   * Ratis keeps a log segment that extends past an installed snapshot even if it conflicts with the
+   * snapshot, and could later replicate its uncommitted entries. It purges a log that ends earlier.
+   */
+  private void truncateConflictingEntries(TermIndex snapshotEnd) throws IOException {
+    TermIndex localEntry = division.getRaftLog().getTermIndex(snapshotEnd.getIndex());
+    if (localEntry != null && !localEntry.equals(snapshotEnd)) {
+      if (division.getInfo().isLeader()) {
+        throw new IOException("Coordinator " + division.getId() + " has not yet stepped down");
+      }
+      division.getRaftLog().truncate(snapshotEnd.getIndex()).join();
+    }
+  }
+
   private long getEffectiveTerm() {
     return guard.getEffectiveTerm(division.getInfo().getCurrentTerm());
   }
 
-  @Override
-  public void close() {
+  /** Refuses further calls, and waits for those that are writing to the directory. */
+  void stop() throws InterruptedException {
     executor.shutdown();
+    var _ = executor.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

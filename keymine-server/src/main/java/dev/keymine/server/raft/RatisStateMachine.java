@@ -27,6 +27,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -171,6 +172,16 @@ final class RatisStateMachine extends BaseStateMachine {
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file, checksum), lastApplied));
     return lastApplied.getIndex();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    if (getLifeCycleState() != LifeCycle.State.RUNNING) {
+      // Ratis purges the log before it loads an installed snapshot. Reporting the previous snapshot
+      // in between would omit entries that this member has acknowledged.
+      storage.loadLatestSnapshot();
+    }
+    return storage.getLatestSnapshot();
   }
 
   @Override

@@ -196,9 +196,8 @@ public final class ReplicatedStore implements AutoCloseable {
   public void close() {
     leadershipThread.interrupt();
     synchronizerThread.interrupt();
-    try {
-      division.getRaftServer().close();
-      receiver.close();
+    try (RaftServer _ = division.getRaftServer()) {
+      receiver.stop();
       synchronizerThread.join();
     } catch (IOException e) {
       throw DurableFiles.classifyFailure(config.directory(), e);

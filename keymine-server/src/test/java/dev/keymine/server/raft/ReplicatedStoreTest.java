@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -132,6 +133,57 @@ class ReplicatedStoreTest {
     }
   }
 
+  /**
+   * A member would otherwise keep these entries below its snapshot, and send them as the leader.
+   */
+  @Test
+  void discardsUncommittedEntriesThatSnapshotOverlaps() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.setSnapshotEntryCount(8);
+      String oldLeaderId = cluster.startAll();
+      cluster.dropCalls(call -> call.involves(oldLeaderId));
+      Futures.mapConcurrently(
+          Collections.nCopies(60, "uncommitted"),
+          60,
+          command -> {
+            assertFailsWith(ErrorCode.UNAVAILABLE, () -> cluster.submit(oldLeaderId, command));
+            return command;
+          });
+      assertThat(readLog(cluster, oldLeaderId)).contains("uncommitted");
+      String newLeaderId = cluster.waitForLeader(cluster.getOtherIds(oldLeaderId));
+      List<String> expectedValues = IntStream.range(0, 10).mapToObj(Integer::toString).toList();
+      expectedValues.forEach(value -> cluster.submit(newLeaderId, value));
+      // A restart discards the request with entries from before the purge, which Ratis retries.
+      cluster.stop(cluster.getOtherIds(oldLeaderId));
+      cluster.deliverAllCalls();
+      cluster.startAll();
+      cluster.waitForValues(expectedValues);
+      assertThat(cluster.getState(oldLeaderId).getLoadedSnapshotCount()).isPositive();
+      cluster.stop(oldLeaderId);
+      assertThat(readLog(cluster, oldLeaderId).contains("uncommitted"))
+          .as("log has uncommitted entries")
+          .isFalse();
+    }
+  }
+
+  @Test
+  void sendsSnapshotWhenOnlyFirstEntryIsPurged() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.setSnapshotEntryCount(8);
+      cluster.startAll();
+      // A new term starts a new log segment, and only whole segments are purged.
+      cluster.stop(cluster.getMemberIds());
+      String leaderId = cluster.startAll();
+      List<String> expectedValues = IntStream.range(0, 10).mapToObj(Integer::toString).toList();
+      expectedValues.forEach(value -> cluster.submit(leaderId, value));
+      cluster.waitForValues(expectedValues);
+      cluster.stop(cluster.getMemberIds());
+      cluster.wipeDisk(leaderId);
+      cluster.startAll();
+      cluster.waitForValues(expectedValues);
+    }
+  }
+
   @Test
   void repairsCorruptLogFromLeader() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 3)) {
@@ -175,5 +227,16 @@ class ReplicatedStoreTest {
     assertFailsWith(
         ErrorCode.INVALID_ARGUMENT, () -> new StoreConfig("a", List.of("a", "b"), root));
     assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> new StoreConfig("a", List.of("b"), root));
+  }
+
+  private static String readLog(TestCluster cluster, String memberId) throws IOException {
+    StringBuilder content = new StringBuilder();
+    try (Stream<Path> paths = Files.walk(cluster.getDirectory(memberId))) {
+      for (Path segment :
+          paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList()) {
+        content.append(Files.readString(segment, StandardCharsets.ISO_8859_1));
+      }
+    }
+    return content.toString();
   }
 }

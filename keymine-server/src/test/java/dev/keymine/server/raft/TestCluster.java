@@ -127,6 +127,10 @@ final class TestCluster implements AutoCloseable {
     return members.get(id).store();
   }
 
+  Optional<ReplicatedStore> findStore(String id) {
+    return Optional.ofNullable(members.get(id)).map(Member::store);
+  }
+
   ListState getState(String id) {
     return members.get(id).state();
   }
