@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
 final class DependencyRanker {
@@ -38,10 +39,17 @@ final class DependencyRanker {
     }
     List<LhsStatistics> statistics = header.lhsStatistics();
     ItemBlock items = findItems(reader.selectItems(ItemFilter.ALL), statistics);
+    long[] exactCounts = new long[header.columnClasses().size()];
+    for (LhsStatistics lhs : statistics) {
+      if (lhs.exact() && lhs.classIndexes().length == 1) {
+        exactCounts[lhs.classIndexes()[0]] = lhs.distinctCount();
+      }
+    }
     List<Group> candidates = new ArrayList<>();
     for (int i = 0; i < statistics.size(); i++) {
       if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
-        candidates.add(new Group(statistics.get(i), Blocks.listBits(items.rhs(), i), new int[0]));
+        int[] rhsClasses = Blocks.listBits(items.rhs(), i);
+        candidates.add(new Group(boundEstimate(statistics.get(i), rhsClasses, exactCounts), rhsClasses, new int[0]));
       }
     }
     candidates.sort(
@@ -71,6 +79,15 @@ final class DependencyRanker {
         .limit(count)
         .sorted(BY_REDUNDANCY.thenComparing(BY_LEVEL))
         .toList();
+  }
+
+  /** An LHS has at least as many distinct values as each column that it contains or determines. */
+  private static LhsStatistics boundEstimate(LhsStatistics lhs, int[] rhsClasses, long[] exactCounts) {
+    long distinctCount =
+        IntStream.concat(Arrays.stream(lhs.classIndexes()), Arrays.stream(rhsClasses))
+            .mapToLong(classIndex -> exactCounts[classIndex])
+            .reduce(lhs.distinctCount(), Math::max);
+    return lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), distinctCount, false);
   }
 
   /** Returns the item of each LHS in {@code statistics}, with an empty RHS where there is none. */

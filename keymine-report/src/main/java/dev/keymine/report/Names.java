@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** Quoting of column and table names, which are arbitrary text. */
 final class Names {
-  private static final String PLAIN_PUNCTUATION = " _-./#%$&+@'?";
+  private static final String PLAIN_PUNCTUATION = " _-./#%$&+@'?():[]";
 
   private Names() {}
 

@@ -3,6 +3,7 @@ package dev.keymine.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.lattice.LhsStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -34,6 +35,15 @@ class SummaryTest {
     TestTable table = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2");
     assertThat(TestResults.format(ResultFormat.SUMMARY, table.profile()))
         .contains("No key exists", "~ marks an estimate", "~1  a, b -> sum");
+  }
+
+  @Test
+  void raisesEstimateToDistinctCountOfDeterminedColumn() {
+    ProfileResult result = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2").profile();
+    result.lhsStatistics().replaceAll(lhs -> lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), 1, false));
+    assertThat(Summary.create(ResultReader.of(result), 0).dependencies())
+        .extracting(Summary.DependencyGroup::distinctCount)
+        .containsExactly(3L, 3L, 3L);
   }
 
   @Test
