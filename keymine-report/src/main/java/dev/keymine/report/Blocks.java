@@ -73,6 +73,14 @@ final class Blocks {
     return lhsClasses;
   }
 
+  static boolean hasDependency(ItemBlock block, int itemIndex) {
+    return countBits(block.rhs(), itemIndex) > (isKey(block, itemIndex) ? 1 : 0);
+  }
+
+  static void setBit(long[] set, int bit) {
+    set[bit >> 6] |= 1L << bit;
+  }
+
   static boolean hasBit(long[] set, int bit) {
     return (set[bit >> 6] & 1L << bit) != 0;
   }

@@ -49,7 +49,9 @@ final class DependencyRanker {
     for (int i = 0; i < statistics.size(); i++) {
       if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
         int[] rhsClasses = Blocks.listBits(items.rhs(), i);
-        candidates.add(new Group(boundEstimate(statistics.get(i), rhsClasses, exactCounts), rhsClasses, new int[0]));
+        candidates.add(
+            new Group(
+                boundEstimate(statistics.get(i), rhsClasses, exactCounts), rhsClasses, new int[0]));
       }
     }
     candidates.sort(
@@ -82,7 +84,8 @@ final class DependencyRanker {
   }
 
   /** An LHS has at least as many distinct values as each column that it contains or determines. */
-  private static LhsStatistics boundEstimate(LhsStatistics lhs, int[] rhsClasses, long[] exactCounts) {
+  private static LhsStatistics boundEstimate(
+      LhsStatistics lhs, int[] rhsClasses, long[] exactCounts) {
     long distinctCount =
         IntStream.concat(Arrays.stream(lhs.classIndexes()), Arrays.stream(rhsClasses))
             .mapToLong(classIndex -> exactCounts[classIndex])

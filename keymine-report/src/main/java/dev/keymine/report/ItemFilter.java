@@ -43,8 +43,4 @@ public record ItemFilter(
         && lhsColumns.isEmpty()
         && rhsColumn == null;
   }
-
-  ItemFilter withKind(ItemKind newKind) {
-    return new ItemFilter(newKind, minLevel, maxLevel, columns, lhsColumns, rhsColumn);
-  }
 }

@@ -4,7 +4,6 @@ import dev.keymine.lattice.ItemBlock;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -30,8 +29,7 @@ final class ItemLister {
     this.output = output;
     tokens = new LineTokens(trie, syntax);
     // The bit sets exist twice while blocks are concatenated.
-    maxLoadedItems =
-        budgetBytes / (4L * Long.BYTES * trie.items.getWordCount() + ENTRY_BYTES_PER_ITEM);
+    maxLoadedItems = budgetBytes / (4L * Long.BYTES * trie.wordCount + ENTRY_BYTES_PER_ITEM);
   }
 
   /** Writes the dependencies and then the keys that {@code filter} accepts. */
@@ -42,19 +40,16 @@ final class ItemLister {
       long budgetBytes,
       OutputStream stream)
       throws IOException {
-    List<PrefixTrie> tries = new ArrayList<>();
-    for (ItemKind kind : List.of(ItemKind.FD, ItemKind.KEY)) {
-      if (filter.kind() == null || filter.kind() == kind) {
-        tries.add(new PrefixTrie(reader.selectItems(filter.withKind(kind)), kind));
-      }
-    }
+    ItemSet items = reader.selectItems(filter);
     stream.write(syntax.formatHeader().getBytes(StandardCharsets.UTF_8));
     try (OrderedOutput output = new OrderedOutput(stream)) {
-      for (PrefixTrie trie : tries) {
+      for (ItemKind kind :
+          filter.kind() == null ? List.of(ItemKind.FD, ItemKind.KEY) : List.of(filter.kind())) {
+        PrefixTrie trie = new PrefixTrie(items, kind);
         ItemLister lister = new ItemLister(trie, syntax, output, budgetBytes);
-        if (reader.getBlocks().getItemCount() <= lister.maxLoadedItems) {
+        if (items.blocks().getItemCount() <= lister.maxLoadedItems) {
           lister.listLoadedItems(
-              trie.items.mapBlocks(block -> block), new int[0], 0, trie.getRankCount());
+              trie.mapBlocks(block -> block), new int[0], 0, trie.getRankCount());
         } else {
           lister.listInPasses(new int[0]);
         }
@@ -65,7 +60,7 @@ final class ItemLister {
 
   private void listInPasses(int[] prefix) throws IOException {
     long[] entryCounts = new long[trie.getRankCount()];
-    for (int[] blockCounts : trie.items.mapBlocks(block -> countEntriesByRank(block, prefix))) {
+    for (int[] blockCounts : trie.mapBlocks(block -> countEntriesByRank(block, prefix))) {
       Arrays.setAll(entryCounts, rank -> entryCounts[rank] + blockCounts[rank]);
     }
     for (int fromRank = 0; fromRank < entryCounts.length; ) {
@@ -104,7 +99,7 @@ final class ItemLister {
   }
 
   private List<ItemBlock> loadItems(int[] prefix, int fromRank, int toRank) {
-    return trie.items.mapBlocks(block -> {
+    return trie.mapBlocks(block -> {
       TrieCursor cursor = new TrieCursor(trie, block, prefix);
       return Blocks.select(
           block,
@@ -119,7 +114,7 @@ final class ItemLister {
 
   private void listLoadedItems(List<ItemBlock> blocks, int[] prefix, int fromRank, int toRank)
       throws IOException {
-    ItemBlock block = Blocks.concatenate(trie.items.getWordCount(), blocks);
+    ItemBlock block = Blocks.concatenate(trie.wordCount, blocks);
     TrieCursor cursor = new TrieCursor(trie, block, prefix);
     cursor.pushImplicitItems();
     cursor.retainRanks(0, fromRank, toRank);

@@ -9,32 +9,27 @@ final class LineTokens {
   final byte[][] nextLhsByColumn;
   final byte[][] lhsEndByLevel;
   final byte[][] rhsByRank;
-
-  /** For each class, the bit set of the ranks of its columns. */
-  final long[][] ranksByClass;
+  final int maxRhsLength;
 
   LineTokens(PrefixTrie trie, LineSyntax syntax) {
-    int columnCount = trie.items.getColumnCount();
+    int columnCount = trie.columnCount;
     start = encode(syntax.formatStart(trie.kind));
     firstLhsByColumn = new byte[columnCount][];
     nextLhsByColumn = new byte[columnCount][];
     rhsByRank = new byte[trie.getRankCount()][];
+    rhsByRank[PrefixTrie.KEY_RANK] = new byte[0];
+    int maxLength = 0;
     for (int column = 0; column < columnCount; column++) {
       firstLhsByColumn[column] = encode(syntax.formatLhsColumn(column, true));
       nextLhsByColumn[column] = encode(syntax.formatLhsColumn(column, false));
       rhsByRank[trie.ranksByColumn[column]] = encode(syntax.formatRhsColumn(column));
+      maxLength = Math.max(maxLength, rhsByRank[trie.ranksByColumn[column]].length);
     }
     lhsEndByLevel = new byte[columnCount + 1][];
     for (int level = 0; level <= columnCount; level++) {
       lhsEndByLevel[level] = encode(syntax.formatLhsEnd(trie.kind, level));
     }
-    ranksByClass = new long[trie.classes.length][Blocks.getWordCount(trie.getRankCount())];
-    for (int classIndex = 0; classIndex < trie.classes.length; classIndex++) {
-      for (int column : trie.classes[classIndex]) {
-        int rank = trie.ranksByColumn[column];
-        ranksByClass[classIndex][rank >> 6] |= 1L << rank;
-      }
-    }
+    maxRhsLength = maxLength;
   }
 
   private static byte[] encode(String text) {

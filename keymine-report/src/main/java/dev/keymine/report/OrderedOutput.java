@@ -41,16 +41,14 @@ final class OrderedOutput implements AutoCloseable {
   /** The output of one task. */
   final class Segment {
     private final BlockingQueue<Chunk> chunks = new LinkedBlockingQueue<>(MAX_CHUNKS_PER_SEGMENT);
-    private byte[] buffer = {};
-    private int length;
+    byte[] buffer = {};
+    int length;
 
-    void writeLine(byte[] start, int startLength, byte[] end) {
-      if (length + startLength + end.length > buffer.length) {
-        replaceBuffer(startLength + end.length);
+    /** Ensures that {@code count} bytes can be appended to {@link #buffer} at {@link #length}. */
+    void reserveBytes(int count) {
+      if (count > buffer.length - length) {
+        replaceBuffer(count);
       }
-      System.arraycopy(start, 0, buffer, length, startLength);
-      System.arraycopy(end, 0, buffer, length + startLength, end.length);
-      length += startLength + end.length;
     }
 
     private void replaceBuffer(int minCapacity) {

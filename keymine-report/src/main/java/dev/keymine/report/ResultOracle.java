@@ -78,7 +78,7 @@ final class ResultOracle {
         int classIndex = lhsClasses[i];
         hasUncheckedColumn |= classIndex == UNCHECKED;
         if (classIndex >= 0 && !Blocks.hasBit(lhs, classIndex)) {
-          lhs[classIndex / Long.SIZE] |= 1L << classIndex;
+          Blocks.setBit(lhs, classIndex);
           classCount++;
         }
       }

@@ -18,7 +18,10 @@ final class TrieCursor {
 
   private final PrefixTrie trie;
   private final long[][] lhs;
-  private final long[] usedClasses;
+
+  /** The columns of the classes of the prefix. */
+  private final long[] usedColumns;
+
   private final int[] rankOffsets;
 
   final int[] prefix;
@@ -26,10 +29,11 @@ final class TrieCursor {
   long[] entries = new long[256];
   int entryCount;
 
+  /** Takes a {@code block} in the form of {@link PrefixTrie#mapBlocks}. */
   TrieCursor(PrefixTrie trie, ItemBlock block, int[] initialPrefix) {
     this.trie = trie;
     lhs = block.lhs();
-    usedClasses = new long[block.wordCount()];
+    usedColumns = new long[trie.wordCount];
     rankOffsets = new int[trie.getRankCount()];
     prefix = new int[trie.getRankCount()];
     for (int column : initialPrefix) {
@@ -43,13 +47,18 @@ final class TrieCursor {
 
   void enterChild(int column) {
     prefix[depth++] = column;
-    int classIndex = trie.classIndexes[column];
-    usedClasses[classIndex >> 6] |= 1L << classIndex;
+    toggleClass(column);
   }
 
   void leaveChild() {
-    int classIndex = trie.classIndexes[prefix[--depth]];
-    usedClasses[classIndex >> 6] &= ~(1L << classIndex);
+    toggleClass(prefix[--depth]);
+  }
+
+  private void toggleClass(int column) {
+    long[] columns = trie.classesByColumn[column];
+    for (int word = 0; word < columns.length; word++) {
+      usedColumns[word] ^= columns[word];
+    }
   }
 
   int[] copyPrefix() {
@@ -85,8 +94,19 @@ final class TrieCursor {
    * Pushes the unsorted entries of this node for an item, if it has an expansion below the node.
    */
   void pushItemIfBelow(int itemIndex) {
+    int minColumn = getMinColumn();
     for (int word = 0; word < lhs.length; word++) {
-      if ((usedClasses[word] & ~lhs[word][itemIndex]) != 0) {
+      long columns = lhs[word][itemIndex];
+      long unusedClasses = columns & ~usedColumns[word] & trie.lastColumns[word];
+      boolean skipsClass =
+          unusedClasses != 0
+              && word * Long.SIZE + Long.numberOfTrailingZeros(unusedClasses) < minColumn;
+      if (skipsClass) {
+        return;
+      }
+    }
+    for (int i = 0; i < depth; i++) {
+      if (!Blocks.hasBit(lhs, itemIndex, prefix[i])) {
         return;
       }
     }
@@ -94,11 +114,11 @@ final class TrieCursor {
   }
 
   void pushImplicitItems() {
-    if (depth <= 1 && trie.getImplicitRhs(prefix, depth).length > 0) {
+    if (trie.getImplicitRhs(prefix, depth).length > 0) {
       pushEntry(trie.getTerminalRank(depth), IMPLICIT_ITEM);
     }
-    for (int column = 0; depth == 0 && column < trie.ranksByColumn.length; column++) {
-      if (trie.items.equivalentColumns()[column].length > 0) {
+    for (int column = 0; depth == 0 && column < trie.columnCount; column++) {
+      if (trie.getEquivalentColumns(column).length > 0) {
         pushEntry(trie.ranksByColumn[column], IMPLICIT_ITEM);
       }
     }
@@ -152,26 +172,25 @@ final class TrieCursor {
   }
 
   private void pushItem(int itemIndex) {
-    // Columns ascend, so the next one must leave a later column in every other unused class.
-    int maxColumn = Integer.MAX_VALUE;
-    for (int word = 0; word < lhs.length; word++) {
-      for (long bits = lhs[word][itemIndex] & ~usedClasses[word]; bits != 0; bits &= bits - 1) {
-        int classIndex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        maxColumn = Math.min(maxColumn, trie.lastColumns[classIndex]);
+    int minColumn = getMinColumn();
+    long mask = -1L << minColumn;
+    for (int word = minColumn >> 6; word < lhs.length; word++, mask = -1L) {
+      long columns = lhs[word][itemIndex] & ~usedColumns[word] & mask;
+      // Columns ascend, so the next one cannot lie beyond the last column of any unused class.
+      long lastColumns = columns & trie.lastColumns[word];
+      for (columns &= lastColumns ^ (lastColumns - 1); columns != 0; columns &= columns - 1) {
+        pushEntry(
+            trie.ranksByColumn[word * Long.SIZE + Long.numberOfTrailingZeros(columns)], itemIndex);
+      }
+      if (lastColumns != 0) {
+        return;
       }
     }
-    if (maxColumn == Integer.MAX_VALUE) {
-      pushEntry(trie.getTerminalRank(depth), itemIndex);
-      return;
-    }
-    int minColumn = depth == 0 ? 0 : prefix[depth - 1] + 1;
-    for (int column = minColumn; column <= maxColumn; column++) {
-      int classIndex = trie.classIndexes[column];
-      int word = classIndex >> 6;
-      if ((lhs[word][itemIndex] & ~usedClasses[word] & 1L << classIndex) != 0) {
-        pushEntry(trie.ranksByColumn[column], itemIndex);
-      }
-    }
+    pushEntry(trie.getTerminalRank(depth), itemIndex);
+  }
+
+  private int getMinColumn() {
+    return depth == 0 ? 0 : prefix[depth - 1] + 1;
   }
 
   private void pushEntry(int rank, int itemIndex) {

@@ -2,8 +2,8 @@ package dev.keymine.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.lattice.ProfileResult;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -39,8 +39,11 @@ class SummaryTest {
 
   @Test
   void raisesEstimateToDistinctCountOfDeterminedColumn() {
-    ProfileResult result = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2").profile();
-    result.lhsStatistics().replaceAll(lhs -> lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), 1, false));
+    ProfileResult result =
+        TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2").profile();
+    result
+        .lhsStatistics()
+        .replaceAll(lhs -> lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), 1, false));
     assertThat(Summary.create(ResultReader.of(result), 0).dependencies())
         .extracting(Summary.DependencyGroup::distinctCount)
         .containsExactly(3L, 3L, 3L);
