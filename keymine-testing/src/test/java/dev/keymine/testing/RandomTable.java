@@ -1,7 +1,7 @@
 package dev.keymine.testing;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,8 +127,7 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
   public List<Path> writeShards(Path directory, int shardCount, SplittableRandom random)
       throws IOException {
     List<String> header = listColumns().stream().map(column -> "c" + column).toList();
-    List<StringBuilder> texts =
-        Stream.generate(() -> new StringBuilder(formatRow(header))).limit(shardCount).toList();
+    ShardTexts shards = new ShardTexts(header, shardCount);
     int partitioning = random.nextInt(4);
     int shardingColumn = random.nextInt(columnCount);
     for (int i = 0; i < rows.size(); i++) {
@@ -139,13 +138,9 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
             case 2 -> i * shardCount / rows.size();
             default -> Math.floorMod(Objects.hashCode(rows.get(i).get(shardingColumn)), shardCount);
           };
-      texts.get(shard).append(formatRow(rows.get(i)));
+      shards.addRow(shard, rows.get(i));
     }
-    List<Path> files = new ArrayList<>();
-    for (StringBuilder text : texts) {
-      files.add(Files.writeString(directory.resolve("shard-" + files.size() + ".csv"), text));
-    }
-    return files;
+    return shards.writeFiles(directory, StandardCharsets.UTF_8);
   }
 
   private static int[] createIds(SplittableRandom random, int rowCount, List<int[]> earlier) {
@@ -190,16 +185,5 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     return IntStream.range(0, rowCount)
         .mapToObj(row -> columns.stream().map(column -> column.get(row)).toList())
         .collect(Collectors.toList());
-  }
-
-  private static String formatRow(List<String> values) {
-    return values.stream().map(RandomTable::formatField).collect(Collectors.joining(",", "", "\n"));
-  }
-
-  private static String formatField(String value) {
-    if (value == null) {
-      return "";
-    }
-    return value.matches("[^,\"\n]+") ? value : '"' + value.replace("\"", "\"\"") + '"';
   }
 }

@@ -2,13 +2,16 @@ package dev.keymine.testing;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.keymine.testing.reference.ReferenceCsv;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** The public tables with known results in {@code ../shared/datasets}, beside the checkout. */
 public final class SharedDatasets {
@@ -21,6 +24,18 @@ public final class SharedDatasets {
       String name, int rowCount, int columnCount, long dependencyCount, String sha256) {
     public Path getFile() {
       return DIRECTORY.resolve(name + ".csv.gz");
+    }
+
+    /** Deals the rows to CSV shards in {@code directory} at random, seeded by the name. */
+    public List<Path> splitAtRandom(Path directory, int shardCount) throws IOException {
+      SplittableRandom random = new SplittableRandom(name.hashCode());
+      try (ReferenceCsv csv = new ReferenceCsv(getFile())) {
+        ShardTexts shards = new ShardTexts(csv.getHeader(), shardCount);
+        for (var row = csv.readRow(); row != null; row = csv.readRow()) {
+          shards.addRow(random.nextInt(shardCount), row);
+        }
+        return shards.writeFiles(directory, StandardCharsets.ISO_8859_1);
+      }
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.keymine.cli.generate;
 
-import dev.keymine.cli.generate.GeneratedColumn.Type;
+import dev.keymine.cli.generate.GeneratedColumn.ValueType;
 import io.trino.tpch.Customer;
 import io.trino.tpch.CustomerColumn;
 import io.trino.tpch.LineItemColumn;
@@ -121,12 +121,12 @@ final class TpchTable implements GeneratedTable {
   @SuppressWarnings("unchecked") // The entity at entityIndex has the type that the columns read.
   private void addFields(int entityIndex, String prefix, TpchColumn<?>[] columns) {
     for (TpchColumn<?> column : columns) {
-      Type type =
+      ValueType type =
           switch (column.getType().getBase()) {
-            case IDENTIFIER, INTEGER -> Type.INTEGER;
-            case DOUBLE -> Type.DECIMAL;
-            case DATE -> Type.DATE;
-            case VARCHAR -> Type.TEXT;
+            case IDENTIFIER, INTEGER -> ValueType.INTEGER;
+            case DOUBLE -> ValueType.DECIMAL;
+            case DATE -> ValueType.DATE;
+            case VARCHAR -> ValueType.TEXT;
           };
       GeneratedColumn generated = new GeneratedColumn(prefix + column.getColumnName(), type);
       fields.add(new Field(generated, entityIndex, (TpchColumn<TpchEntity>) column));

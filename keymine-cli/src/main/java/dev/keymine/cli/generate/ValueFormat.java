@@ -1,6 +1,6 @@
 package dev.keymine.cli.generate;
 
-import dev.keymine.cli.generate.GeneratedColumn.Type;
+import dev.keymine.cli.generate.GeneratedColumn.ValueType;
 import java.time.LocalDate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstValue the number that id 0 stands for, unless the type is text
  * @param text null unless the type is text
  */
-record ValueFormat(Type type, long firstValue, @Nullable Text text) {
+record ValueFormat(ValueType type, long firstValue, @Nullable Text text) {
   private static final long FIRST_EPOCH_DAY = LocalDate.of(2023, 1, 1).toEpochDay();
   private static final String BASE32_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
@@ -26,19 +26,19 @@ record ValueFormat(Type type, long firstValue, @Nullable Text text) {
   private record Label(WordList words) implements Text {}
 
   static ValueFormat integer(long firstValue) {
-    return new ValueFormat(Type.INTEGER, firstValue, null);
+    return new ValueFormat(ValueType.INTEGER, firstValue, null);
   }
 
   static ValueFormat decimal(long firstHundredths) {
-    return new ValueFormat(Type.DECIMAL, firstHundredths, null);
+    return new ValueFormat(ValueType.DECIMAL, firstHundredths, null);
   }
 
   static ValueFormat date() {
-    return new ValueFormat(Type.DATE, FIRST_EPOCH_DAY, null);
+    return new ValueFormat(ValueType.DATE, FIRST_EPOCH_DAY, null);
   }
 
   static ValueFormat timestamp() {
-    return new ValueFormat(Type.TIMESTAMP, FIRST_EPOCH_DAY * 86_400, null);
+    return new ValueFormat(ValueType.TIMESTAMP, FIRST_EPOCH_DAY * 86_400, null);
   }
 
   /** A prefix and at least {@code digitCount} digits. */
@@ -57,7 +57,7 @@ record ValueFormat(Type type, long firstValue, @Nullable Text text) {
   }
 
   static ValueFormat text(Text text) {
-    return new ValueFormat(Type.TEXT, 0, text);
+    return new ValueFormat(ValueType.TEXT, 0, text);
   }
 
   // Switches instead of polymorphism: a virtual call per value dominated the generator's time.
