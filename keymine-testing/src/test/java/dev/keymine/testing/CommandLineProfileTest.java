@@ -80,9 +80,7 @@ class CommandLineProfileTest {
     ProfileRun run = profileOnWorkers(shards, 16, directory);
     assertThat(run.resultFile())
         .hasSameTextualContentAs(directory.resolve(GenerateCommand.EXPECTED_FILE_NAME));
-    assertThat(run.listReceivedBytes())
-        .filteredOn(bytes -> bytes > 0)
-        .hasSize(16);
+    assertThat(run.listReceivedBytes()).filteredOn(bytes -> bytes > 0).hasSize(16);
   }
 
   @Test
@@ -133,9 +131,7 @@ class CommandLineProfileTest {
 
   private static void assertExpectedResult(ProfileRun run, Dataset dataset) throws Exception {
     assertThat(run.status().get("state")).as(dataset.name()).isEqualTo("complete");
-    assertThat(run.getCount("row_count"))
-        .as(dataset.name())
-        .isEqualTo(dataset.rowCount());
+    assertThat(run.getCount("row_count")).as(dataset.name()).isEqualTo(dataset.rowCount());
     assertThat(SharedDatasets.computeSha256(Files.readAllBytes(run.resultFile())))
         .as("%s with %s", dataset, run.countItems())
         .isEqualTo(dataset.sha256());

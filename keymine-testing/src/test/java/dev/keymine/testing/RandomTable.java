@@ -1,5 +1,8 @@
 package dev.keymine.testing;
 
+import java.util.Collection;
+import java.util.function.Function;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -119,14 +122,32 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     return new RandomTable(columnCount, rows);
   }
 
+  public static String getColumnName(int column) {
+    return "c" + column;
+  }
+
+  /** Returns the groups of {@code rows} that are equal on {@code columns}. */
+  public static Collection<List<List<String>>> groupRows(List<List<String>> rows, List<Integer> columns, boolean nullsDistinct) {
+    Function<List<String>, Object> toKey = row -> {
+      List<String> key = columns.stream().map(row::get).toList();
+      return nullsDistinct && key.contains(null) ? new Object() : key;
+    };
+    return rows.stream().collect(Collectors.groupingBy(toKey)).values();
+  }
+
+  @Override
+  public String toString() {
+    return "%d rows, %d columns%s".formatted(rows.size(), columnCount, rows.size() * columnCount <= 300 ? ": " + rows : " (too large to print)");
+  }
+
   public List<Integer> listColumns() {
     return IntStream.range(0, columnCount).boxed().toList();
   }
 
-  /** Writes the rows to CSV shards, of which some may be empty. Column i is named {@code ci}. */
+  /** Writes the rows to CSV shards, of which some may be empty. */
   public List<Path> writeShards(Path directory, int shardCount, SplittableRandom random)
       throws IOException {
-    List<String> header = listColumns().stream().map(column -> "c" + column).toList();
+    List<String> header = listColumns().stream().map(RandomTable::getColumnName).toList();
     ShardTexts shards = new ShardTexts(header, shardCount);
     int partitioning = random.nextInt(4);
     int shardingColumn = random.nextInt(columnCount);

@@ -1,17 +1,16 @@
 package dev.keymine.testing.benchmark;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.nio.file.Files;
+import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import com.fasterxml.jackson.jr.ob.JSON;
-import java.util.LongSummaryStatistics;
 
 /**
  * The output of one {@code keymine profile} process.
@@ -41,14 +40,19 @@ public record ProfileRun(Path resultFile, Map<String, Object> status, Duration w
 
   public Counts countItems() throws IOException {
     try (Stream<String> lines = Files.lines(resultFile)) {
-      Map<Boolean, Long> counts = lines.collect(Collectors.partitioningBy(line -> line.startsWith("UCC"), Collectors.counting()));
+      Map<Boolean, Long> counts =
+          lines.collect(
+              Collectors.partitioningBy(line -> line.startsWith("UCC"), Collectors.counting()));
       return new Counts(counts.getOrDefault(true, 0L), counts.getOrDefault(false, 0L));
     }
   }
 
   /** Returns a table of the phases, and the totals. */
   String formatReport() {
-    StringBuilder report = new StringBuilder("%-16s %9s %9s %9s %12s%n".formatted("phase", "time s", "CPU s", "peak MB", "shuffled MB"));
+    StringBuilder report =
+        new StringBuilder(
+            "%-16s %9s %9s %9s %12s%n"
+                .formatted("phase", "time s", "CPU s", "peak MB", "shuffled MB"));
     double cpuSeconds = 0;
     long peakBytes = 0;
     for (Object phase : (List<?>) getField(getStatistics(), "phases")) {
@@ -59,7 +63,8 @@ public record ProfileRun(Path resultFile, Map<String, Object> status, Duration w
       peakBytes = Math.max(peakBytes, phasePeakBytes);
     }
     report.append(formatLine("job", getStatistics(), cpuSeconds, peakBytes));
-    LongSummaryStatistics received = listReceivedBytes().stream().mapToLong(Long::longValue).summaryStatistics();
+    LongSummaryStatistics received =
+        listReceivedBytes().stream().mapToLong(Long::longValue).summaryStatistics();
     return report
         + "%-16s %9.2f%n".formatted("whole process", wallTime.toMillis() / 1e3)
         + "%d shuffles; %.1f core-microseconds a row; the busiest worker received %.2fx the mean%n"
@@ -71,7 +76,12 @@ public record ProfileRun(Path resultFile, Map<String, Object> status, Duration w
 
   private static String formatLine(Object name, Object cost, double cpuSeconds, long peakBytes) {
     return "%-16s %9.2f %9.2f %9d %12.1f%n"
-        .formatted(name, getNumber(cost, "elapsed_seconds").doubleValue(), cpuSeconds, peakBytes / 1_000_000, getNumber(cost, "shuffled_bytes").doubleValue() / 1e6);
+        .formatted(
+            name,
+            getNumber(cost, "elapsed_seconds").doubleValue(),
+            cpuSeconds,
+            peakBytes / 1_000_000,
+            getNumber(cost, "shuffled_bytes").doubleValue() / 1e6);
   }
 
   private Object getStatistics() {
@@ -83,6 +93,7 @@ public record ProfileRun(Path resultFile, Map<String, Object> status, Duration w
   }
 
   private static Object getField(Object object, String name) {
-    return Objects.requireNonNull(((Map<?, ?>) object).get(name), "The status has no field " + name);
+    return Objects.requireNonNull(
+        ((Map<?, ?>) object).get(name), "The status has no field " + name);
   }
 }

@@ -1,0 +1,186 @@
+package dev.keymine.testing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import dev.keymine.storage.InputOptions;
+import java.util.stream.IntStream;
+import dev.keymine.testing.reference.Item;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.lattice.LhsStatistics;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.testing.reference.ReferenceProfiler;
+import java.util.Set;
+import dev.keymine.storage.Snapshot;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.search.SearchConfig.ShuffleMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares the engine with the reference on seeded random tables, partitionings and thresholds. */
+class EnginePropertyTest {
+  private static final int ALL_LEVELS = -1;
+
+  @TempDir Path root;
+
+  /** The number of jobs in which each of the engine's counters was positive. */
+  private final Map<String, Integer> jobCountsByCounter = new ConcurrentHashMap<>();
+
+  @ParameterizedTest
+  @CsvSource({
+    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds",
+    "NARROW, narrow_checks suspect_checks later_waves split_batches",
+    "CHEAPEST, wide_shuffles narrow_checks"
+  })
+  void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {
+    SeedRunner.checkSeeds(1000, root, (seedRandom, directory) -> {
+      SplittableRandom random = new SplittableRandom(seedRandom.nextLong() + mode.ordinal());
+      RandomTable table = RandomTable.createNarrow(random, 200);
+      checkJobs(table, EngineScenario.draw(random, mode, 1), List.of(drawJob(table, random)), random, directory);
+    });
+    if (SeedRunner.usesDefaultSeeds()) {
+      for (String counter : expectedCounters.split(" ")) {
+        assertThat(jobCountsByCounter.getOrDefault(counter, 0)).as("%s of %s", counter, jobCountsByCounter).isGreaterThanOrEqualTo(20);
+      }
+    }
+  }
+
+  @Test
+  void matchesReferenceOnThousandsOfRows() {
+    SeedRunner.checkSeeds(60, root, (random, directory) -> {
+      RandomTable table = RandomTable.create(random, random.nextInt(6, 14), random.nextInt(1000, 5000));
+      checkJobs(table, EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 32), List.of(drawJob(table, random)), random, directory);
+    });
+  }
+
+  @Test
+  void matchesReferenceOnMoreThanSixtyFourColumns() {
+    Set<Integer> wordCounts = ConcurrentHashMap.newKeySet();
+    SeedRunner.checkSeeds(60, root, (random, directory) -> {
+      RandomTable table = RandomTable.createWide(random);
+      Job job = new Job(table.listColumns(), EngineScenario.pick(random, ALL_LEVELS, ALL_LEVELS, 2), false, random.nextBoolean());
+      for (JobOutcome outcome : checkJobs(table, drawScenario(random), List.of(job), random, directory)) {
+        wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
+      }
+    });
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(wordCounts).as("words in a set of column classes").contains(1, 2);
+    }
+  }
+
+  @Test
+  void returnsExactlyTheLevelsOfEveryMaxLhs() {
+    SeedRunner.checkSeeds(150, root, (random, directory) -> {
+      RandomTable table = RandomTable.createNarrow(random, 100);
+      // The jobs share one snapshot, so they also check the reuse of its encoding.
+      List<Job> jobs =
+          IntStream.rangeClosed(0, table.columnCount() + 1)
+              .mapToObj(maxLhs -> new Job(table.listColumns(), maxLhs, random.nextInt(5) == 0, random.nextBoolean()))
+              .toList();
+      checkJobs(table, drawScenario(random), jobs, random, directory);
+    });
+  }
+
+  /** Each table makes one plausible shortcut of the search give the wrong item beside it. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "deciding supersets from a narrow shuffle's pairs | 110 021 111 121 021 | FD 0,2->1",
+        "treating a column that was not sent as equal | 000 011 101 110 | FD 0->1",
+        "treating a column that was not sent as different | 000 010 101 111 221 | FD 1->2",
+        "losing the duplicate of a merged row | 00 00 11 | UCC 0",
+        "merging rows that share the code of values that occur once | 11 22 20 11 | FD 0->1",
+        "leaving a wave after one batch of candidates | 00000 00011 00101 01001 10001 11110 01111 00000 | UCC 0,1,2,3"
+      })
+  void avoidsKnownMistake(String mistake, String rows, String wrongItem) {
+    RandomTable table = RandomTable.parse(rows.split(" "));
+    Job job = new Job(table.listColumns(), ALL_LEVELS, false, false);
+    assertThat(job.listExpectedItems(table)).as(mistake).doesNotContain(wrongItem);
+    SeedRunner.checkSeeds(100, root, (random, directory) -> checkJobs(table, drawScenario(random), List.of(job), random, directory));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsThePlantedResultWithAnEightBitHash(ShuffleMode mode) throws IOException {
+    List<Path> files = GeneratedTables.generateTable(root.resolve("table"), "planted --rows 25000 --shards 7 --seed " + mode.ordinal());
+    EngineScenario scenario = new EngineScenario(4, 7, 4, 8, false, EngineScenario.createMediumConfig(mode));
+    try (LocalEngine engine = scenario.startEngine(root)) {
+      Snapshot snapshot = engine.createSnapshot("planted", files.stream().map(Path::toString).toList(), InputOptions.DEFAULT);
+      Job job = new Job(List.of(), ALL_LEVELS, false, false);
+      JobOutcome outcome = engine.runJob(snapshot, job.toOptions(scenario), _ -> {}, scenario.search());
+      assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(GeneratedTables.readExpectedResult(root.resolve("table")));
+    }
+  }
+
+  private record Job(List<Integer> columns, int maxLhs, boolean keysOnly, boolean nullsDistinct) {
+    JobOptions toOptions(EngineScenario scenario) {
+      List<String> names = columns.stream().map(RandomTable::getColumnName).toList();
+      return new JobOptions(maxLhs, 0, names, List.of(), keysOnly, nullsDistinct, JobOptions.Priority.NORMAL, scenario.reducerCount());
+    }
+
+    int getCheckedLevel() {
+      return maxLhs == ALL_LEVELS ? columns.size() : Math.min(maxLhs, columns.size());
+    }
+
+    List<String> listExpectedItems(RandomTable table) {
+      return ReferenceProfiler.profile(table.rows(), columns, nullsDistinct).stream()
+          .filter(item -> item.lhs().size() <= getCheckedLevel() && (item.isKey() || !keysOnly))
+          .map(Item::toString)
+          .toList();
+    }
+  }
+
+  private static EngineScenario drawScenario(SplittableRandom random) {
+    return EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 1);
+  }
+
+  private static Job drawJob(RandomTable table, SplittableRandom random) {
+    List<Integer> subset = table.listColumns().stream().filter(_ -> random.nextInt(3) > 0).toList();
+    return new Job(
+        subset.isEmpty() || random.nextInt(6) > 0 ? table.listColumns() : subset,
+        random.nextInt(6) > 0 ? ALL_LEVELS : random.nextInt(5),
+        random.nextInt(6) == 0,
+        random.nextInt(3) == 0);
+  }
+
+  private List<JobOutcome> checkJobs(RandomTable table, EngineScenario scenario, List<Job> jobs, SplittableRandom random, Path directory) throws IOException {
+    List<JobOutcome> outcomes = new ArrayList<>();
+    try (LocalEngine engine = scenario.startEngine(directory)) {
+      Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
+      for (Job job : jobs) {
+        JobOutcome outcome = engine.runJob(snapshot, job.toOptions(scenario), _ -> {}, scenario.search());
+        checkOutcome(outcome, table, job, "%s%n%s%n%s".formatted(job, scenario, table));
+        outcome.statistics().counters().forEach((name, count) -> jobCountsByCounter.merge(name, Long.signum(count), Integer::sum));
+        outcomes.add(outcome);
+      }
+    }
+    return outcomes;
+  }
+
+  private static void checkOutcome(JobOutcome outcome, RandomTable table, Job job, String description) throws IOException {
+    ProfileResult result = outcome.result();
+    assertThat(outcome.partialReason()).as(description).isEqualTo(job.getCheckedLevel() < job.columns().size() ? "max_lhs" : null);
+    assertThat(result.checkedLevel()).as(description).isEqualTo(job.getCheckedLevel());
+    assertThat(result.rowCount()).as(description).isEqualTo(table.rows().size());
+    assertThat(EngineScenario.listItems(result)).as(description).containsExactlyElementsOf(job.listExpectedItems(table));
+    assertThat(outcome.statistics().counters().getOrDefault("retries", 0L)).as("retries without a fault: " + description).isZero();
+    for (LhsStatistics statistics : result.lhsStatistics()) {
+      if (statistics.exact()) {
+        List<Integer> lhs = Arrays.stream(statistics.classIndexes()).mapToObj(index -> result.columnClasses().get(index)[0]).toList();
+        assertThat(statistics.distinctCount()).as("distinct values of " + lhs + ": " + description).isEqualTo(RandomTable.groupRows(table.rows(), lhs, job.nullsDistinct()).size());
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keymine.testing;
+
+import java.time.Duration;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.report.FormatOptions;
+import java.io.IOException;
+import dev.keymine.storage.InputOptions;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.ResultFormat;
+import dev.keymine.report.ResultReader;
+import dev.keymine.storage.Snapshot;
+import java.util.SplittableRandom;
+import java.nio.charset.StandardCharsets;
+
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.search.SearchConfig.ShuffleMode;
+import dev.keymine.engine.validation.ValidationLimits;
+import java.io.ByteArrayOutputStream;
+
+/** The settings of one run of the engine that must not change its result. */
+record EngineScenario(int workerCount, int shardCount, int reducerCount, int hashBits, boolean persistCache, SearchConfig search) {
+  private static final long MEMORY_BYTES = 256L << 20;
+  private static final InputOptions CSV_OPTIONS = new InputOptions(",", true, 0, null);
+
+  /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
+  static EngineScenario draw(SplittableRandom random, ShuffleMode mode, long scale) {
+    SearchConfig defaults = SearchConfig.DEFAULT;
+    SearchConfig search =
+        new SearchConfig(
+            pick(random, 1, 2, 8, 32, defaults.sampleRowCount()),
+            pick(random, 1, 3, 16, defaults.candidateBatchSize()),
+            pick(random, 1, 2, 16, defaults.minWitnessBudget()),
+            pick(random, 128 * scale, 512 * scale, 2048 * scale, defaults.maxWaveBytes()),
+            pick(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
+            pick(random, 1, 4, defaults.suspectLimit()),
+            pick(random, 1L, 256L, defaults.minPilotBytes()),
+            mode,
+            new ValidationLimits(pick(random, 2, 16, 4096), pick(random, 2, 4, 32), pick(random, ValidationLimits.Method.values())),
+            pick(random, Duration.ZERO, defaults.checkpointInterval()));
+    return new EngineScenario(random.nextInt(1, 6), random.nextInt(1, 8), random.nextInt(6), pick(random, 8, 8, 64), random.nextInt(8) == 0, search);
+  }
+
+  /** Returns thresholds that a table of tens of thousands of rows crosses. */
+  static SearchConfig createMediumConfig(ShuffleMode mode) {
+    SearchConfig defaults = SearchConfig.DEFAULT;
+    return new SearchConfig(2048, 1 << 14, 256, 256 << 10, 64, 256, 64 << 10, mode, defaults.validation(), defaults.checkpointInterval());
+  }
+
+  @SafeVarargs
+  static <T> T pick(SplittableRandom random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  LocalEngine startEngine(Path directory) {
+    List<EngineConfig> configs =
+        IntStream.range(0, workerCount)
+            .mapToObj(i -> new EngineConfig("worker-" + i, 1 + i % 2, MEMORY_BYTES, directory.resolve("cache-" + i), Long.MAX_VALUE, persistCache, hashBits))
+            .toList();
+    return new LocalEngine(configs, MEMORY_BYTES, (_, transport) -> transport);
+  }
+
+  Snapshot createSnapshot(LocalEngine engine, RandomTable table, Path directory, SplittableRandom random) throws IOException {
+    List<String> paths = table.writeShards(directory, shardCount, random).stream().map(Path::toString).toList();
+    return engine.createSnapshot("table", paths, CSV_OPTIONS);
+  }
+
+  /** Returns the result's lines in canonical format. */
+  static List<String> listItems(ProfileResult result) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ResultReader reader = ResultReader.of(result)) {
+      ResultFormat.CANONICAL.write(reader, FormatOptions.DEFAULT, output);
+    }
+    return output.toString(StandardCharsets.UTF_8).lines().toList();
+  }
+}
