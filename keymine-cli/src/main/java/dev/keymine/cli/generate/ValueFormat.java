@@ -60,7 +60,7 @@ record ValueFormat(ValueType type, long firstValue, @Nullable Text text) {
     return new ValueFormat(ValueType.TEXT, 0, text);
   }
 
-  // Switches instead of polymorphism: a virtual call per value dominated the generator's time.
+
   void writeValue(long id, RowSink sink) {
     switch (type) {
       case INTEGER -> sink.appendInteger(firstValue + id);
