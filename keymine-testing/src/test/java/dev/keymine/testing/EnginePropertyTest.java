@@ -1,29 +1,30 @@
 package dev.keymine.testing;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import dev.keymine.storage.InputOptions;
-import java.util.stream.IntStream;
-import dev.keymine.testing.reference.Item;
-import dev.keymine.engine.job.JobOptions;
-import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.lattice.LhsStatistics;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.keymine.lattice.ProfileResult;
-import dev.keymine.testing.reference.ReferenceProfiler;
-import java.util.Set;
-import dev.keymine.storage.Snapshot;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.SearchConfig.ShuffleMode;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.reference.Item;
+import dev.keymine.testing.reference.ReferenceProfiler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,36 +45,64 @@ class EnginePropertyTest {
     "CHEAPEST, wide_shuffles narrow_checks"
   })
   void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {
-    SeedRunner.checkSeeds(1000, root, (seedRandom, directory) -> {
-      SplittableRandom random = new SplittableRandom(seedRandom.nextLong() + mode.ordinal());
-      RandomTable table = RandomTable.createNarrow(random, 200);
-      checkJobs(table, EngineScenario.draw(random, mode, 1), List.of(drawJob(table, random)), random, directory);
-    });
+    SeedRunner.checkSeeds(
+        1000,
+        root,
+        (seedRandom, directory) -> {
+          SplittableRandom random = new SplittableRandom(seedRandom.nextLong() + mode.ordinal());
+          RandomTable table = RandomTable.createNarrow(random, 200);
+          checkJobs(
+              table,
+              EngineScenario.draw(random, mode, 1),
+              List.of(drawJob(table, random)),
+              random,
+              directory);
+        });
     if (SeedRunner.usesDefaultSeeds()) {
       for (String counter : expectedCounters.split(" ")) {
-        assertThat(jobCountsByCounter.getOrDefault(counter, 0)).as("%s of %s", counter, jobCountsByCounter).isGreaterThanOrEqualTo(20);
+        assertThat(jobCountsByCounter.getOrDefault(counter, 0))
+            .as("%s of %s", counter, jobCountsByCounter)
+            .isGreaterThanOrEqualTo(20);
       }
     }
   }
 
   @Test
   void matchesReferenceOnThousandsOfRows() {
-    SeedRunner.checkSeeds(60, root, (random, directory) -> {
-      RandomTable table = RandomTable.create(random, random.nextInt(6, 14), random.nextInt(1000, 5000));
-      checkJobs(table, EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 32), List.of(drawJob(table, random)), random, directory);
-    });
+    SeedRunner.checkSeeds(
+        60,
+        root,
+        (random, directory) -> {
+          RandomTable table =
+              RandomTable.create(random, random.nextInt(6, 14), random.nextInt(1000, 5000));
+          checkJobs(
+              table,
+              EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 32),
+              List.of(drawJob(table, random)),
+              random,
+              directory);
+        });
   }
 
   @Test
   void matchesReferenceOnMoreThanSixtyFourColumns() {
     Set<Integer> wordCounts = ConcurrentHashMap.newKeySet();
-    SeedRunner.checkSeeds(60, root, (random, directory) -> {
-      RandomTable table = RandomTable.createWide(random);
-      Job job = new Job(table.listColumns(), EngineScenario.pick(random, ALL_LEVELS, ALL_LEVELS, 2), false, random.nextBoolean());
-      for (JobOutcome outcome : checkJobs(table, drawScenario(random), List.of(job), random, directory)) {
-        wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
-      }
-    });
+    SeedRunner.checkSeeds(
+        60,
+        root,
+        (random, directory) -> {
+          RandomTable table = RandomTable.createWide(random);
+          Job job =
+              new Job(
+                  table.listColumns(),
+                  EngineScenario.pick(random, ALL_LEVELS, ALL_LEVELS, 2),
+                  false,
+                  random.nextBoolean());
+          for (JobOutcome outcome :
+              checkJobs(table, drawScenario(random), List.of(job), random, directory)) {
+            wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
+          }
+        });
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(wordCounts).as("words in a set of column classes").contains(1, 2);
     }
@@ -81,15 +110,65 @@ class EnginePropertyTest {
 
   @Test
   void returnsExactlyTheLevelsOfEveryMaxLhs() {
-    SeedRunner.checkSeeds(150, root, (random, directory) -> {
-      RandomTable table = RandomTable.createNarrow(random, 100);
-      // The jobs share one snapshot, so they also check the reuse of its encoding.
-      List<Job> jobs =
-          IntStream.rangeClosed(0, table.columnCount() + 1)
-              .mapToObj(maxLhs -> new Job(table.listColumns(), maxLhs, random.nextInt(5) == 0, random.nextBoolean()))
-              .toList();
-      checkJobs(table, drawScenario(random), jobs, random, directory);
-    });
+    SeedRunner.checkSeeds(
+        150,
+        root,
+        (random, directory) -> {
+          RandomTable table = RandomTable.createNarrow(random, 100);
+          // The jobs share one snapshot, so they also check the reuse of its encoding.
+          List<Job> jobs =
+              IntStream.rangeClosed(0, table.columnCount() + 1)
+                  .mapToObj(maxLhs ->
+                      new Job(
+                          table.listColumns(),
+                          maxLhs,
+                          random.nextInt(5) == 0,
+                          random.nextBoolean()))
+                  .toList();
+          checkJobs(table, drawScenario(random), jobs, random, directory);
+        });
+  }
+
+  @Test
+  void returnsWholeLevelsAndOnlyTrueItemsWhenItStopsEarly() {
+    Set<String> reasons = ConcurrentHashMap.newKeySet();
+    SeedRunner.checkSeeds(
+        200,
+        root,
+        (random, directory) -> {
+          RandomTable table =
+              RandomTable.create(random, random.nextInt(8, 20), random.nextInt(20, 120));
+          EngineScenario scenario = drawScenario(random);
+          Job job =
+              new Job(
+                  table.listColumns(), ALL_LEVELS, random.nextInt(6) == 0, random.nextInt(3) == 0);
+          boolean limitsMemory = random.nextBoolean();
+          long driverMemoryBytes =
+              limitsMemory ? 1L << random.nextInt(8, 20) : EngineScenario.MEMORY_BYTES;
+          try (LocalEngine engine = scenario.startEngine(directory, driverMemoryBytes)) {
+            Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
+            JobOptions options =
+                job.toOptions(scenario, limitsMemory ? 0 : 1L << random.nextInt(10));
+            JobOutcome outcome = engine.runJob(snapshot, options, _ -> {}, scenario.search());
+            int level = outcome.result().checkedLevel();
+            String description =
+                "%s at level %d%n%s%n%s%n%s"
+                    .formatted(outcome.partialReason(), level, job, scenario, table);
+            List<String> actual = EngineScenario.listItems(outcome.result());
+            List<String> expected = job.listExpectedItems(table);
+            assertThat(subtract(actual, expected)).as("wrong items: %s", description).isEmpty();
+            assertThat(subtract(expected, actual))
+                .as("missing items: %s", description)
+                .allMatch(line -> Item.parse(line).lhs().size() > level);
+            assertThat(outcome.partialReason() == null)
+                .as(description)
+                .isEqualTo(level == table.columnCount());
+            reasons.add(String.valueOf(outcome.partialReason()));
+          }
+        });
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(reasons).contains("timeout", "result_too_large");
+    }
   }
 
   /** Each table makes one plausible shortcut of the search give the wrong item beside it. */
@@ -108,26 +187,45 @@ class EnginePropertyTest {
     RandomTable table = RandomTable.parse(rows.split(" "));
     Job job = new Job(table.listColumns(), ALL_LEVELS, false, false);
     assertThat(job.listExpectedItems(table)).as(mistake).doesNotContain(wrongItem);
-    SeedRunner.checkSeeds(100, root, (random, directory) -> checkJobs(table, drawScenario(random), List.of(job), random, directory));
+    SeedRunner.checkSeeds(
+        100,
+        root,
+        (random, directory) ->
+            checkJobs(table, drawScenario(random), List.of(job), random, directory));
   }
 
   @ParameterizedTest
   @EnumSource
   void findsThePlantedResultWithAnEightBitHash(ShuffleMode mode) throws IOException {
-    List<Path> files = GeneratedTables.generateTable(root.resolve("table"), "planted --rows 25000 --shards 7 --seed " + mode.ordinal());
-    EngineScenario scenario = new EngineScenario(4, 7, 4, 8, false, EngineScenario.createMediumConfig(mode));
+    List<Path> files =
+        GeneratedTables.generateTable(
+            root.resolve("table"), "planted --rows 25000 --shards 7 --seed " + mode.ordinal());
+    EngineScenario scenario =
+        new EngineScenario(4, 7, 4, 8, false, EngineScenario.createMediumConfig(mode));
     try (LocalEngine engine = scenario.startEngine(root)) {
-      Snapshot snapshot = engine.createSnapshot("planted", files.stream().map(Path::toString).toList(), InputOptions.DEFAULT);
+      Snapshot snapshot =
+          engine.createSnapshot(
+              "planted", files.stream().map(Path::toString).toList(), InputOptions.DEFAULT);
       Job job = new Job(List.of(), ALL_LEVELS, false, false);
-      JobOutcome outcome = engine.runJob(snapshot, job.toOptions(scenario), _ -> {}, scenario.search());
-      assertThat(EngineScenario.listItems(outcome.result())).isEqualTo(GeneratedTables.readExpectedResult(root.resolve("table")));
+      JobOutcome outcome =
+          engine.runJob(snapshot, job.toOptions(scenario, 0), _ -> {}, scenario.search());
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .isEqualTo(GeneratedTables.readExpectedResult(root.resolve("table")));
     }
   }
 
   private record Job(List<Integer> columns, int maxLhs, boolean keysOnly, boolean nullsDistinct) {
-    JobOptions toOptions(EngineScenario scenario) {
+    JobOptions toOptions(EngineScenario scenario, long timeoutMillis) {
       List<String> names = columns.stream().map(RandomTable::getColumnName).toList();
-      return new JobOptions(maxLhs, 0, names, List.of(), keysOnly, nullsDistinct, JobOptions.Priority.NORMAL, scenario.reducerCount());
+      return new JobOptions(
+          maxLhs,
+          timeoutMillis,
+          names,
+          List.of(),
+          keysOnly,
+          nullsDistinct,
+          JobOptions.Priority.NORMAL,
+          scenario.reducerCount());
     }
 
     int getCheckedLevel() {
@@ -155,31 +253,64 @@ class EnginePropertyTest {
         random.nextInt(3) == 0);
   }
 
-  private List<JobOutcome> checkJobs(RandomTable table, EngineScenario scenario, List<Job> jobs, SplittableRandom random, Path directory) throws IOException {
+  private List<JobOutcome> checkJobs(
+      RandomTable table,
+      EngineScenario scenario,
+      List<Job> jobs,
+      SplittableRandom random,
+      Path directory)
+      throws IOException {
     List<JobOutcome> outcomes = new ArrayList<>();
     try (LocalEngine engine = scenario.startEngine(directory)) {
       Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
       for (Job job : jobs) {
-        JobOutcome outcome = engine.runJob(snapshot, job.toOptions(scenario), _ -> {}, scenario.search());
+        JobOutcome outcome =
+            engine.runJob(snapshot, job.toOptions(scenario, 0), _ -> {}, scenario.search());
         checkOutcome(outcome, table, job, "%s%n%s%n%s".formatted(job, scenario, table));
-        outcome.statistics().counters().forEach((name, count) -> jobCountsByCounter.merge(name, Long.signum(count), Integer::sum));
+        outcome
+            .statistics()
+            .counters()
+            .forEach(
+                (name, count) -> jobCountsByCounter.merge(name, Long.signum(count), Integer::sum));
         outcomes.add(outcome);
       }
     }
     return outcomes;
   }
 
-  private static void checkOutcome(JobOutcome outcome, RandomTable table, Job job, String description) throws IOException {
+  /** Names the differences in linear time; AssertJ's list diff is quadratic. */
+  private static void assertSameItems(
+      List<String> actual, List<String> expected, String description) {
+    assertThat(subtract(actual, expected)).as("wrong items: %s", description).isEmpty();
+    assertThat(subtract(expected, actual)).as("missing items: %s", description).isEmpty();
+    assertThat(actual).as(description).isEqualTo(expected);
+  }
+
+  private static List<String> subtract(List<String> items, List<String> removed) {
+    return items.stream().filter(Predicate.not(Set.copyOf(removed)::contains)).toList();
+  }
+
+  private static void checkOutcome(
+      JobOutcome outcome, RandomTable table, Job job, String description) throws IOException {
     ProfileResult result = outcome.result();
-    assertThat(outcome.partialReason()).as(description).isEqualTo(job.getCheckedLevel() < job.columns().size() ? "max_lhs" : null);
+    assertThat(outcome.partialReason())
+        .as(description)
+        .isEqualTo(job.getCheckedLevel() < job.columns().size() ? "max_lhs" : null);
     assertThat(result.checkedLevel()).as(description).isEqualTo(job.getCheckedLevel());
     assertThat(result.rowCount()).as(description).isEqualTo(table.rows().size());
-    assertThat(EngineScenario.listItems(result)).as(description).containsExactlyElementsOf(job.listExpectedItems(table));
-    assertThat(outcome.statistics().counters().getOrDefault("retries", 0L)).as("retries without a fault: " + description).isZero();
+    assertSameItems(EngineScenario.listItems(result), job.listExpectedItems(table), description);
+    assertThat(outcome.statistics().counters().getOrDefault("retries", 0L))
+        .as("retries without a fault: " + description)
+        .isZero();
     for (LhsStatistics statistics : result.lhsStatistics()) {
       if (statistics.exact()) {
-        List<Integer> lhs = Arrays.stream(statistics.classIndexes()).mapToObj(index -> result.columnClasses().get(index)[0]).toList();
-        assertThat(statistics.distinctCount()).as("distinct values of " + lhs + ": " + description).isEqualTo(RandomTable.groupRows(table.rows(), lhs, job.nullsDistinct()).size());
+        List<Integer> lhs =
+            Arrays.stream(statistics.classIndexes())
+                .mapToObj(index -> result.columnClasses().get(index)[0])
+                .toList();
+        assertThat(statistics.distinctCount())
+            .as("distinct values of " + lhs + ": " + description)
+            .isEqualTo(RandomTable.groupRows(table.rows(), lhs, job.nullsDistinct()).size());
       }
     }
   }

@@ -1,29 +1,34 @@
 package dev.keymine.testing;
 
-import java.time.Duration;
-import dev.keymine.engine.worker.EngineConfig;
-import dev.keymine.report.FormatOptions;
-import java.io.IOException;
-import dev.keymine.storage.InputOptions;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import dev.keymine.lattice.ProfileResult;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.report.ResultReader;
-import dev.keymine.storage.Snapshot;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
-
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.search.SearchConfig.ShuffleMode;
 import dev.keymine.engine.validation.ValidationLimits;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.FormatOptions;
+import dev.keymine.report.ResultFormat;
+import dev.keymine.report.ResultReader;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** The settings of one run of the engine that must not change its result. */
-record EngineScenario(int workerCount, int shardCount, int reducerCount, int hashBits, boolean persistCache, SearchConfig search) {
-  private static final long MEMORY_BYTES = 256L << 20;
+record EngineScenario(
+    int workerCount,
+    int shardCount,
+    int reducerCount,
+    int hashBits,
+    boolean persistCache,
+    SearchConfig search) {
+  static final long MEMORY_BYTES = 256L << 20;
   private static final InputOptions CSV_OPTIONS = new InputOptions(",", true, 0, null);
 
   /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
@@ -39,15 +44,34 @@ record EngineScenario(int workerCount, int shardCount, int reducerCount, int has
             pick(random, 1, 4, defaults.suspectLimit()),
             pick(random, 1L, 256L, defaults.minPilotBytes()),
             mode,
-            new ValidationLimits(pick(random, 2, 16, 4096), pick(random, 2, 4, 32), pick(random, ValidationLimits.Method.values())),
+            new ValidationLimits(
+                pick(random, 2, 16, 4096),
+                pick(random, 2, 4, 32),
+                pick(random, ValidationLimits.Method.values())),
             pick(random, Duration.ZERO, defaults.checkpointInterval()));
-    return new EngineScenario(random.nextInt(1, 6), random.nextInt(1, 8), random.nextInt(6), pick(random, 8, 8, 64), random.nextInt(8) == 0, search);
+    return new EngineScenario(
+        random.nextInt(1, 6),
+        random.nextInt(1, 8),
+        random.nextInt(6),
+        pick(random, 2, 8, 8, 64),
+        random.nextInt(8) == 0,
+        search);
   }
 
   /** Returns thresholds that a table of tens of thousands of rows crosses. */
   static SearchConfig createMediumConfig(ShuffleMode mode) {
     SearchConfig defaults = SearchConfig.DEFAULT;
-    return new SearchConfig(2048, 1 << 14, 256, 256 << 10, 64, 256, 64 << 10, mode, defaults.validation(), defaults.checkpointInterval());
+    return new SearchConfig(
+        2048,
+        1 << 14,
+        256,
+        256 << 10,
+        64,
+        256,
+        64 << 10,
+        mode,
+        defaults.validation(),
+        defaults.checkpointInterval());
   }
 
   @SafeVarargs
@@ -56,15 +80,30 @@ record EngineScenario(int workerCount, int shardCount, int reducerCount, int has
   }
 
   LocalEngine startEngine(Path directory) {
-    List<EngineConfig> configs =
-        IntStream.range(0, workerCount)
-            .mapToObj(i -> new EngineConfig("worker-" + i, 1 + i % 2, MEMORY_BYTES, directory.resolve("cache-" + i), Long.MAX_VALUE, persistCache, hashBits))
-            .toList();
-    return new LocalEngine(configs, MEMORY_BYTES, (_, transport) -> transport);
+    return startEngine(directory, MEMORY_BYTES);
   }
 
-  Snapshot createSnapshot(LocalEngine engine, RandomTable table, Path directory, SplittableRandom random) throws IOException {
-    List<String> paths = table.writeShards(directory, shardCount, random).stream().map(Path::toString).toList();
+  LocalEngine startEngine(Path directory, long driverMemoryBytes) {
+    List<EngineConfig> configs =
+        IntStream.range(0, workerCount)
+            .mapToObj(i ->
+                new EngineConfig(
+                    "worker-" + i,
+                    1 + i % 2,
+                    MEMORY_BYTES,
+                    directory.resolve("cache-" + i),
+                    Long.MAX_VALUE,
+                    persistCache,
+                    hashBits))
+            .toList();
+    return new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
+  }
+
+  Snapshot createSnapshot(
+      LocalEngine engine, RandomTable table, Path directory, SplittableRandom random)
+      throws IOException {
+    List<String> paths =
+        table.writeShards(directory, shardCount, random).stream().map(Path::toString).toList();
     return engine.createSnapshot("table", paths, CSV_OPTIONS);
   }
 

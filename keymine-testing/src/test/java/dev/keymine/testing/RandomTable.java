@@ -1,17 +1,16 @@
 package dev.keymine.testing;
 
-import java.util.Collection;
-import java.util.function.Function;
-
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -127,17 +126,23 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
   }
 
   /** Returns the groups of {@code rows} that are equal on {@code columns}. */
-  public static Collection<List<List<String>>> groupRows(List<List<String>> rows, List<Integer> columns, boolean nullsDistinct) {
-    Function<List<String>, Object> toKey = row -> {
-      List<String> key = columns.stream().map(row::get).toList();
-      return nullsDistinct && key.contains(null) ? new Object() : key;
-    };
+  public static Collection<List<List<String>>> groupRows(
+      List<List<String>> rows, List<Integer> columns, boolean nullsDistinct) {
+    Function<List<String>, Object> toKey =
+        row -> {
+          List<String> key = columns.stream().map(row::get).toList();
+          return nullsDistinct && key.contains(null) ? new Object() : key;
+        };
     return rows.stream().collect(Collectors.groupingBy(toKey)).values();
   }
 
   @Override
   public String toString() {
-    return "%d rows, %d columns%s".formatted(rows.size(), columnCount, rows.size() * columnCount <= 300 ? ": " + rows : " (too large to print)");
+    return "%d rows, %d columns%s"
+        .formatted(
+            rows.size(),
+            columnCount,
+            rows.size() * columnCount <= 300 ? ": " + rows : " (too large to print)");
   }
 
   public List<Integer> listColumns() {

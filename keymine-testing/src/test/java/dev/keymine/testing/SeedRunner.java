@@ -1,18 +1,19 @@
 package dev.keymine.testing;
 
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.nio.file.Files;
+
 import dev.keymine.common.Futures;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 
 /**
  * Runs a property for many seeds in parallel. {@code -Dkeymine.firstSeed} and {@code
@@ -38,24 +39,37 @@ final class SeedRunner {
   /** Fails with the failing seeds, and the failure that has the shortest message. */
   static void checkSeeds(int defaultSeedCount, Path root, Property property) {
     int firstSeed = Integer.getInteger("keymine.firstSeed", 0);
-    List<Integer> seeds = IntStream.range(firstSeed, firstSeed + Integer.getInteger("keymine.seedCount", defaultSeedCount)).boxed().toList();
+    List<Integer> seeds =
+        IntStream.range(
+                firstSeed, firstSeed + Integer.getInteger("keymine.seedCount", defaultSeedCount))
+            .boxed()
+            .toList();
     Map<Integer, Throwable> failures = new ConcurrentHashMap<>();
-    Futures.mapConcurrently(seeds, Runtime.getRuntime().availableProcessors(), seed -> {
-      CORES.acquireUninterruptibly();
-      try {
-        if (failures.size() < MAXIMUM_FAILURE_COUNT) {
-          Path directory = Files.createTempDirectory(root, "seed-" + seed + "-");
-          assertTimeoutPreemptively(SEED_TIMEOUT, () -> property.check(new SplittableRandom(seed), directory));
-        }
-      } catch (Throwable failure) {
-        failures.put(seed, failure);
-      } finally {
-        CORES.release();
-      }
-      return seed;
-    });
-    failures.entrySet().stream().min(Comparator.comparingInt(entry -> entry.getValue().toString().length())).ifPresent(entry -> {
-      throw new AssertionError("Seeds %s failed. Seed %d: %s".formatted(new TreeSet<>(failures.keySet()), entry.getKey(), entry.getValue()), entry.getValue());
-    });
+    Futures.mapConcurrently(
+        seeds,
+        Runtime.getRuntime().availableProcessors(),
+        seed -> {
+          CORES.acquireUninterruptibly();
+          try {
+            if (failures.size() < MAXIMUM_FAILURE_COUNT) {
+              Path directory = Files.createTempDirectory(root, "seed-" + seed + "-");
+              assertTimeoutPreemptively(
+                  SEED_TIMEOUT, () -> property.check(new SplittableRandom(seed), directory));
+            }
+          } catch (Throwable failure) {
+            failures.put(seed, failure);
+          } finally {
+            CORES.release();
+          }
+          return seed;
+        });
+    failures.entrySet().stream()
+        .min(Comparator.comparingInt(entry -> entry.getValue().toString().length()))
+        .ifPresent(entry -> {
+          throw new AssertionError(
+              "Seeds %s failed. Seed %d: %s"
+                  .formatted(new TreeSet<>(failures.keySet()), entry.getKey(), entry.getValue()),
+              entry.getValue());
+        });
   }
 }

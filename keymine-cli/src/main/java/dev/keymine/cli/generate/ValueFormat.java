@@ -60,7 +60,6 @@ record ValueFormat(ValueType type, long firstValue, @Nullable Text text) {
     return new ValueFormat(ValueType.TEXT, 0, text);
   }
 
-
   void writeValue(long id, RowSink sink) {
     switch (type) {
       case INTEGER -> sink.appendInteger(firstValue + id);
