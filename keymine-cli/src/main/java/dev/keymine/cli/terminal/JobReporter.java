@@ -83,7 +83,12 @@ public final class JobReporter implements AutoCloseable {
       }
       case "failed" -> {
         environment.printMessage(subject + " failed: " + job.findString("message"));
-        return ExitStatus.fromErrorCode(job.getEnum("reason", ErrorCode.INTERNAL));
+        // A reason is an error code, or a cause such as driver_lost.
+        return Stream.of(ErrorCode.values())
+            .filter(code -> JsonObject.formatEnum(code).equals(job.findString("reason")))
+            .mapToInt(ExitStatus::fromErrorCode)
+            .findFirst()
+            .orElse(ExitStatus.FAILURE);
       }
       default -> {
         environment.printMessage(subject + " is " + job.getString("state") + " and has no result");

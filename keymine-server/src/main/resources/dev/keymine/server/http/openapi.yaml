@@ -487,7 +487,7 @@ components:
           type: [string, "null"]
           description: |
             Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
-            Of a failed job, an error code.
+            Of a failed job, an error code or driver_lost.
         message: {type: [string, "null"], description: Why the job failed}
         levels_checked: {type: array, items: {type: integer}}
         unreachable_shards: {$ref: "#/components/schemas/Names"}
