@@ -7,6 +7,7 @@ import dev.keymine.engine.job.JobProgress;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Reports a job on standard error. The progress line is drawn only if {@code KEYMINE_PROGRESS} is
