@@ -126,7 +126,11 @@ final class ColumnReducer {
     }
     for (Item item : open) {
       search.search(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
-      knowledge.addVerified(new Item(item.lhs(), knowledge.cover.findUnrefuted(item.lhs())));
+    }
+    // Whatever decided them, the unrefuted dependencies now hold, and closures must include them.
+    for (ColumnSet lhs : lhsList) {
+      knowledge.addVerified(
+          new Item(lhs, knowledge.cover.findUnrefuted(lhs).minus(knowledge.computeClosure(lhs))));
     }
   }
 
