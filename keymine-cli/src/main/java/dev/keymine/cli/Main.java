@@ -1,6 +1,10 @@
 package dev.keymine.cli;
 
 import dev.keymine.cli.admin.UserCommand;
+import dev.keymine.cli.cluster.ClusterCommand;
+import dev.keymine.cli.cluster.CoordinatorCommand;
+import dev.keymine.cli.cluster.CredentialsCommand;
+import dev.keymine.cli.cluster.WorkerCommand;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.cli.job.JobCommand;
 import dev.keymine.cli.profile.ExplainCommand;
@@ -85,6 +89,10 @@ public final class Main {
     subcommands.put("job", () -> new JobCommand());
     subcommands.put("result", () -> new ResultCommand());
     subcommands.put("user", () -> new UserCommand());
+    subcommands.put("cluster", () -> new ClusterCommand());
+    subcommands.put("coordinator", () -> new CoordinatorCommand());
+    subcommands.put("worker", () -> new WorkerCommand());
+    subcommands.put("credentials", () -> new CredentialsCommand());
     subcommands.put("completion", () -> new CompletionCommand());
     return subcommands;
   }

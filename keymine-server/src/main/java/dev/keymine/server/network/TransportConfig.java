@@ -21,6 +21,10 @@ public record TransportConfig(
     this(nodeId, bindAddress, false, Duration.ofSeconds(5), Duration.ofSeconds(60));
   }
 
+  public TransportConfig withTlsOnLoopback(boolean enabled) {
+    return new TransportConfig(nodeId, bindAddress, enabled, silenceTimeout, idleTimeout);
+  }
+
   long getIdleTimeoutTicks() {
     return idleTimeout.multipliedBy(EventLoop.TICKS_PER_SILENCE_TIMEOUT).dividedBy(silenceTimeout);
   }

@@ -1,0 +1,51 @@
+package dev.keymine.cli.cluster;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.coordinator.CoordinatorConfig;
+import dev.keymine.server.coordinator.CoordinatorNode;
+import dev.keymine.server.security.NodeCredentials;
+import java.net.InetSocketAddress;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code keymine coordinator}. */
+@Command(
+    name = "coordinator",
+    description = "Run one coordinator in the foreground.",
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  keymine coordinator --id coordinator-0 --coordinators a,b,c --bind 0.0.0.0 \\",
+      "    --credentials /etc/keymine/credentials --state-directory /var/lib/keymine"
+    })
+public final class CoordinatorCommand extends NodeCommand {
+  @Override
+  RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials) {
+    CoordinatorAddress own =
+        coordinators.stream()
+            .filter(coordinator -> coordinator.id().equals(nodeId))
+            .findFirst()
+            .orElseThrow(() ->
+                new KeymineException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "--id "
+                        + nodeId
+                        + " is not in --coordinators "
+                        + CoordinatorAddress.formatList(coordinators)));
+    List<CoordinatorConfig.Member> members =
+        coordinators.stream()
+            .map(member ->
+                new CoordinatorConfig.Member(
+                    member.id(), member.getNodeAddress(), member.getApiUrl()))
+            .toList();
+    CoordinatorNode node =
+        CoordinatorNode.start(
+            new CoordinatorConfig(
+                createTransportConfig(own.nodePort()),
+                stateDirectory,
+                new InetSocketAddress(bindAddress, own.apiPort()),
+                members),
+            credentials);
+    return new RunningNode(own.getApiUrl(), node::close, node::awaitTermination);
+  }
+}

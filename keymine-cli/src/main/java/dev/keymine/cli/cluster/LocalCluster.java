@@ -1,0 +1,287 @@
+package dev.keymine.cli.cluster;
+
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.security.CredentialFiles;
+import dev.keymine.server.security.CredentialsGenerator;
+import dev.keymine.server.security.NodeCredentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of separate processes on this machine. All its state is in its directory, so any
+ * process can open it.
+ */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
+
+  private final Path directory;
+  private final ClusterFile file;
+  private final Map<String, NodeProcess> nodes = new LinkedHashMap<>();
+  private final List<String> extraArguments = new ArrayList<>();
+
+  /** One row of {@code cluster status}. {@code pid} is null for a node that is down. */
+  public record Node(
+      String id, String role, @Nullable Long pid, boolean leader, Path stateDirectory) {}
+
+  private LocalCluster(Path directory, ClusterFile file) throws IOException {
+    // Processes are recognized by their state directory, which must have one spelling.
+    this.directory = directory.toRealPath();
+    this.file = file;
+    for (CoordinatorAddress coordinator : file.coordinators()) {
+      nodes.put(
+          coordinator.id(),
+          new NodeProcess(this.directory, NodeProcess.COORDINATOR, coordinator.id()));
+    }
+    for (String workerId : getWorkerIds()) {
+      nodes.put(workerId, new NodeProcess(this.directory, NodeProcess.WORKER, workerId));
+    }
+  }
+
+  /** Creates the credentials, the configuration and the workers' data roots, but starts no node. */
+  public static LocalCluster create(Path directory, ClusterSettings settings) throws IOException {
+    OptionChecks.require(!ClusterFile.existsIn(directory), directory + " already holds a cluster");
+    settings.computeWorkerHeapBytes();
+    CredentialFiles.createPrivateDirectories(directory);
+    ClusterFile file = ClusterFile.allocatePorts(settings);
+    LocalCluster cluster = new LocalCluster(directory, file);
+    NodeCredentials credentials =
+        CredentialsGenerator.createCredentials(cluster.getCredentialsDirectory(), List.of());
+    CredentialsCommand.writeClientConfig(
+        cluster.getClientConfigFile(), file.coordinators(), credentials);
+    return cluster.updateSettings(settings);
+  }
+
+  public static LocalCluster open(Path directory) throws IOException {
+    return new LocalCluster(directory, ClusterFile.readFrom(directory));
+  }
+
+  /** Saves {@code settings} for the nodes that start from now on. */
+  public LocalCluster updateSettings(ClusterSettings settings) throws IOException {
+    ClusterSettings previous = getSettings();
+    OptionChecks.require(
+        settings.coordinatorCount() == previous.coordinatorCount()
+            && settings.workerCount() >= previous.workerCount()
+            && settings.dataRoot().equals(previous.dataRoot())
+            && settings.tlsOnLoopback() == previous.tlsOnLoopback(),
+        "The cluster in %s has --coordinators %d --workers %d --data-root %s%s; only adding workers and resizing them is possible"
+            .formatted(
+                directory,
+                previous.coordinatorCount(),
+                previous.workerCount(),
+                previous.dataRoot(),
+                previous.tlsOnLoopback() ? " --tls-on-loopback" : ""));
+    LocalCluster updated =
+        new LocalCluster(directory, new ClusterFile(settings, file.coordinators()));
+    for (String workerId : updated.getWorkerIds()) {
+      Files.createDirectories(settings.getDataRoot(workerId));
+    }
+    updated.file.writeTo(directory);
+    return updated;
+  }
+
+  public ClusterSettings getSettings() {
+    return file.settings();
+  }
+
+  public Path getClientConfigFile() {
+    return directory.resolve(CredentialsCommand.CLIENT_CONFIG_FILE);
+  }
+
+  public List<String> getWorkerIds() {
+    return IntStream.range(0, getSettings().workerCount())
+        .mapToObj(index -> "worker-" + index)
+        .toList();
+  }
+
+  public Path getStateDirectory(String nodeId) {
+    return getNode(nodeId).getStateDirectory();
+  }
+
+  public Optional<ProcessHandle> findProcess(String nodeId) {
+    return getNode(nodeId).findProcess();
+  }
+
+  /** Makes the nodes that this object starts exit when the current process does. */
+  public void bindToCurrentProcess() {
+    extraArguments.addAll(
+        List.of("--exit-with-process", Long.toString(ProcessHandle.current().pid())));
+  }
+
+  /** Starts the nodes that are down, and waits until the leader sees all of them. */
+  public void startNodes() throws IOException {
+    try (FileChannel lock =
+        FileChannel.open(
+            directory.resolve("cluster.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lock.lock();
+      // A thousand JVMs starting at once would starve the nodes that are already up.
+      int concurrency = file.coordinators().size() + 2 * Runtime.getRuntime().availableProcessors();
+      Futures.mapConcurrently(List.copyOf(nodes.keySet()), concurrency, this::startNode);
+    }
+    waitUntilReady();
+  }
+
+  /** Starts one node unless it is up, and returns its process once it listens. */
+  public ProcessHandle startNode(String nodeId) {
+    NodeProcess node = getNode(nodeId);
+    return node.findProcess().orElseGet(() -> launchNode(node));
+  }
+
+  /** Sends SIGTERM to every node, and SIGKILL to those that are still up 10 s later. */
+  public void stopNodes() {
+    stopNodes(STOP_TIMEOUT);
+  }
+
+  void stopNodes(Duration gracePeriod) {
+    long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
+    List<ProcessHandle> processes =
+        nodes.values().stream().flatMap(node -> node.findProcess().stream()).toList();
+    processes.forEach(ProcessHandle::destroy);
+    for (ProcessHandle process : processes) {
+      while (NodeProcess.holdsResources(process)) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          process.destroyForcibly();
+        }
+        Futures.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  public List<Node> listNodes() {
+    Set<String> leaders = new HashSet<>();
+    for (CoordinatorAddress coordinator : file.coordinators()) {
+      if (probeCoordinator(coordinator, "leader")) {
+        leaders.add(coordinator.id());
+      }
+    }
+    return nodes.values().stream()
+        .map(node ->
+            new Node(
+                node.id(),
+                node.role(),
+                node.findProcess().map(ProcessHandle::pid).orElse(null),
+                leaders.contains(node.id()),
+                node.getStateDirectory()))
+        .toList();
+  }
+
+  private NodeProcess getNode(String nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId), nodeId);
+  }
+
+  private Path getCredentialsDirectory() {
+    return directory.resolve("credentials");
+  }
+
+  private ProcessHandle launchNode(NodeProcess node) {
+    ClusterSettings settings = getSettings();
+    List<String> arguments = new ArrayList<>(extraArguments);
+    arguments.addAll(List.of("--coordinators", CoordinatorAddress.formatList(file.coordinators())));
+    arguments.addAll(List.of("--credentials", getCredentialsDirectory().toString()));
+    if (settings.tlsOnLoopback()) {
+      arguments.add("--tls-on-loopback");
+    }
+    boolean isWorker = node.role().equals(NodeProcess.WORKER);
+    if (isWorker) {
+      arguments.addAll(List.of("--data-root", settings.getDataRoot(node.id()).toString()));
+      if (settings.workerMemoryBytes() > 0) {
+        arguments.addAll(List.of("--memory", (settings.workerMemoryBytes() >> 10) + "k"));
+      }
+    }
+    try {
+      Process process =
+          node.launchProcess(
+              arguments,
+              isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator());
+      long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+      while (node.readAddress().isEmpty()) {
+        checkProgress(node, process.isAlive(), deadlineNanos);
+      }
+      return process.toHandle();
+    } catch (IOException e) {
+      throw new KeymineException(ErrorCode.UNAVAILABLE, "Cannot start " + node.id() + ": " + e, e);
+    }
+  }
+
+  private void waitUntilReady() throws IOException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    for (CoordinatorAddress coordinator : file.coordinators()) {
+      NodeProcess node = getNode(coordinator.id());
+      while (!probeCoordinator(coordinator, "ready")) {
+        checkProgress(node, node.findProcess().isPresent(), deadlineNanos);
+      }
+    }
+    ApiClient client =
+        new ApiClient(ClientConfig.load(getClientConfigFile(), null), START_TIMEOUT, _ -> {});
+    Map<String, String> liveAddresses = Map.of();
+    for (String workerId : getWorkerIds()) {
+      NodeProcess node = getNode(workerId);
+      // The leader may still take a restarted worker's predecessor for alive, at another port.
+      while (!node.readAddress().orElse("").equals(liveAddresses.get(workerId))) {
+        checkProgress(node, node.findProcess().isPresent(), deadlineNanos);
+        liveAddresses =
+            client.send(ApiRequest.create("GET", "workers")).getObjects("workers").stream()
+                .filter(worker -> worker.getBoolean("alive"))
+                .collect(
+                    Collectors.toMap(
+                        worker -> worker.getString("id"), worker -> worker.getString("address")));
+      }
+    }
+  }
+
+  /** Waits for one poll interval, unless there is no point in waiting for {@code node}. */
+  private static void checkProgress(NodeProcess node, boolean alive, long deadlineNanos) {
+    if (!alive) {
+      throw node.createStartFailure("exited");
+    }
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw node.createStartFailure("is not ready after " + START_TIMEOUT.toSeconds() + " s");
+    }
+    Futures.sleep(POLL_INTERVAL);
+  }
+
+  /** Returns a flag of the coordinator's {@code /health}, or false if it does not answer. */
+  private static boolean probeCoordinator(CoordinatorAddress coordinator, String flag) {
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              URI.create(coordinator.getApiUrl() + "/health").toURL().openConnection();
+      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return JsonObject.parse(body.readAllBytes()).getBoolean(flag);
+      }
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

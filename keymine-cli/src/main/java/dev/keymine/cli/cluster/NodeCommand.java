@@ -1,0 +1,136 @@
+package dev.keymine.cli.cluster;
+
+import java.util.Properties;
+import dev.keymine.cli.BaseCommand;
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.server.network.TransportConfig;
+import dev.keymine.server.security.CredentialFiles;
+import dev.keymine.server.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options and the life cycle that the {@code worker} and {@code coordinator} commands share.
+ */
+abstract class NodeCommand extends BaseCommand {
+  /** Written to the state directory once the node listens. */
+  static final String ADDRESS_FILE = "node.address";
+
+  private static final int MIN_CARRIER_THREADS = 4;
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "The id of this node. Keep it across restarts.")
+  String nodeId = "";
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      paramLabel = CoordinatorAddress.SYNTAX,
+      description = CoordinatorAddress.DESCRIPTION)
+  String coordinatorList = "";
+
+  @Option(
+      names = "--credentials",
+      required = true,
+      paramLabel = "DIR",
+      description = "The files of 'keymine credentials create'.")
+  Path credentialsDirectory = Path.of("");
+
+  @Option(
+      names = "--state-directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "A directory on a local disk for this node alone.")
+  Path stateDirectory = Path.of("");
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "The interface to listen on, or 0.0.0.0 for all. Default: loopback.")
+  InetAddress bindAddress = InetAddress.getLoopbackAddress();
+
+  @Option(
+      names = "--tls-on-loopback",
+      description = "Use TLS between nodes on loopback too. Set it on all nodes or on none.")
+  boolean tlsOnLoopback;
+
+  @Option(names = "--exit-with-process", hidden = true)
+  @Nullable Long ownerPid;
+
+  /** A started node. */
+  record RunningNode(String address, Runnable stopAction, Runnable awaitAction) {}
+
+  abstract RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
+      throws IOException;
+
+  final TransportConfig createTransportConfig(int port) {
+    return new TransportConfig(nodeId, new InetSocketAddress(bindAddress, port))
+        .withTlsOnLoopback(tlsOnLoopback);
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    configureRuntime();
+    OptionChecks.require(
+        nodeId.matches(CoordinatorAddress.ID_PATTERN),
+        "--id '" + nodeId + "' must be 1 to 64 letters, digits, dots, underscores or hyphens");
+    List<CoordinatorAddress> coordinators = CoordinatorAddress.parseList(coordinatorList);
+    checkBindAddress(coordinators);
+    NodeCredentials credentials = NodeCredentials.load(credentialsDirectory);
+    if (tlsOnLoopback || !bindAddress.isLoopbackAddress()) {
+      // Reports an unreadable certificate now, and not at the first connection.
+      credentials.getSslContext();
+    }
+    CredentialFiles.createPrivateDirectories(stateDirectory);
+    if (ownerPid != null) {
+      var _ =
+          ProcessHandle.of(ownerPid)
+              .map(ProcessHandle::onExit)
+              .orElseGet(() -> CompletableFuture.completedFuture(null))
+              .thenRun(() -> Runtime.getRuntime().halt(ExitStatus.FAILURE));
+    }
+    RunningNode node = startNode(coordinators, credentials);
+    Runtime.getRuntime().addShutdownHook(new Thread(node.stopAction()));
+    Files.writeString(stateDirectory.resolve(ADDRESS_FILE), node.address());
+    getEnvironment().printMessage(nodeId + " is listening on " + node.address());
+    node.awaitAction().run();
+    return ExitStatus.SUCCESS;
+  }
+
+  private void checkBindAddress(List<CoordinatorAddress> coordinators) {
+    for (CoordinatorAddress coordinator : coordinators) {
+      OptionChecks.require(
+          coordinator.isLoopback() == bindAddress.isLoopbackAddress(),
+          coordinator.isLoopback()
+              ? "--bind "
+                  + bindAddress.getHostAddress()
+                  + " needs coordinators that other machines can reach, not "
+                  + coordinator.host()
+              : "Coordinator "
+                  + coordinator.host()
+                  + " is not on loopback, where this node listens; pass --bind 0.0.0.0 or an address of this machine");
+    }
+  }
+
+  private static void configureRuntime() {
+    Properties properties = System.getProperties();
+    properties.putIfAbsent(
+        "java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n");
+    // File I/O blocks a carrier, and a slow disk must leave one for heartbeats and cancellations.
+    int carrierCount =
+        Math.max(MIN_CARRIER_THREADS, 2 * Runtime.getRuntime().availableProcessors());
+    properties.putIfAbsent(
+        "jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
+  }
+}

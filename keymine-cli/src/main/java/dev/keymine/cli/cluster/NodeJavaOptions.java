@@ -1,0 +1,42 @@
+package dev.keymine.cli.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The JVM options that make nodes share a machine, beside those that {@code bin/keymine} sets for a
+ * node that has one to itself. The measurements are in journal/startup.md.
+ */
+final class NodeJavaOptions {
+  /** Below this, the JVM's own memory matters more than the last percent of speed. */
+  private static final long SMALL_HEAP_BYTES = 256L << 20;
+
+  private static final int MAX_COORDINATOR_CORES = 4;
+
+  private NodeJavaOptions() {}
+
+  static List<String> forWorker(ClusterSettings settings) {
+    long heapBytes = settings.computeWorkerHeapBytes();
+    List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
+    if (heapBytes < SMALL_HEAP_BYTES) {
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
+    }
+    return options;
+  }
+
+  static List<String> forCoordinator() {
+    return createSizeOptions(
+        ClusterSettings.computeCoordinatorHeapBytes(),
+        Math.min(MAX_COORDINATOR_CORES, Runtime.getRuntime().availableProcessors()));
+  }
+
+  private static List<String> createSizeOptions(long heapBytes, int coreCount) {
+    // The default initial heap is a share of the machine, which every node would claim.
+    long initialBytes = Math.min(heapBytes / 4, SMALL_HEAP_BYTES);
+    return new ArrayList<>(
+        List.of(
+            "-Xmx" + (heapBytes >> 20) + "m",
+            "-Xms" + (initialBytes >> 20) + "m",
+            "-XX:ActiveProcessorCount=" + coreCount));
+  }
+}

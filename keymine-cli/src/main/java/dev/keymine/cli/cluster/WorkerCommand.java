@@ -1,0 +1,158 @@
+package dev.keymine.cli.cluster;
+
+import dev.keymine.server.worker.WorkerNode;
+
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.server.worker.WorkerConfig;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keymine worker}. */
+@Command(
+    name = "worker",
+    description =
+        "Run one worker in the foreground. Its heap is 80%% of the machine's memory, unless KEYMINE_JAVA_OPTIONS sets -Xmx.",
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  keymine worker --id worker-7 --coordinators a,b,c --bind 0.0.0.0 \\",
+      "    --credentials /etc/keymine/credentials --state-directory /var/lib/keymine \\",
+      "    --data-root /data"
+    })
+public final class WorkerCommand extends NodeCommand {
+  /** What an idle worker and its messages need of the heap. */
+  private static final long BASE_HEAP_BYTES = 16L << 20;
+
+  private static final int POOL_PERCENT = 65;
+  private static final long MIN_POOL_BYTES = 4L << 20;
+  private static final int CACHE_PERCENT = 80;
+
+  @Option(
+      names = "--data-root",
+      required = true,
+      paramLabel = "DIR",
+      description = "The only directory from which shards are read.")
+  Path dataRoot = Path.of("");
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The port for other nodes. Default: any free port.")
+  int port;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description =
+          "The name or address under which other nodes reach this one. Default: --bind, or with 0.0.0.0 the interface that leads to the coordinators.")
+  @Nullable String advertisedHost;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Compute threads. Default: one per core.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "The part of the heap for rows and dictionaries; drivers get half of the rest. Default: 65%%.")
+  @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--cache-size",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Disk space for encoded shards and spill files. Default: 80%% of what is free.")
+  @Nullable Long cacheBytes;
+
+  @Override
+  RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
+      throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long poolBytes =
+        memoryBytes != null ? memoryBytes : (heapBytes - BASE_HEAP_BYTES) * POOL_PERCENT / 100;
+    OptionChecks.require(
+        poolBytes >= MIN_POOL_BYTES && poolBytes <= heapBytes - BASE_HEAP_BYTES,
+        "--memory is %d MiB, but must be at least %d MiB and %d MiB below the heap of %d MiB"
+            .formatted(
+                poolBytes >> 20, MIN_POOL_BYTES >> 20, BASE_HEAP_BYTES >> 20, heapBytes >> 20));
+    OptionChecks.require(threadCount > 0, "--threads must be positive: " + threadCount);
+    OptionChecks.require(
+        port >= 0 && port <= Character.MAX_VALUE, "--port must be 0 to 65535: " + port);
+    OptionChecks.require(
+        Files.isDirectory(dataRoot), "--data-root " + dataRoot + " is not a directory");
+    Path cacheDirectory = Files.createDirectories(stateDirectory.resolve("cache"));
+    Map<String, InetSocketAddress> addresses = new LinkedHashMap<>();
+    coordinators.forEach(
+        coordinator -> addresses.put(coordinator.id(), coordinator.getNodeAddress()));
+    EngineConfig engine =
+        new EngineConfig(
+            nodeId,
+            threadCount,
+            poolBytes,
+            cacheDirectory,
+            cacheBytes != null
+                ? cacheBytes
+                : measureCacheSpace(cacheDirectory) / 100 * CACHE_PERCENT,
+            true,
+            Long.SIZE);
+    WorkerNode node =
+        WorkerNode.start(
+            new WorkerConfig(
+                engine,
+                dataRoot,
+                createTransportConfig(port),
+                advertisedHost != null ? advertisedHost : findOwnHost(coordinators),
+                addresses,
+                WorkerConfig.computeDriverMemoryBytes(heapBytes, poolBytes)),
+            credentials);
+    return new RunningNode(node.getAddress(), node::close, node::awaitTermination);
+  }
+
+  /** Returns the free space plus what the cache holds, so that a restart keeps its budget. */
+  private static long measureCacheSpace(Path cacheDirectory) throws IOException {
+    try (Stream<Path> files = Files.walk(cacheDirectory)) {
+      return cacheDirectory.toFile().getUsableSpace()
+          + files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  private String findOwnHost(List<CoordinatorAddress> coordinators) throws IOException {
+    if (!bindAddress.isAnyLocalAddress()) {
+      return bindAddress.getHostAddress();
+    }
+    for (CoordinatorAddress coordinator : coordinators) {
+      InetSocketAddress target = new InetSocketAddress(coordinator.host(), coordinator.nodePort());
+      if (!target.isUnresolved()) {
+        // Connecting a datagram socket selects a route, and sends nothing.
+        try (DatagramSocket socket = new DatagramSocket()) {
+          socket.connect(target);
+          InetAddress source = socket.getLocalAddress();
+          if (!source.isLoopbackAddress()) {
+            return source.getHostAddress();
+          }
+        }
+      }
+    }
+    throw new KeymineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "No host in --coordinators resolves to an address off loopback; pass --advertise HOST");
+  }
+}
