@@ -1,12 +1,18 @@
 package dev.keymine.server.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Withdraws the acknowledgements of followers that have restarted. Ratis never lowers a follower's
@@ -89,9 +95,31 @@ final class FollowerTracker {
       appender.getFollower().setNextIndex(nextIndex);
     }
 
+    /**
+     * Returns a heartbeat that refers to no log position, and so can overtake any other request.
+     */
+    AppendEntriesRequestProto createHeartbeat() {
+      RaftGroupMemberId leader = appender.getServer().getMemberId();
+      return AppendEntriesRequestProto.newBuilder()
+          .setServerRequest(
+              RaftRpcRequestProto.newBuilder()
+                  .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(leader.getGroupId()))
+                  .setRequestorId(leader.getPeerId().toByteString())
+                  .setReplyId(appender.getFollowerId().toByteString()))
+          .setLeaderTerm(term)
+          .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+          .build();
+    }
+
     /** Keeps the leader from stepping down while this follower is reachable but slow. */
-    void recordLiveness() {
-      appender.getFollower().updateLastRpcResponseTime();
+    void recordHeartbeatReply(byte[] reply) {
+      try {
+        if (AppendEntriesReplyProto.parseFrom(reply).getServerReply().getSuccess()) {
+          appender.getFollower().updateLastRpcResponseTime();
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 }

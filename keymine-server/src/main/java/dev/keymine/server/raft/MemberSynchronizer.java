@@ -32,7 +32,6 @@ final class MemberSynchronizer implements Runnable {
       RaftMember member,
       RatisStateMachine stateMachine,
       RejoinGuard guard,
-      StateDirectory directory,
       PeerClient peers,
       ReplicatedFiles files,
       LocalFiles localFiles,
@@ -80,7 +79,6 @@ final class MemberSynchronizer implements Runnable {
       }
       Futures.sleep(REJOIN_INTERVAL.dividedBy(4));
     }
-    parts.directory().markJoined();
     parts.guard().markJoined();
     LOGGER.info("Coordinator " + memberId + " has caught up to log index " + commitIndex);
   }

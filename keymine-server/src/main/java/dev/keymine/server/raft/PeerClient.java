@@ -35,7 +35,7 @@ final class PeerClient {
         () -> transport.call(peerId, request), Thread::startVirtualThread);
   }
 
-  CompletableFuture<MemberStatus> requestStatus(String peerId) {
+  private CompletableFuture<MemberStatus> requestStatus(String peerId) {
     return send(peerId, new GetStatus(incarnations.getSelf(), incarnations.getCursor(peerId)))
         .thenApply(status -> {
           incarnations.applyUpdate(peerId, status.update());

@@ -113,15 +113,20 @@ final class RaftReceiver {
     return reply;
   }
 
-  private synchronized AppendEntriesReplyProto appendEntries(
+  private AppendEntriesReplyProto appendEntries(
       RejoinGuard.Fence fence, AppendEntriesRequestProto request) throws IOException {
     if (!fence.allowsLeader(request.getLeaderTerm())) {
       return RaftReplies.rejectLeader(request, getEffectiveTerm());
     }
-    AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
-    if (request.getEntriesCount() > 0) {
-      directory.syncLogDirectoryIfChanged(reply.getTerm());
+    if (request.getEntriesCount() == 0) {
+      return division.getRaftServer().appendEntries(request);
     }
+    AppendEntriesReplyProto reply;
+    // Excludes truncateConflictingEntries.
+    synchronized (this) {
+      reply = division.getRaftServer().appendEntries(request);
+    }
+    directory.syncLogDirectoryIfChanged(reply.getTerm());
     return reply;
   }
 

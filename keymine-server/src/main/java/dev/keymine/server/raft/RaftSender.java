@@ -33,7 +33,7 @@ import org.apache.ratis.util.IOUtils;
  */
 final class RaftSender implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(150);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(150);
 
   private final PeerClient peers;
   private final IncarnationLog incarnations;
@@ -109,7 +109,7 @@ final class RaftSender implements RaftServerRpc {
       return InstallSnapshotReplyProto.parseFrom(reply.get());
     } catch (IOException e) {
       // Ratis retries a failed snapshot installation without a delay.
-      LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
+      LockSupport.parkNanos(HEARTBEAT_INTERVAL.toNanos());
       throw e;
     }
   }
@@ -123,9 +123,9 @@ final class RaftSender implements RaftServerRpc {
     }
     long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
     CompletableFuture<byte[]> call = peers.sendRaftCall(peerId, method, payload);
-    CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
+    CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(true);
     while (System.nanoTime() - deadlineNanos < 0) {
-      Optional<byte[]> reply = awaitReply(call, PROBE_INTERVAL);
+      Optional<byte[]> reply = awaitReply(call, HEARTBEAT_INTERVAL);
       if (follower.hasRestarted()) {
         return Optional.empty();
       }
@@ -133,9 +133,13 @@ final class RaftSender implements RaftServerRpc {
         followers.requireNoPendingReset();
         return reply;
       }
-      // Ratis sends no heartbeat during a call, and would take a slow disk for a lost follower.
-      if (probe.isDone()) {
-        probe = peers.requestStatus(peerId).thenRun(follower::recordLiveness);
+      // Ratis sends no heartbeat during a call, so a large entry or a slow disk would end the term.
+      if (heartbeat.isDone()) {
+        heartbeat =
+            peers
+                .sendRaftCall(
+                    peerId, RaftMethod.APPEND_ENTRIES, follower.createHeartbeat().toByteArray())
+                .thenAccept(follower::recordHeartbeatReply);
       }
     }
     throw createTimeout(method);

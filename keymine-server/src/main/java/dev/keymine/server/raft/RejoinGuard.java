@@ -40,6 +40,7 @@ final class RejoinGuard {
   private final StoreConfig config;
   private final PeerClient peers;
   private final IncarnationLog incarnations;
+  private final StateDirectory directory;
 
   // Written by the one thread that calls updateFence and markJoined.
   private volatile @Nullable Fence fence;
@@ -47,7 +48,9 @@ final class RejoinGuard {
   private long waitStartNanos = System.nanoTime();
   private boolean waitReported;
 
-  RejoinGuard(StoreConfig config, PeerClient peers, IncarnationLog incarnations) {
+  RejoinGuard(
+      StoreConfig config, PeerClient peers, IncarnationLog incarnations, StateDirectory directory) {
+    this.directory = directory;
     this.config = config;
     this.peers = peers;
     this.incarnations = incarnations;
@@ -112,7 +115,8 @@ final class RejoinGuard {
   }
 
   /** Records that the local log has everything that a confirmed leader had committed. */
-  void markJoined() {
+  void markJoined() throws IOException {
+    directory.markJoined();
     joined = true;
   }
 
@@ -120,10 +124,13 @@ final class RejoinGuard {
    * Returns whether {@code statuses} include an intact member of every quorum that had this one.
    */
   private boolean isSufficient(List<MemberStatus> statuses, boolean timedOut) {
+    // A rejoining member counts only if neither its disk nor the local one is known to be lost.
+    boolean countsRejoining = timedOut && directory.hasJoinedBefore();
     long reliableCount =
         statuses.stream()
             .filter(status ->
-                status.phase() == RejoinPhase.JOINED || (timedOut && status.hasJoinedBefore()))
+                status.phase() == RejoinPhase.JOINED
+                    || (countsRejoining && status.hasJoinedBefore()))
             .count();
     return statuses.size() == config.getPeerIds().size() || reliableCount >= config.getQuorumSize();
   }

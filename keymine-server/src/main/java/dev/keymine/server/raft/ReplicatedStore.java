@@ -51,7 +51,7 @@ public final class ReplicatedStore implements AutoCloseable {
     StateDirectory directory = new StateDirectory(config);
     IncarnationLog incarnations = new IncarnationLog(config.memberId());
     PeerClient peers = new PeerClient(config, transport, incarnations);
-    guard = new RejoinGuard(config, peers, incarnations);
+    guard = new RejoinGuard(config, peers, incarnations, directory);
     RatisStateMachine stateMachine =
         new RatisStateMachine(
             state,
@@ -76,7 +76,7 @@ public final class ReplicatedStore implements AutoCloseable {
     receiver.registerHandlers(router);
     var parts =
         new MemberSynchronizer.Parts(
-            member, stateMachine, guard, directory, peers, files, localFiles, downloader);
+            member, stateMachine, guard, peers, files, localFiles, downloader);
     Thread.Builder threads = Thread.ofPlatform().daemon();
     synchronizerThread =
         threads

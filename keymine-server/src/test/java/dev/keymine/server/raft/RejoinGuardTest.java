@@ -9,7 +9,6 @@ import dev.keymine.server.raft.MemberMessages.MemberStatus;
 import dev.keymine.server.raft.MemberMessages.RaftMethod;
 import dev.keymine.server.raft.MemberMessages.RaftReply;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -103,16 +102,20 @@ class RejoinGuardTest {
     }
   }
 
-  @Test
-  void keepsEntryThatTwoOfFiveDisksLost() throws IOException {
+  @ParameterizedTest
+  @EnumSource(DiskLoss.class)
+  void keepsEntryThatTwoOfFiveDisksLost(DiskLoss secondLoss) throws IOException {
     try (TestCluster cluster = new TestCluster(root, 5)) {
       String leaderId = cluster.startAll();
       List<String> followerIds = cluster.getOtherIds(leaderId);
+      cluster.stop(followerIds.get(1));
+      cluster.backUpDisk(followerIds.get(1));
+      cluster.startAll();
       cluster.stop(followerIds.subList(2, 4));
       cluster.submit(leaderId, "x");
       cluster.stop(List.of(leaderId, followerIds.get(0), followerIds.get(1)));
       cluster.wipeDisk(followerIds.get(0));
-      cluster.wipeDisk(followerIds.get(1));
+      loseDisk(cluster, followerIds.get(1), secondLoss);
       followerIds.forEach(cluster::start);
       Futures.sleep(RejoinGuard.ALL_MEMBERS_TIMEOUT.minusSeconds(1));
       assertNoLeader(cluster, followerIds);
@@ -166,13 +169,13 @@ class RejoinGuardTest {
           return true;
         }
         // Delaying the entry, unlike dropping it, leaves the leader in contact with a majority.
-        if (carriesEntry(call)) {
+        if (call.carriesCommand("delayed-entry")) {
           waitUntil("entry is released", () -> receiverIds.contains(call.targetId()));
         }
         return false;
       });
       cluster.mapReplies((call, reply) -> {
-        acknowledged.compareAndSet(false, carriesEntry(call));
+        acknowledged.compareAndSet(false, call.carriesCommand("delayed-entry"));
         if (call.sourceId().equals(wipedId) && !isolatedIds.isEmpty()) {
           pollingIds.add(call.targetId());
         }
@@ -252,11 +255,6 @@ class RejoinGuardTest {
                 () -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
         .as("one of %s is the leader", ids)
         .isFalse();
-  }
-
-  private static boolean carriesEntry(TestCluster.Call call) {
-    return call.request() instanceof MemberMessages.RaftCall raftCall
-        && new String(raftCall.payload(), StandardCharsets.ISO_8859_1).contains("delayed-entry");
   }
 
   private static Object removeIncarnations(Object reply) {

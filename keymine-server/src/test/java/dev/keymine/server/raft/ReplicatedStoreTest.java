@@ -96,16 +96,13 @@ class ReplicatedStoreTest {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       String leaderId = cluster.startAll();
       long term = cluster.getStore(leaderId).awaitReadBarrier();
-      // A follower's election timer is suspended while it writes; dropping votes has the same
-      // effect.
-      cluster.dropCalls(call -> call.isRaftMethod(MemberMessages.RaftMethod.REQUEST_VOTE));
-      cluster.mapReplies((call, reply) -> {
-        if (call.isRaftMethod(MemberMessages.RaftMethod.APPEND_ENTRIES)) {
-          Futures.sleep(Duration.ofMillis(1500));
+      cluster.dropCalls(call -> {
+        if (call.carriesCommand("slow-entry")) {
+          Futures.sleep(Duration.ofSeconds(2));
         }
-        return reply;
+        return false;
       });
-      assertThat(cluster.submit(leaderId, "a")).isEqualTo("1");
+      assertThat(cluster.submit(leaderId, "slow-entry")).isEqualTo("1");
       assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isEqualTo(term);
     }
   }

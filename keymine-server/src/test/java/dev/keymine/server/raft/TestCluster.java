@@ -46,6 +46,11 @@ final class TestCluster implements AutoCloseable {
       return sourceId.equals(memberId) || targetId.equals(memberId);
     }
 
+    boolean carriesCommand(String command) {
+      return request instanceof MemberMessages.RaftCall call
+          && new String(call.payload(), StandardCharsets.ISO_8859_1).contains(command);
+    }
+
     boolean isRaftMethod(MemberMessages.RaftMethod method) {
       return request instanceof MemberMessages.RaftCall call && call.method() == method;
     }
