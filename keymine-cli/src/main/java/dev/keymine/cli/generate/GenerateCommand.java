@@ -32,7 +32,9 @@ public final class GenerateCommand {
 
   @Command(
       name = "planted",
-      description = "Shipments, 60 columns, with the known result in " + EXPECTED_FILE_NAME + ".")
+      description = "Shipments, 60 columns, with the known result in " + EXPECTED_FILE_NAME + ".",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine generate planted --rows 1000000 --shards 4 --output-directory data")
   static final class Planted implements Callable<Integer> {
     @Mixin OutputOptions output = new OutputOptions();
 
@@ -85,7 +87,11 @@ public final class GenerateCommand {
     }
   }
 
-  @Command(name = "dense", description = "Denormalized TPC-H, 57 columns, millions of results.")
+  @Command(
+      name = "dense",
+      description = "Denormalized TPC-H, 57 columns, millions of results.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine generate dense --rows 10000 --output-directory data")
   static final class Dense implements Callable<Integer> {
     private static final long MAXIMUM_ROW_COUNT = 50_000_000_000L;
 
@@ -108,7 +114,11 @@ public final class GenerateCommand {
     }
   }
 
-  @Command(name = "lineitem", description = "TPC-H's lineitem, 16 columns.")
+  @Command(
+      name = "lineitem",
+      description = "TPC-H's lineitem, 16 columns.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine generate lineitem --scale-factor 0.1 --output-directory data")
   static final class Lineitem implements Callable<Integer> {
     @Mixin TpchOptions options = new TpchOptions();
 

@@ -2,16 +2,24 @@ package dev.keymine.cli.profile;
 
 import dev.keymine.cli.BaseCommand;
 import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
+import dev.keymine.cli.client.RemoteSnapshots;
+import dev.keymine.cli.cluster.TemporaryCluster;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.result.LocalResult;
 import dev.keymine.cli.result.OutputFile;
 import dev.keymine.cli.result.OutputOptions;
+import dev.keymine.cli.result.RemoteResult;
 import dev.keymine.cli.result.ResultSource;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.report.ItemFilter;
 import dev.keymine.report.ResultFile;
@@ -20,9 +28,11 @@ import dev.keymine.server.coordinator.JobState;
 import dev.keymine.server.coordinator.JobView;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
+import dev.keymine.storage.InputOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +58,9 @@ import picocli.CommandLine.Parameters;
       "  keymine profile shipments.csv --timeout 10m --output shipments.kmr"
     })
 public final class ProfileCommand extends BaseCommand {
+  /** Nothing restarts a worker of a temporary cluster, so a job that stays held is abandoned. */
+  private static final Duration HELD_TIMEOUT = Duration.ofSeconds(30);
+
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
@@ -65,9 +78,16 @@ public final class ProfileCommand extends BaseCommand {
       description = "Write the job's status and statistics as JSON.")
   private @Nullable Path statisticsFile;
 
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Deal the files to N temporary worker processes. Default: one process.")
+  private @Nullable Integer workerCount;
+
   @Override
   public Integer call() throws IOException {
     JobOptions options = jobOptions.toJobOptions();
+    int processCount = OptionChecks.getAtLeast("--workers", workerCount, 1, 0);
     output.checkOptions();
     if (statisticsFile != null) {
       OutputFile.checkWritable("--stats", statisticsFile);
@@ -76,7 +96,9 @@ public final class ProfileCommand extends BaseCommand {
     InputFiles.checkNotInput("--output", output.getOutputFile(), files);
     InputFiles.checkNotInput("--stats", statisticsFile, files);
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
-      return profileInProcess(options, reporter);
+      return processCount == 0
+          ? profileInProcess(options, reporter)
+          : profileOnCluster(files, processCount, options, reporter);
     }
   }
 
@@ -121,6 +143,35 @@ public final class ProfileCommand extends BaseCommand {
               finishMillis,
               (finishMillis - startMillis) / 1e3);
       return reportJob(JobJson.encodeJob(job), result, reporter);
+    }
+  }
+
+  private int profileOnCluster(
+      List<String> files, int processCount, JobOptions options, JobReporter reporter)
+      throws IOException {
+    InputOptions input = inputOptions.toInputOptions();
+    reporter.showActivity("start " + processCount + " workers");
+    try (TemporaryCluster cluster =
+        TemporaryCluster.start(processCount, InputFiles.FILE_SYSTEM_ROOT)) {
+      ApiClient client =
+          new ApiClient(
+              ClientConfig.load(cluster.getClientConfigFile(), null),
+              ClientOptions.DEFAULT_RETRY_TIMEOUT,
+              reporter::printMessage);
+      reporter.showActivity("scan");
+      SnapshotDefinition definition =
+          SnapshotDefinition.ofManifest(
+              "profile", InputFiles.assignFiles(files, cluster.getWorkerIds()), input);
+      JsonObject snapshot = new RemoteSnapshots(client).createSnapshot(definition, List.of(), null);
+      inputOptions.reportSkippedLines(snapshot, reporter);
+      RemoteJobs jobs = new RemoteJobs(client);
+      JsonObject job =
+          jobs.waitForJob(jobs.submitJob(definition.name(), options, null), reporter, HELD_TIMEOUT);
+      reporter.eraseLine();
+      return reportJob(
+          job.set("snapshot", getTableName()),
+          new RemoteResult(client, job.getString("id")),
+          reporter);
     }
   }
 

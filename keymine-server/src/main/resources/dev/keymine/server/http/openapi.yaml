@@ -5,7 +5,8 @@ info:
   description: |
     Served by every coordinator. Only the leader executes requests under /api/v1; another
     coordinator answers 421 with `error.leader_url`, and has not executed the request.
-    A request body is a JSON object of at most 4 MiB. Unknown fields and parameters are refused.
+    A request body is a JSON object of at most 4 MiB, in which a null field equals an absent one.
+    Unknown fields and parameters are refused.
 security:
   - token: []
 paths:

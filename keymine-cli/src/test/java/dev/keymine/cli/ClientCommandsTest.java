@@ -1,0 +1,123 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client commands against a cluster of processes. */
+class ClientCommandsTest {
+  @TempDir static Path directory;
+  private static ClusterFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = ClusterFixture.start(directory);
+    run("snapshot", "create", "before", "--path", "before/*.csv").assertSuccess();
+    run("snapshot", "create", "after", "--path", "after", "--expect-shards", 2).assertSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void runsTheNightlyJobAcrossAChangeOfLeader() throws IOException {
+    String before =
+        run("job", "submit", "before", "--wait", "--request-id", "night-1").assertSuccess().strip();
+    fixture.killNode(fixture.listCoordinators(true).getFirst().getString("id"));
+    String after = run("job", "submit", "after").assertSuccess().strip();
+    run("job", "wait", after).assertSuccess();
+
+    assertThat(run("job", "submit", "before", "--request-id", "night-1").assertSuccess())
+        .isEqualTo(before + "\n");
+    run("job", "submit", "before", "--request-id", "night-1", "--keys-only")
+        .assertFailure(2, "night-1");
+    assertThat(run("job", "status", before, "--json").parseOutput())
+        .containsEntry("state", "complete");
+    assertThat(run("job", "status", before).assertSuccess()).containsPattern("state +complete");
+    assertThat(run("job", "list", "--state", "complete").assertSuccess()).contains(before, after);
+    assertThat(
+            run("job", "result", before, "--rhs", "city, state", "--lhs", "postcode")
+                .assertSuccess())
+        .hasLineCount(1);
+    assertThat(run("job", "diff", before, after).exitStatus()).isEqualTo(ExitStatus.DIFFERENT);
+
+    Path file = directory.resolve("before.kmr");
+    assertThat(
+            run("job", "result", before, "--format", "canonical", "--output", file).assertSuccess())
+        .isEqualTo(Shipments.CANONICAL);
+    assertThat(run("result", "show", file, "--format", "canonical").assertSuccess())
+        .isEqualTo(Shipments.CANONICAL);
+    run("job", "delete", before).assertSuccess();
+    run("job", "status", before).assertFailure(2, before);
+    fixture.cluster().startNodes();
+  }
+
+  @Test
+  void namesTheShardsOfAHeldJobAndExitsWithThreeAtItsTimeout() throws IOException {
+    Path manifest =
+        Files.writeString(
+            directory.resolve("manifest.json"),
+            "{'shards': [{'id': 'only', 'locations': [{'worker': 'worker-1', 'path': 'before/1.csv'}]}]}"
+                .replace('\'', '"'));
+    run("snapshot", "create", "held", "--manifest", manifest).assertSuccess();
+    assertThat(run("snapshot", "show", "held").assertSuccess())
+        .containsPattern("only +2 +\\d+ +worker-1");
+    fixture.killNode("worker-1");
+    try {
+      String cancelled = run("job", "submit", "held").assertSuccess().strip();
+      run("snapshot", "delete", "held").assertFailure(2, "held");
+      run("job", "result", cancelled).assertFailure(1, "has no result");
+      CommandResult partial = run("job", "submit", "held", "--timeout", "6s", "--wait");
+      assertThat(partial.error())
+          .contains("Held: no reachable copy of only", "Partial result (timeout)");
+      assertThat(partial.exitStatus()).isEqualTo(ExitStatus.PARTIAL);
+      run("job", "cancel", cancelled).assertSuccess();
+      run("job", "wait", cancelled).assertFailure(1, "cancelled");
+      run("snapshot", "delete", "held").assertSuccess();
+      assertThat(run("snapshot", "list").assertSuccess()).doesNotContain("held");
+    } finally {
+      fixture.cluster().startNodes();
+    }
+  }
+
+  @Test
+  void addsAndRevokesAUser() throws IOException {
+    Path config = directory.resolve("ana.properties");
+    run("user", "add", "ana", "--output", config).assertSuccess();
+    assertThat(Files.getPosixFilePermissions(config))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(run("user", "list").assertSuccess()).containsPattern("ana +no +no");
+    assertThat(
+            run("explain", "--snapshot", "after", "--lhs", "postcode", "--config", config)
+                .assertSuccess())
+        .contains("Does not hold", "only to the snapshot's owner")
+        .doesNotContain("Oslo", "Bergen");
+    run("user", "list", "--config", config).assertFailure(1, "admin");
+    run("user", "revoke", "ana").assertSuccess();
+    run("job", "submit", "before", "--config", config).assertFailure(1, "revoked");
+  }
+
+  @Test
+  void drainsAWorker() {
+    run("cluster", "drain-worker", "worker-0", "--wait").assertSuccess();
+    assertThat(run("cluster", "workers").assertSuccess())
+        .containsPattern("worker-0 +\\S+ +\\w+ +yes");
+    run("cluster", "drain-worker", "worker-0", "--undo").assertSuccess();
+    assertThat(run("cluster", "workers").assertSuccess())
+        .containsPattern("worker-0 +\\S+ +\\w+ +no");
+    run("cluster", "remove-worker", "worker-9").assertFailure(2, "worker-9");
+  }
+
+  private static CommandResult run(Object... arguments) {
+    return fixture.runCommand(arguments);
+  }
+}

@@ -1,0 +1,297 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keymine.cli.DescribedApi.Operation;
+import dev.keymine.common.Futures;
+import dev.keymine.report.ResultFormat;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The API of a cluster of processes. Every response is checked against the OpenAPI description. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HttpApiTest {
+  private static final String SNAPSHOTS = "/api/v1/snapshots";
+  private static final String JOBS = "/api/v1/jobs";
+  private static final String VIOLATED_DEPENDENCY =
+      "{'lhs': ['postcode'], 'rhs': 'city, state', 'nulls': 'equal'}";
+  private static final List<String> FUZZ_VALUES =
+      List.of(
+          "null",
+          "true",
+          "-1",
+          "0",
+          "1",
+          "2147483647",
+          "99999999999999999999",
+          "1e400",
+          "0.5",
+          "''",
+          "'id'",
+          "'high'",
+          "'\\u0000'",
+          "'\\ud800'",
+          "'['",
+          "'**'",
+          "'a'",
+          "[]",
+          "[null]",
+          "['id', 'id']",
+          "[[]]",
+          "{}",
+          "[{}]",
+          "'" + "x".repeat(5000) + "'",
+          "[".repeat(2000));
+
+  @TempDir static Path directory;
+  private static ClusterFixture fixture;
+  private static DescribedApi api;
+  private static String admin;
+  private static String ana;
+  private static String ben;
+  private static String jobId;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = ClusterFixture.start(directory);
+    api = new DescribedApi(fixture.listCoordinators(true).getFirst().getString("url"));
+    admin = fixture.config().token();
+    ana = addUser("ana");
+    ben = addUser("ben");
+    sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'after', 'path': 'after/*.csv'}");
+    jobId =
+        parseBody(sendExpecting(200, ana, "POST", JOBS, "{'snapshot': 'after'}")).getString("id");
+    assertThat(
+            parseBody(
+                sendExpecting(200, ana, "GET", JOBS + "/" + jobId + "?wait_millis=20000", "")))
+        .containsEntry("state", "complete");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    api.close();
+    fixture.close();
+  }
+
+  @Test
+  void refusesAMissingWrongOrRevokedTokenOnEveryProtectedOperation() {
+    String revoked = addUser("carl");
+    sendExpecting(200, revoked, "GET", "/api/v1/user", "");
+    sendExpecting(204, admin, "DELETE", "/api/v1/users/carl", "");
+    for (Operation operation : api.listOperations()) {
+      int expected =
+          List.of("/health", "/ready", "/openapi.yaml").contains(operation.pathTemplate())
+              ? 200
+              : 401;
+      for (String token : Arrays.asList(null, "", "wrong", admin + "x", revoked)) {
+        sendExpecting(expected, token, operation.method(), getPath(operation), "");
+      }
+    }
+  }
+
+  @Test
+  void refusesChangesToWhatIsNotTheCallers() {
+    sendExpecting(403, ben, "POST", JOBS + "/" + jobId + "/cancel", "");
+    sendExpecting(403, ben, "DELETE", JOBS + "/" + jobId, "");
+    sendExpecting(403, ben, "DELETE", SNAPSHOTS + "/after", "");
+    sendExpecting(403, ben, "POST", JOBS, "{'snapshot': 'after', 'options': {'priority': 'high'}}");
+    sendExpecting(403, ben, "POST", "/api/v1/users", "{'name': 'dora', 'admin': true}");
+    sendExpecting(403, ben, "GET", "/api/v1/users", "");
+    sendExpecting(403, ben, "DELETE", "/api/v1/users/ana", "");
+    sendExpecting(403, ben, "PUT", "/api/v1/workers/worker-0/drain", "");
+    sendExpecting(403, ben, "DELETE", "/api/v1/workers/worker-0", "");
+    sendExpecting(403, ben, "POST", SNAPSHOTS, "{'name': 'outside', 'path': '../worker-1/after'}");
+  }
+
+  @Test
+  void showsRowValuesOnlyToReaders() {
+    sendExpecting(
+        200, ana, "POST", SNAPSHOTS, "{'name': 'shared', 'path': 'after', 'readers': ['ben']}");
+    assertThat(sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
+        .contains("Bergen");
+    assertThat(sendExpecting(200, ben, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
+        .doesNotContain("Bergen");
+    assertThat(sendExpecting(200, ben, "POST", SNAPSHOTS + "/shared/explain", VIOLATED_DEPENDENCY))
+        .contains("Bergen");
+  }
+
+  @Test
+  void pointsToTheLeaderFromAFollower() {
+    String leader = fixture.listCoordinators(true).getFirst().getString("url");
+    String follower = fixture.listCoordinators(false).getFirst().getString("url");
+    HttpResponse<String> refusal = api.sendUnchecked(follower, ana, "GET", JOBS, "");
+    assertThat(refusal.statusCode()).isEqualTo(421);
+    assertThat(parseBody(refusal.body()).getObject("error")).containsEntry("leader_url", leader);
+    HttpResponse<String> page = api.sendUnchecked(follower, null, "GET", "/", "");
+    assertThat(page.headers().firstValue("Location")).hasValue(leader + "/");
+    assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .startsWith("default-src 'none'");
+    assertThat(api.sendUnchecked(follower, admin, "GET", "/metrics", "").body())
+        .contains("keymine_leader 0.0");
+  }
+
+  @Test
+  void answersMutatedRequestsWithoutAServerError() {
+    Map<String, String> bodies =
+        Map.of(
+            SNAPSHOTS,
+            "{'name': 'fuzz#', 'paths': ['after'], 'expect_shards': 2, 'equal_files': 'distinct', 'delimiter': ',',"
+                + " 'header': true, 'skip_lines': 0, 'null_value': 'n', 'readers': ['ana'], 'request_id': 'fuzz#'}",
+            SNAPSHOTS + "/after/explain",
+            VIOLATED_DEPENDENCY,
+            JOBS,
+            "{'snapshot': 'after', 'request_id': 'fuzz#', 'options': {'max_lhs': 2, 'timeout_millis': 9000, 'columns':"
+                + " ['id'], 'exclude_columns': ['weight'], 'keys_only': true, 'priority': 'low', 'reducers': 1}}",
+            "/api/v1/users",
+            "{'name': 'fuzz#', 'admin': false, 'high_priority': false}");
+    List<Operation> operations =
+        api.listOperations().stream()
+            .filter(operation ->
+                bodies.containsKey(getPath(operation)) || operation.method().equals("GET"))
+            .toList();
+    Set<Integer> statuses = new HashSet<>();
+    for (int seed = 0; seed < 1500; seed++) {
+      Random random = new Random(new SplittableRandom(seed).nextLong());
+      Operation operation = chooseElement(operations, random);
+      String target = getPath(operation) + generateQuery(operation, random);
+      String body =
+          operation.method().equals("POST")
+              ? mutateBody(bodies.get(getPath(operation)).replace("#", "" + seed), random)
+              : "";
+      HttpResponse<String> response = api.send(admin, operation.method(), target, body);
+      assertThat(response.statusCode())
+          .as("seed=%d: %s %s -> %s", seed, target, body, response.body())
+          .isLessThan(500);
+      statuses.add(response.statusCode());
+    }
+    assertThat(statuses).contains(200, 400, 404);
+    assertThat(
+            parseBody(sendExpecting(200, admin, "GET", JOBS + "?state=failed", ""))
+                .getObjects("jobs"))
+        .noneMatch(job -> job.getString("reason").equals("internal"));
+  }
+
+  /** Runs last, because it deletes the job and removes a worker. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void implementsEveryDescribedOperation() {
+    for (Operation operation : api.listOperations()) {
+      if (operation.method().equals("GET")) {
+        String query = operation.pathTemplate().endsWith("/diff") ? "?before=" + jobId : "";
+        sendExpecting(200, admin, "GET", getPath(operation) + query, "");
+      }
+    }
+    for (ResultFormat format : ResultFormat.values()) {
+      assertThat(
+              sendExpecting(200, ben, "GET", JOBS + "/" + jobId + "/result?format=" + format, ""))
+          .isNotEmpty();
+    }
+    assertThat(sendExpecting(200, ana, "GET", "/metrics", ""))
+        .contains("keymine_live_workers 2.0", "keymine_jobs{state=\"complete\"}");
+    sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", "{'lhs': ['id']}");
+    sendExpecting(200, ana, "POST", JOBS + "/" + jobId + "/cancel", "");
+    sendExpecting(204, ana, "DELETE", JOBS + "/" + jobId, "");
+    sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'unused', 'path': 'before'}");
+    sendExpecting(404, ana, "DELETE", SNAPSHOTS + "/unused?id=other", "");
+    sendExpecting(204, ana, "DELETE", SNAPSHOTS + "/unused", "");
+    sendExpecting(204, admin, "DELETE", "/api/v1/users/ben", "");
+    sendExpecting(204, admin, "PUT", "/api/v1/workers/worker-1/drain", "");
+    sendExpecting(204, admin, "DELETE", "/api/v1/workers/worker-1/drain", "");
+    sendExpecting(409, admin, "DELETE", "/api/v1/workers/worker-1", "");
+    fixture.killNode("worker-1");
+    Instant deadline = Instant.now().plusSeconds(30);
+    while (api.send(admin, "DELETE", "/api/v1/workers/worker-1", "").statusCode() == 409
+        && Instant.now().isBefore(deadline)) {
+      Futures.sleep(Duration.ofMillis(100));
+    }
+    assertThat(api.getSucceededOperations())
+        .containsExactlyInAnyOrderElementsOf(api.listOperations());
+  }
+
+  private static String generateQuery(Operation operation, Random random) {
+    StringJoiner query = new StringJoiner("&", "?", "");
+    for (JsonNode parameter : api.getDescription(operation).path("parameters")) {
+      if (random.nextInt(3) == 0) {
+        String value = chooseElement(FUZZ_VALUES, random).replace("'", "");
+        query.add(
+            api.resolveReference(parameter).get("name").asText()
+                + "="
+                + (random.nextInt(20) == 0
+                    ? "%ff"
+                    : URLEncoder.encode(value, StandardCharsets.UTF_8)));
+      }
+    }
+    return query.toString();
+  }
+
+  /** Truncates the body, removes a character, or replaces one scalar. */
+  private static String mutateBody(String body, Random random) {
+    int index = random.nextInt(body.length());
+    var scalar =
+        chooseElement(
+            Pattern.compile("'[^']*'|\\w+")
+                .matcher(body)
+                .results()
+                .filter(match -> body.charAt(match.end()) != ':')
+                .toList(),
+            random);
+    return switch (random.nextInt(8)) {
+      case 0 -> body.substring(0, index);
+      case 1 -> body.substring(0, index) + body.substring(index + 1);
+      default ->
+          body.substring(0, scalar.start())
+              + chooseElement(FUZZ_VALUES, random)
+              + body.substring(scalar.end());
+    };
+  }
+
+  private static <T> T chooseElement(List<T> elements, Random random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static String getPath(Operation operation) {
+    return operation.pathTemplate().replace("{id}", jobId).replace("{name}", "after");
+  }
+
+  private static String addUser(String name) {
+    return parseBody(sendExpecting(200, admin, "POST", "/api/v1/users", "{'name': '" + name + "'}"))
+        .getString("token");
+  }
+
+  private static String sendExpecting(
+      int expectedStatus, @Nullable String token, String method, String target, String body) {
+    HttpResponse<String> response = api.send(token, method, target, body);
+    assertThat(response.statusCode())
+        .as("%s %s -> %s", method, target, response.body())
+        .isEqualTo(expectedStatus);
+    return response.body();
+  }
+
+  private static JsonObject parseBody(String body) {
+    return JsonObject.parse(body.getBytes(StandardCharsets.UTF_8));
+  }
+}
