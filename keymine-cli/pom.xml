@@ -50,6 +50,15 @@
         <finalName>keymine</finalName>
         <plugins>
           <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.build.sourceDirectory}</root>
+                <root>${project.build.directory}/picocli</root>
+              </compileSourceRoots>
+            </configuration>
+          </plugin>
+          <plugin>
             <artifactId>maven-jar-plugin</artifactId>
             <version>3.5.1</version>
             <configuration>
@@ -66,6 +75,23 @@
             <artifactId>maven-dependency-plugin</artifactId>
             <version>3.11.0</version>
             <executions>
+              <execution>
+                <!--
+                  The picocli jar has Java 5 class files, which an AOT cache cannot hold. Its unchanged
+                  sources are compiled into keymine.jar, which comes first on the class path.
+                -->
+                <id>unpack-picocli</id>
+                <phase>generate-sources</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>picocli</includeArtifactIds>
+                  <classifier>sources</classifier>
+                  <includes>**/*.java</includes>
+                  <outputDirectory>${project.build.directory}/picocli</outputDirectory>
+                </configuration>
+              </execution>
               <execution>
                 <phase>package</phase>
                 <goals>

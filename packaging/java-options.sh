@@ -1,0 +1,36 @@
+# shellcheck shell=bash disable=SC2034,SC2154
+# Sourced with $home set to the installation. journal/startup.md has the measurements.
+source "$home/bin/find-jdk.sh"
+
+[[ $(<"$JAVA_HOME/release") =~ JAVA_(RUNTIME_)?VERSION=\"([^\"]*)\" ]]
+aot_directory=$home/aot/${BASH_REMATCH[2]}
+
+# Sets the array java_options for the role $1: profile, worker, coordinator or client.
+set_java_options() {
+  local collector=-XX:+UseParallelGC user_options
+  java_options=(
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+    # Standard output carries results only.
+    -Xlog:disable -XX:+DisplayVMOutputToStderr -XX:-UsePerfData
+    # An AOT cache fits only one pointer size, and heaps over 32 GiB cannot be compressed.
+    -XX:-UseCompressedOops
+    # Cached machine code would tie the cache to this processor model.
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching
+    # Maps the cache without patching its pointers, so that processes share its pages.
+    -XX:ArchiveRelocationMode=0
+  )
+  case $1 in
+    profile | worker) java_options+=(-XX:MaxRAMPercentage=80) ;;
+    coordinator) ;;
+    client) collector=-XX:+UseSerialGC ;;
+  esac
+  [[ ${KEYMINE_JAVA_OPTIONS:-} =~ -XX:\+Use(Serial|Parallel|G1|Z|Shenandoah)GC ]] || java_options+=("$collector")
+  read -ra user_options <<<"${KEYMINE_JAVA_OPTIONS:-}"
+  java_options+=("${user_options[@]}")
+}
+
+# A cache is valid only for the modification times of its jars, which a copy may not preserve.
+normalize_jar_times() {
+  local time=1600000000
+  [[ $(stat -c %Y "$home/lib/keymine.jar") == "$time" || ! -w $home/lib ]] || touch -d "@$time" "$home"/lib/*.jar
+}
