@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the rounds.
  */
 final class Scheduler {
-  /** A driver that has not delivered a result this long after the job's timeout is given up. */
+  /** A driver that has not delivered a result this long after the job's timeout is abandoned. */
   private static final long TIMEOUT_GRACE_MILLIS = 120_000;
 
   /**

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the leader of one term knows of the workers' processes: which are alive, and what they last
  * reported. A worker is dead when its heartbeat is overdue and a probe fails too, so a pause of the
- * leader, or a backlog of heartbeats, kills nobody.
+ * leader, or a backlog of heartbeats, marks no worker as dead.
  */
 final class WorkerDirectory {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);

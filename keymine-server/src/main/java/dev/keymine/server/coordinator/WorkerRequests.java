@@ -82,6 +82,12 @@ final class WorkerRequests {
   Acknowledgement deliverResult(DeliverResult request) {
     DriverId driver = request.driver();
     String workerId = getRunningJob(driver).getPlacement().workerId();
+    // Before the commit, which withdraws the driver, whose host then cancels this request.
+    LOGGER.log(
+        Level.INFO,
+        "job=%s epoch=%d: storing the result of %s, partialReason=%s"
+            .formatted(
+                driver.jobId(), driver.epoch(), workerId, request.summary().partialReason()));
     log.commitResult(
         driver,
         request.summary(),
@@ -91,11 +97,6 @@ final class WorkerRequests {
             output.write(transport.call(workerId, new ReadResultChunk(driver, i)).data());
           }
         });
-    LOGGER.log(
-        Level.INFO,
-        "job=%s epoch=%d: result of %s committed, partialReason=%s"
-            .formatted(
-                driver.jobId(), driver.epoch(), workerId, request.summary().partialReason()));
     return Acknowledgement.INSTANCE;
   }
 
@@ -126,7 +127,7 @@ final class WorkerRequests {
   }
 
   /**
-   * Throws {@code STALE_EPOCH} only on current state: the driver stops for good when it sees it.
+   * Throws {@code STALE_EPOCH} only on current state: the driver stops permanently when it sees it.
    */
   private JobRecord getRunningJob(DriverId driver) {
     if (state.readJobs(jobs -> jobs.findCurrentJob(driver) == null)) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * drivers}, and otherwise after the heartbeat interval.
  *
  * @param previousReplyReceived proves that messages pass in both directions; only then does the
- *     heartbeat count as a sign of life
+ *     heartbeat count towards liveness
  * @param membershipVersion null while the worker has not needed the address of another worker
  */
 public record Heartbeat(

@@ -123,7 +123,6 @@ final class DriverHost implements AutoCloseable {
           predecessor.join(Duration.ofSeconds(2));
         }
         leader.callUntilAnswered(computeResult());
-        logEvent(Level.INFO, "result delivered", null);
       } catch (InterruptedException | RuntimeException | Error e) {
         resultChunks = List.of();
         reportFailure(KeymineException.from(e));
@@ -139,6 +138,7 @@ final class DriverHost implements AutoCloseable {
           leader.callUntilAnswered(new FetchMembership(membership.subscribe())));
       logEvent(Level.INFO, "driver started on snapshot " + specification.snapshot().name(), null);
       JobOutcome outcome = runJob.apply(specification, this);
+      logEvent(Level.INFO, "search ended", null);
       ChunkedOutputStream output = new ChunkedOutputStream();
       ResultSummary summary = ResultSummary.writeResult(outcome, output);
       List<byte[]> chunks = output.getChunks();
@@ -158,7 +158,8 @@ final class DriverHost implements AutoCloseable {
           failure.getCode() == ErrorCode.INTERNAL ? failure : null);
       ReportFailure report =
           new ReportFailure(id, failure.getCode(), String.valueOf(failure.getMessage()));
-      // A stray interrupt must not suppress the report: the job would stay running for good.
+      // An unrelated interrupt must not suppress the report: the job would stay running
+      // permanently.
       while (!withdrawn) {
         var _ = Thread.interrupted();
         try {

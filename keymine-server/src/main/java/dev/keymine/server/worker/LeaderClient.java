@@ -73,7 +73,7 @@ final class LeaderClient {
         Duration.ofMillis(ThreadLocalRandom.current().nextLong(limitMillis / 2, limitMillis)));
   }
 
-  /** Asks all coordinators at once, and waits little for one that is silent. */
+  /** Asks all coordinators at once, with a short timeout for a silent one. */
   private String findLeader() {
     List<Callable<String>> attempts = new ArrayList<>();
     for (String coordinatorId : coordinatorIds) {
@@ -88,7 +88,8 @@ final class LeaderClient {
     } catch (ExecutionException | TimeoutException e) {
       throw new KeymineException(
           ErrorCode.UNAVAILABLE,
-          "None of %s answers as the leader: %s".formatted(coordinatorIds, e.getMessage()),
+          "None of %s answers as the leader: %s"
+              .formatted(coordinatorIds, KeymineException.from(e).getMessage()),
           e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

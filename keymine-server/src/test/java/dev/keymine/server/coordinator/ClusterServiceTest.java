@@ -59,7 +59,7 @@ class ClusterServiceTest {
   @TempDir Path directory;
   private TestCluster cluster;
 
-  // The drivers of blockDrivers wait for the latch before they search.
+  // The drivers of blockDrivers wait for driversReleased before they search.
   private final BlockingQueue<JobTag> startedDrivers = new LinkedBlockingQueue<>();
   private final CompletableFuture<Boolean> driversReleased = new CompletableFuture<>();
   private final AtomicInteger interruptCount = new AtomicInteger();
@@ -77,12 +77,12 @@ class ClusterServiceTest {
     assertThat(job.dependencyCount()).isEqualTo(2);
     assertThat(job.statistics().rowCount()).isEqualTo(5);
 
-    JobView repeated = service.submitJob(ANA, "places", JobOptions.DEFAULT, "request");
+    JobView repeated = service.submitJob(ANA, "addresses", JobOptions.DEFAULT, "request");
     assertThat(repeated.state()).isEqualTo(JobState.COMPLETE);
     assertThat(repeated.reusedJobId()).isEqualTo(job.id());
     service.deleteJob(ADMIN, job.id());
-    service.deleteSnapshot(ADMIN, "places");
-    assertThat(service.submitJob(ANA, "places", JobOptions.DEFAULT, "request").id())
+    service.deleteSnapshot(ADMIN, "addresses");
+    assertThat(service.submitJob(ANA, "addresses", JobOptions.DEFAULT, "request").id())
         .isEqualTo(repeated.id());
     assertThat(assertCompletes(repeated.id()).resultChecksum()).isEqualTo(job.resultChecksum());
   }
@@ -94,7 +94,7 @@ class ClusterServiceTest {
     String token = service.addUser(ADMIN, ANA);
     assertThat(service.authenticate(token)).isEqualTo(ANA);
     JobOptions high = Fixtures.createOptions(-1, 0, Priority.HIGH);
-    assertCode(() -> service.submitJob(ANA, "places", high, null), ErrorCode.PERMISSION_DENIED);
+    assertCode(() -> service.submitJob(ANA, "addresses", high, null), ErrorCode.PERMISSION_DENIED);
     assertCode(
         () -> service.addUser(ANA, new User("ben", true, true)), ErrorCode.PERMISSION_DENIED);
     assertCode(() -> service.setWorkerDraining(ANA, "worker-0", true), ErrorCode.PERMISSION_DENIED);
@@ -105,7 +105,7 @@ class ClusterServiceTest {
     assertThat(service.explain(ANA, "shared", List.of("zip"), "city", false).witness())
         .extracting(row -> row.values().get("city"))
         .containsExactlyInAnyOrder("a", "c");
-    assertThat(service.explain(ANA, "places", List.of("zip"), "city", false).witness())
+    assertThat(service.explain(ANA, "addresses", List.of("zip"), "city", false).witness())
         .hasSize(2)
         .allMatch(row -> row.values().isEmpty());
 
@@ -188,7 +188,7 @@ class ClusterServiceTest {
   @Test
   void holdsAJobUntilItsShardReturnsOrItsTimeoutPasses() throws IOException {
     ClusterService service = startCluster(1, 2);
-    String shardId = service.getSnapshot("places").snapshot().shards().getLast().id();
+    String shardId = service.getSnapshot("addresses").snapshot().shards().getLast().id();
     cluster.stopWorker("worker-1");
     cluster.waitForLiveWorkers(1);
     String heldId = submitJob(JobOptions.DEFAULT);
@@ -292,11 +292,11 @@ class ClusterServiceTest {
       driverThreads.add(Thread.currentThread());
       return JobDriver.runJob(context, specification, listener);
     });
-    service.deleteSnapshot(ADMIN, "places");
+    service.deleteSnapshot(ADMIN, "addresses");
     for (int i = 0; i < 30; i++) {
-      service.createSnapshot(ADMIN, defineSnapshot("places", 2), List.of(), null);
+      service.createSnapshot(ADMIN, defineSnapshot("addresses", 2), List.of(), null);
       service.deleteJob(ADMIN, assertCompletes(submitJob(JobOptions.DEFAULT)).id());
-      service.deleteSnapshot(ADMIN, "places");
+      service.deleteSnapshot(ADMIN, "addresses");
     }
     assertThat(driverThreads).hasSize(30);
     waitUntil(() -> driverThreads.stream().noneMatch(Thread::isAlive));
@@ -311,14 +311,14 @@ class ClusterServiceTest {
     }
   }
 
-  /** Starts a cluster with the snapshot "places", whose shards are on the first two workers. */
+  /** Starts a cluster with the snapshot "addresses", whose shards are on the first two workers. */
   private ClusterService startCluster(int coordinatorCount, int workerCount) throws IOException {
     cluster = new TestCluster(directory, coordinatorCount, workerCount);
     for (int i = 0; i < SHARDS.size(); i++) {
       Files.writeString(cluster.getDataRoot("worker-" + i).resolve("part.csv"), SHARDS.get(i));
     }
     ClusterService service = cluster.getLeader();
-    service.createSnapshot(ADMIN, defineSnapshot("places", SHARDS.size()), List.of(), null);
+    service.createSnapshot(ADMIN, defineSnapshot("addresses", SHARDS.size()), List.of(), null);
     return service;
   }
 
@@ -352,7 +352,7 @@ class ClusterServiceTest {
   }
 
   private String submitJob(JobOptions options) {
-    return cluster.getLeader().submitJob(ADMIN, "places", options, null).id();
+    return cluster.getLeader().submitJob(ADMIN, "addresses", options, null).id();
   }
 
   private JobView assertCompletes(String jobId) throws IOException {
