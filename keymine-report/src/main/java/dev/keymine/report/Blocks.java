@@ -47,9 +47,11 @@ final class Blocks {
         indexes[size++] = i;
       }
     }
-    if (size == indexes.length) {
-      return block;
-    }
+    return size == indexes.length ? block : gather(block, indexes, size);
+  }
+
+  /** Returns the items at {@code indexes[0, size)}. */
+  static ItemBlock gather(ItemBlock block, int[] indexes, int size) {
     ItemBlock selected = allocate(block.wordCount(), size);
     for (int word = 0; word < block.wordCount(); word++) {
       for (int i = 0; i < size; i++) {

@@ -41,12 +41,13 @@ final class ItemLister {
       OutputStream stream)
       throws IOException {
     ItemSet items = reader.selectItems(filter);
+    long bufferBytes = budgetBytes / 4;
     stream.write(syntax.formatHeader().getBytes(StandardCharsets.UTF_8));
-    try (OrderedOutput output = new OrderedOutput(stream)) {
+    try (OrderedOutput output = new OrderedOutput(stream, bufferBytes)) {
       for (ItemKind kind :
           filter.kind() == null ? List.of(ItemKind.FD, ItemKind.KEY) : List.of(filter.kind())) {
         PrefixTrie trie = new PrefixTrie(items, kind);
-        ItemLister lister = new ItemLister(trie, syntax, output, budgetBytes);
+        ItemLister lister = new ItemLister(trie, syntax, output, budgetBytes - bufferBytes);
         if (items.blocks().getItemCount() <= lister.maxLoadedItems) {
           lister.listLoadedItems(
               trie.mapBlocks(block -> block), new int[0], 0, trie.getRankCount());
@@ -157,7 +158,22 @@ final class ItemLister {
       int[] prefix = cursor.copyPrefix();
       long[] entries = Arrays.copyOfRange(cursor.entries, from, to);
       output.submitTask(segment ->
-          new SubtreeFormatter(trie, tokens, block, prefix, segment).formatEntries(entries));
+          new SubtreeFormatter(trie, tokens, gatherItems(block, entries), prefix, segment)
+              .formatEntries(entries));
     }
+  }
+
+  /** Copies the items of {@code entries} to a block that fits the cache, and renumbers them. */
+  private static ItemBlock gatherItems(ItemBlock block, long[] entries) {
+    int[] indexes = new int[entries.length];
+    int size = 0;
+    for (int i = 0; i < entries.length; i++) {
+      int itemIndex = (int) entries[i];
+      if (itemIndex != TrieCursor.IMPLICIT_ITEM) {
+        entries[i] += size - itemIndex;
+        indexes[size++] = itemIndex;
+      }
+    }
+    return Blocks.gather(block, indexes, size);
   }
 }

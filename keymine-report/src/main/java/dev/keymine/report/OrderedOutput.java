@@ -23,7 +23,7 @@ final class OrderedOutput implements AutoCloseable {
   private static final int THREAD_COUNT = Math.min(16, Runtime.getRuntime().availableProcessors());
   private static final int MAX_PENDING_SEGMENTS = 3 * THREAD_COUNT;
   private static final int CHUNK_BYTES = 1 << 16;
-  private static final int MAX_CHUNKS_PER_SEGMENT = 32;
+  private static final int MAX_CHUNKS_PER_SEGMENT = 128;
 
   private final OutputStream output;
   private final ExecutorService executor =
@@ -32,15 +32,19 @@ final class OrderedOutput implements AutoCloseable {
   private final Deque<Segment> pendingSegments = new ArrayDeque<>();
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
 
-  OrderedOutput(OutputStream output) {
+  private final int chunksPerSegment;
+
+  OrderedOutput(OutputStream output, long budgetBytes) {
     this.output = output;
+    chunksPerSegment =
+        Math.clamp(budgetBytes / MAX_PENDING_SEGMENTS / CHUNK_BYTES, 2, MAX_CHUNKS_PER_SEGMENT);
   }
 
   private record Chunk(byte[] bytes, int length, boolean last, @Nullable Throwable failure) {}
 
   /** The output of one task. */
   final class Segment {
-    private final BlockingQueue<Chunk> chunks = new LinkedBlockingQueue<>(MAX_CHUNKS_PER_SEGMENT);
+    private final BlockingQueue<Chunk> chunks = new LinkedBlockingQueue<>(chunksPerSegment);
     byte[] buffer = {};
     int length;
 
