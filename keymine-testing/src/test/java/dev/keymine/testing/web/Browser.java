@@ -1,0 +1,168 @@
+package dev.keymine.testing.web;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.logging.Level;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebDriver;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+import org.openqa.selenium.support.ui.ExpectedConditions;
+import org.openqa.selenium.support.ui.WebDriverWait;
+
+/** Headless Chromium, with actions that wait for their element. */
+final class Browser implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Path SCREENSHOT_DIRECTORY = Path.of("target/screenshots");
+
+  private final ChromeDriver driver;
+
+  /** Starts a browser, or skips the test if Chromium or its driver is not on {@code PATH}. */
+  Browser(Path downloadDirectory) {
+    ChromeOptions options = new ChromeOptions();
+    options.setBinary(findProgram("chromium"));
+    options.addArguments(
+        "--headless",
+        "--window-size=1280,1200",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--disable-dev-shm-usage");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloadDirectory.toString()));
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  void openUrl(String url) {
+    driver.get(url);
+  }
+
+  void reloadPage() {
+    driver.navigate().refresh();
+  }
+
+  /** Clicks the enabled link or button whose text is {@code label}. */
+  void clickLabel(String label) {
+    click(
+        By.xpath(
+            "//*[self::a[@href] or self::button[not(@disabled)]][normalize-space() = '"
+                + label
+                + "']"));
+  }
+
+  void click(By locator) {
+    waitUntil(
+        locator.toString(),
+        page -> {
+          page.findElement(locator).click();
+          return true;
+        });
+  }
+
+  void typeText(String fieldName, String text) {
+    waitUntil(fieldName, page -> page.findElement(By.name(fieldName))).sendKeys(text);
+  }
+
+  void selectValue(String fieldName, String value) {
+    waitUntil(
+            value,
+            page ->
+                page.findElements(By.cssSelector("select[name=" + fieldName + "] option")).stream()
+                    .filter(option -> value.equals(option.getDomAttribute("value")))
+                    .findFirst()
+                    .orElse(null))
+        .click();
+  }
+
+  void acceptDialog() {
+    waitUntil("a dialog", ExpectedConditions.alertIsPresent()).accept();
+  }
+
+  /** Returns the page's visible text once it contains {@code expected}. */
+  String waitForText(String expected) {
+    return waitUntil(
+        expected,
+        _ -> {
+          String text = getText();
+          return text.contains(expected) ? text : null;
+        });
+  }
+
+  List<String> listTexts(String cssSelector) {
+    return waitUntil(
+        cssSelector,
+        page ->
+            page.findElements(By.cssSelector(cssSelector)).stream()
+                .map(WebElement::getText)
+                .toList());
+  }
+
+  <T> T waitUntil(String description, Function<WebDriver, T> condition) {
+    return new WebDriverWait(driver, TIMEOUT, Duration.ofMillis(50))
+        .ignoring(StaleElementReferenceException.class)
+        .withMessage(
+            () -> description + "\nThe page shows:\n" + getText() + "\n" + takeConsoleErrors())
+        .until(condition);
+  }
+
+  /** Returns the script errors, failed requests and policy violations since the last call. */
+  List<String> takeConsoleErrors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  void saveScreenshot(String name) throws IOException {
+    Files.write(
+        Files.createDirectories(SCREENSHOT_DIRECTORY).resolve(name + ".png"),
+        driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private String getText() {
+    return driver.findElement(By.tagName("body")).getText();
+  }
+
+  private static File findProgram(String name) {
+    Optional<Path> program =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .map(directory -> Path.of(directory, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(
+        program.isPresent(), name + " is not installed (apt-get install chromium chromium-driver)");
+    return program.orElseThrow().toFile();
+  }
+}

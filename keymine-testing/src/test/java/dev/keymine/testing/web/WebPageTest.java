@@ -1,0 +1,224 @@
+package dev.keymine.testing.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.cluster.ClusterSettings;
+import dev.keymine.cli.cluster.LocalCluster;
+import dev.keymine.server.json.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.openqa.selenium.By;
+
+/** Drives the web page of a cluster of separate processes. Screenshots go to target/screenshots. */
+@Execution(ExecutionMode.SAME_THREAD)
+class WebPageTest {
+  private static final String MARKUP_NAME = "<img src=x onerror=alert(1)>";
+  private static final String SYNTAX_NAME = "\"a\" & b=c#d/%20,";
+  private static final String MARKUP_VALUE = "<script>alert(2)</script>";
+  private static final int ROWS_PER_SHARD = 600;
+
+  private static Path downloadDirectory;
+  private static Browser browser;
+  private static LocalCluster cluster;
+  private static ClientConfig config;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    downloadDirectory = Files.createDirectory(directory.resolve("downloads"));
+    browser = new Browser(downloadDirectory);
+    Path dataRoot = directory.resolve("data");
+    writeShard(dataRoot, 0);
+    writeShard(dataRoot, 1);
+    cluster = LocalCluster.create(directory.resolve("cluster"), ClusterSettings.of(2, 1, dataRoot));
+    cluster.bindToCurrentProcess();
+    cluster.startNodes();
+    config = ClientConfig.load(cluster.getClientConfigFile(), null);
+    JsonObject snapshot = new JsonObject().set("name", "orders").set("path", "*.csv");
+    new ApiClient(config, Duration.ofSeconds(30), _ -> {})
+        .send(ApiRequest.create("POST", "snapshots").withBody(snapshot, null));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      cluster.stopNodes();
+    }
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @BeforeEach
+  void signIn() {
+    browser.openUrl(config.coordinators().getFirst());
+    browser.typeText("token", config.token() + "\n");
+    browser.waitForText("Queue");
+  }
+
+  @AfterEach
+  void signOut() {
+    browser.clickLabel("Sign out");
+    assertThat(browser.takeConsoleErrors()).isEmpty();
+  }
+
+  @Test
+  void refusesWrongTokenAndKeepsSessionOnReload() throws IOException {
+    browser.clickLabel("Sign out");
+    browser.typeText("token", "wrong\n");
+    browser.waitUntil("an error", page -> page.findElement(By.id("alert")).isDisplayed());
+    assertThat(browser.waitForText("Sign in")).doesNotContain("Queue");
+    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("401");
+    browser.saveScreenshot("sign-in");
+    browser.typeText("token", config.token() + "\n");
+    browser.clickLabel("Workers");
+    browser.reloadPage();
+    assertThat(browser.waitForText("2 of 2")).contains("worker-0", "worker-1", "coordinator-0");
+    browser.saveScreenshot("workers");
+  }
+
+  @Test
+  void showsRankedResultWithNamesAsText() throws IOException {
+    submitJob();
+    assertThat(browser.waitForText("Top dependencies")).contains("complete", "1,200");
+    assertThat(browser.listTexts(".grid table tbody tr:first-child code"))
+        .containsExactly("order", "line");
+    assertThat(browser.listTexts(".diagram .title"))
+        .contains("order, line", "order", MARKUP_NAME, SYNTAX_NAME);
+    assertThat(browser.listTexts("main img, main script")).isEmpty();
+    browser.saveScreenshot("summary");
+
+    browser.click(By.xpath("//*[@class = 'title'][starts-with(., '\"a\"')]"));
+    browser.waitForText("1 to 1 of 1");
+    assertThat(browser.listTexts("tbody code")).containsExactly(SYNTAX_NAME, "__proto__");
+  }
+
+  @Test
+  void filtersAndPagesItems() throws IOException {
+    submitJob();
+    browser.clickLabel("All items");
+    browser.waitForText("1 to 50 of ");
+    browser.clickLabel("Next");
+    browser.waitForText("51 to 100 of ");
+    browser.selectValue("kind", "key");
+    browser.selectValue("column", MARKUP_NAME);
+    browser.clickLabel("Filter");
+    browser.waitUntil(
+        "the first page", _ -> browser.listTexts(".pager").toString().startsWith("[1 to "));
+    assertThat(browser.listTexts("tbody tr"))
+        .isNotEmpty()
+        .allMatch(row -> row.startsWith("key") && row.contains(MARKUP_NAME));
+    browser.saveScreenshot("items");
+  }
+
+  @Test
+  void previewsAndDownloadsExport() throws IOException {
+    submitJob();
+    browser.clickLabel("Export");
+    String constraint = "ALTER TABLE \"orders\" ADD PRIMARY KEY (\"order\", \"line\");";
+    browser.waitForText(constraint);
+    browser.saveScreenshot("export");
+    browser.clickLabel("Download");
+    Path file = downloadDirectory.resolve("orders-sql.sql");
+    browser.waitUntil("the download", _ -> file.toFile().length() > 0);
+    assertThat(file).content().contains(constraint);
+    browser.selectValue("format", "dbt");
+    browser.waitForText("combination_of_columns: [\"order\", \"line\"]");
+  }
+
+  @Test
+  void explainsNearMissWithItsRows() throws IOException {
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("orders");
+    browser.selectValue("lhs", MARKUP_NAME);
+    browser.selectValue("rhs", "city");
+    browser.clickLabel("Check");
+    assertThat(browser.waitForText("does not hold"))
+        .contains("Removing 1 of 1,200 rows", "row 600");
+    assertThat(browser.listTexts("mark")).contains(MARKUP_VALUE);
+    browser.saveScreenshot("explain");
+    browser.selectValue("rhs", "__proto__");
+    browser.clickLabel("Check");
+    browser.waitForText("holds on all 1,200 rows");
+  }
+
+  @Test
+  void marksPartialResult() throws IOException {
+    browser.clickLabel("New job");
+    browser.typeText("max_lhs", "1");
+    browser.selectValue("exclude_columns", "city");
+    browser.saveScreenshot("submit");
+    browser.clickLabel("Submit");
+    assertThat(browser.waitForText("No key was found in the checked levels"))
+        .contains("Partial result (max_lhs)", "more than 1 LHS column", "1 column excluded");
+    browser.saveScreenshot("partial");
+  }
+
+  @Test
+  void followsHeldJobAndCancelsIt() throws IOException {
+    ProcessHandle worker = cluster.findProcess("worker-1").orElseThrow();
+    worker.destroy();
+    worker.onExit().join();
+    try {
+      browser.clickLabel("New job");
+      browser.selectValue("nulls", "distinct");
+      browser.clickLabel("Submit");
+      browser.waitForText("1 shard unreachable");
+      browser.saveScreenshot("held");
+      browser.clickLabel("Jobs");
+      browser.waitForText("Finished");
+      browser.saveScreenshot("jobs");
+      browser.clickLabel("Cancel");
+      browser.acceptDialog();
+      assertThat(browser.waitForText("No job is queued or running")).contains("cancelled");
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  private static void submitJob() {
+    browser.clickLabel("New job");
+    browser.clickLabel("Submit");
+  }
+
+  /** Writes order lines. Only the last row breaks the dependency of the city on the customer. */
+  private static void writeShard(Path dataRoot, int shardIndex) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "order,line,"
+            + MARKUP_NAME
+            + ",\""
+            + SYNTAX_NAME.replace("\"", "\"\"")
+            + "\",__proto__,city,m1,m2,m3,m4,m5");
+    Random random = new Random(shardIndex);
+    for (int row = shardIndex * ROWS_PER_SHARD; row < (shardIndex + 1) * ROWS_PER_SHARD; row++) {
+      int customer = row / 4 % 60;
+      String city = row == 2 * ROWS_PER_SHARD - 1 ? MARKUP_VALUE : "city-" + customer % 7;
+      String measures =
+          random.ints(5, 0, 200).mapToObj(Integer::toString).collect(Collectors.joining(","));
+      lines.add(
+          "%d,%d,%d,%d,%d,%s,%s"
+              .formatted(row / 4, row % 4, customer, customer % 12, customer % 3, city, measures));
+    }
+    Files.write(
+        Files.createDirectories(dataRoot.resolve("worker-" + shardIndex))
+            .resolve("part-" + shardIndex + ".csv"),
+        lines);
+  }
+}
