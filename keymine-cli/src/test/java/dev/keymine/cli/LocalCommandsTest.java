@@ -121,6 +121,7 @@ class LocalCommandsTest {
     run("profile", table, "--output", table.resolve("0.csv")).assertFailure(2, "is an input file");
     run("explain", "--lhs", "id").assertFailure(2, "--snapshot");
     run("result", "show", table.resolve("0.csv")).assertFailure(2, "not a Keymine result");
+    run("profile", "-").assertFailure(2, "pipe");
     run("job", "list").assertFailure(2, "KEYMINE_CONFIG");
     Files.writeString(table.resolve("1.csv"), Shipments.SECOND_SHARD + "7,1\n");
     run("profile", table).assertFailure(2, "1.csv");
@@ -142,6 +143,22 @@ class LocalCommandsTest {
     assertThat(new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8))
         .doesNotContain("Exception", "pipe");
     assertThat(process.waitFor()).isEqualTo(ExitStatus.BROKEN_PIPE);
+  }
+
+  @Test
+  void decodesArgumentsAsUtf8InThePosixLocale() throws IOException, InterruptedException {
+    Path script =
+        Files.writeString(
+            directory.resolve("explain.sh"),
+            "printf 'größe,b\\n1,2\\n3,2\\n' > ü.csv; LC_ALL=C \"$1/bin/keymine\" explain ü.csv --lhs größe; rm ü.csv");
+    Process process =
+        new ProcessBuilder("bash", script.toString(), System.getProperty("keymine.root"))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("Holds", "(größe)");
+    assertThat(process.waitFor()).isZero();
   }
 
   @Test

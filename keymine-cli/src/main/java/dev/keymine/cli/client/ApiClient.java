@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leader, and retries them across a change of leader. Not thread-safe. */
@@ -60,6 +61,7 @@ public final class ApiClient {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
     execute(
         request,
+        /* streamed= */ false,
         body -> {
           response.reset();
           body.transferTo(response);
@@ -71,11 +73,12 @@ public final class ApiClient {
   /** Copies the response to {@code output}. If this returns, the copy is whole. */
   public void download(ApiRequest request, OutputStream output) {
     ResumableDownload download = new ResumableDownload(output);
-    execute(request, download::copyBody, download::getWrittenBytes);
+    execute(request, /* streamed= */ true, download::copyBody, download::getWrittenBytes);
   }
 
   /** Retries until the timeout, which restarts whenever {@code progress} grows. */
-  private void execute(ApiRequest request, BodyReader reader, LongSupplier progress) {
+  private void execute(
+      ApiRequest request, boolean streamed, BodyReader reader, LongSupplier progress) {
     boolean possiblyExecuted = false;
     boolean warned = false;
     long firstFailureNanos = 0;
@@ -83,7 +86,7 @@ public final class ApiClient {
     for (int attemptIndex = 0; ; attemptIndex++) {
       Failure failure;
       try {
-        failure = attemptRequest(coordinators.get(coordinatorIndex), request, reader);
+        failure = attemptRequest(coordinators.get(coordinatorIndex), request, streamed, reader);
       } catch (KeymineException refusal) {
         if (possiblyExecuted
             && request.method().equals("DELETE")
@@ -138,21 +141,22 @@ public final class ApiClient {
   }
 
   /** Returns null on success, and throws a failure that no retry can correct. */
-  private @Nullable Failure attemptRequest(String url, ApiRequest request, BodyReader reader) {
-    boolean connected = false;
+  private @Nullable Failure attemptRequest(
+      String url, ApiRequest request, boolean streamed, BodyReader reader) {
     try {
-      HttpURLConnection connection = connector.connect(url, request);
-      connected = true;
-      int status = connector.sendRequest(connection, url, request);
-      if (status != HttpURLConnection.HTTP_OK && status != HttpURLConnection.HTTP_NO_CONTENT) {
-        return readFailure(url, status, connection);
-      }
-      try (InputStream body = connection.getInputStream()) {
+      CoordinatorConnector.Response response = connector.sendRequest(url, request, streamed);
+      try (InputStream body = response.body()) {
+        if (response.status() != HttpURLConnection.HTTP_OK
+            && response.status() != HttpURLConnection.HTTP_NO_CONTENT) {
+          return readFailure(url, response);
+        }
         reader.readBody(body);
       }
       return null;
     } catch (IOException failure) {
-      if (failure.getCause() instanceof CertificateException) {
+      boolean connected = !(failure instanceof CoordinatorConnector.NotSentException);
+      if (failure.getCause() instanceof SSLHandshakeException handshake
+          && handshake.getCause() instanceof CertificateException) {
         throw new KeymineException(
             ErrorCode.UNAUTHENTICATED,
             "The certificate of %s is not trusted; check ca_certificate (%s)"
@@ -164,20 +168,17 @@ public final class ApiClient {
     }
   }
 
-  private static Failure readFailure(String url, int status, HttpURLConnection connection)
+  private static Failure readFailure(String url, CoordinatorConnector.Response response)
       throws IOException {
-    if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
+    if (response.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
       // HttpURLConnection discards the body of a 401 in streaming mode.
       throw new KeymineException(
           ErrorCode.UNAUTHENTICATED, url + " refused the token: it is wrong or was revoked");
     }
-    JsonObject error;
-    try (InputStream body = connection.getErrorStream()) {
-      if (body == null || !"application/json".equals(connection.getContentType())) {
-        return new Failure(url + " answered HTTP status " + status, true, null);
-      }
-      error = JsonObject.parse(body.readAllBytes()).getObject("error");
+    if (!"application/json".equals(response.contentType())) {
+      return new Failure(url + " answered HTTP status " + response.status(), true, null);
     }
+    JsonObject error = JsonObject.parse(response.body().readAllBytes()).getObject("error");
     String message = error.getString("message");
     return switch (error.getString("code")) {
       case "not_leader" -> new Failure(message, false, error.findString("leader_url"));

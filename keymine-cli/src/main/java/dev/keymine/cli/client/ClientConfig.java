@@ -1,5 +1,6 @@
 package dev.keymine.cli.client;
 
+import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
@@ -30,6 +31,8 @@ public record ClientConfig(List<String> coordinators, String token, @Nullable Pa
 
   /** Reads {@code file}. A non-null {@code token} replaces the one in the file. */
   public static ClientConfig load(Path file, @Nullable String token) throws IOException {
+    OptionChecks.require(
+        !Files.isDirectory(file), file + " is a directory; give its client.properties file");
     Properties properties = new Properties();
     try (Reader reader = Files.newBufferedReader(file)) {
       properties.load(reader);

@@ -3,6 +3,8 @@ package dev.keymine.cli.client;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.json.JsonObject;
 import dev.keymine.server.security.NodeCredentials;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +14,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -30,63 +33,104 @@ final class CoordinatorConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int PROBE_INTERVAL_MILLIS = 2000;
   private static final int PROBE_TIMEOUT_MILLIS = 3000;
-  private static final int GET_READ_TIMEOUT_MILLIS = 60_000;
+  private static final int STREAM_READ_TIMEOUT_MILLIS = 60_000;
 
   private final ClientConfig config;
   private @Nullable SSLSocketFactory socketFactory;
+
+  /** A response. The body is empty if there is none. */
+  record Response(int status, @Nullable String contentType, InputStream body) {}
+
+  /** A failure to connect, after which the request has certainly not been executed. */
+  static final class NotSentException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    NotSentException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
 
   CoordinatorConnector(ClientConfig config) {
     this.config = config;
   }
 
-  /** Opens a connection. If this throws, the request has not been sent. */
-  HttpURLConnection connect(String baseUrl, ApiRequest request) throws IOException {
-    HttpURLConnection connection = createConnection(baseUrl + request.target());
-    connection.setRequestMethod(request.method());
-    connection.setRequestProperty("Authorization", "Bearer " + config.token());
-    // A POST may scan a table for any length of time; only the probes bound it.
-    connection.setReadTimeout(request.method().equals("POST") ? 0 : GET_READ_TIMEOUT_MILLIS);
-    if (request.body() != null) {
-      connection.setRequestProperty("Content-Type", "application/json");
-      connection.setDoOutput(true);
-      // Streaming mode also turns off HttpURLConnection's own silent retry.
-      connection.setFixedLengthStreamingMode(encodeBody(request.body()).length);
-    }
-    connection.connect();
-    return connection;
-  }
-
   /**
-   * Sends the request and returns the status of the response. It waits as long as the coordinator
-   * says that it is the leader, so a paused or partitioned one is abandoned within seconds.
+   * Sends the request. It waits as long as the coordinator says that it is the leader, so a scan
+   * may take any time, while a paused or partitioned coordinator is abandoned within seconds.
+   *
+   * @param streamed whether to return once the header has arrived, and not the whole body
    */
-  int sendRequest(HttpURLConnection connection, String baseUrl, ApiRequest request)
-      throws IOException {
-    FutureTask<Integer> status =
-        new FutureTask<>(() -> {
-          if (request.body() != null) {
-            try (OutputStream body = connection.getOutputStream()) {
-              body.write(encodeBody(request.body()));
-            }
-          }
-          return connection.getResponseCode();
-        });
-    Thread.ofPlatform().daemon().name("api-request").start(status);
+  Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
+    FutureTask<Response> response =
+        new FutureTask<>(() -> exchangeMessages(baseUrl, request, streamed));
+    Thread.ofPlatform().daemon().name("api-request").start(response);
     try {
       while (true) {
         try {
-          return status.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          return response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillWaiting) {
-          if (!isLeader(baseUrl) && !status.isDone()) {
+          if (!isLeader(baseUrl) && response.cancel(true)) {
             throw new SocketTimeoutException("no response");
           }
         }
       }
     } catch (ExecutionException failure) {
-      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+      if (failure.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw KeymineException.from(failure);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
       throw KeymineException.from(interrupt);
+    }
+  }
+
+  private Response exchangeMessages(String baseUrl, ApiRequest request, boolean streamed)
+      throws IOException {
+    HttpURLConnection connection = createConnection(baseUrl + request.target());
+    connection.setRequestMethod(request.method());
+    connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    connection.setReadTimeout(streamed ? STREAM_READ_TIMEOUT_MILLIS : 0);
+    byte[] requestBody =
+        request.body() == null ? null : request.body().format().getBytes(StandardCharsets.UTF_8);
+    if (requestBody != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      // Streaming mode also turns off HttpURLConnection's own silent retry.
+      connection.setFixedLengthStreamingMode(requestBody.length);
+    }
+    try {
+      connection.connect();
+    } catch (IOException failure) {
+      throw new NotSentException(failure);
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      // The attempt was abandoned during the TLS handshake, and must not be executed late.
+      connection.disconnect();
+      throw new SocketTimeoutException("abandoned");
+    }
+    if (requestBody != null) {
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(requestBody);
+      }
+    }
+    int status = connection.getResponseCode();
+    InputStream body =
+        status < HttpURLConnection.HTTP_BAD_REQUEST
+            ? connection.getInputStream()
+            : Objects.requireNonNullElse(
+                connection.getErrorStream(), InputStream.nullInputStream());
+    if (streamed) {
+      return new Response(status, connection.getContentType(), body);
+    }
+    try (body) {
+      byte[] content = body.readAllBytes();
+      // HttpURLConnection reports a truncated body only in chunked encoding.
+      if (content.length < connection.getContentLengthLong()
+          && status != HttpURLConnection.HTTP_UNAUTHORIZED) {
+        throw new EOFException("truncated response");
+      }
+      return new Response(status, connection.getContentType(), new ByteArrayInputStream(content));
     }
   }
 
@@ -102,7 +146,7 @@ final class CoordinatorConnector {
     }
   }
 
-  private HttpURLConnection createConnection(String url) throws IOException {
+  private synchronized HttpURLConnection createConnection(String url) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     connection.setInstanceFollowRedirects(false);
@@ -125,9 +169,5 @@ final class CoordinatorConnector {
     } catch (GeneralSecurityException failure) {
       throw KeymineException.from(failure);
     }
-  }
-
-  private static byte[] encodeBody(JsonObject body) {
-    return body.format().getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -1,6 +1,5 @@
 package dev.keymine.cli.cluster;
 
-import java.util.Properties;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.server.security.CredentialFiles;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 

@@ -1,10 +1,10 @@
 package dev.keymine.cli.cluster;
 
-import java.util.Properties;
 import com.sun.management.OperatingSystemMXBean;
 import dev.keymine.cli.option.OptionChecks;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.Set;
 
 /**

@@ -1,6 +1,5 @@
 package dev.keymine.cli.cluster;
 
-import java.util.Properties;
 import dev.keymine.cli.BaseCommand;
 import dev.keymine.cli.ExitStatus;
 import dev.keymine.cli.option.OptionChecks;
@@ -13,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

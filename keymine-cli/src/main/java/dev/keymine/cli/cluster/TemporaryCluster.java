@@ -6,29 +6,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One coordinator and some workers in a temporary directory, which end with this process. */
 public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
-  private final LocalCluster cluster;
-  private final Thread shutdownHook = new Thread(this::removeCluster);
+  private final Thread startingThread = Thread.currentThread();
+  private volatile @Nullable LocalCluster cluster;
+  private volatile boolean starting = true;
 
-  private TemporaryCluster(Path directory, LocalCluster cluster) {
+  private TemporaryCluster(Path directory) {
     this.directory = directory;
-    this.cluster = cluster;
   }
 
   /** Starts workers that all read {@code dataRoot}, and returns when they are ready. */
   public static TemporaryCluster start(int workerCount, Path dataRoot) throws IOException {
     ClusterSettings settings = new ClusterSettings(workerCount, 1, dataRoot, true, 0, 0, 0, false);
-    Path directory = Files.createTempDirectory("keymine-cluster-");
     TemporaryCluster temporary =
-        new TemporaryCluster(directory, LocalCluster.create(directory, settings));
-    Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
+        new TemporaryCluster(Files.createTempDirectory("keymine-cluster-"));
+    Runtime.getRuntime().addShutdownHook(new Thread(temporary::abortCluster));
     try {
-      temporary.cluster.bindToCurrentProcess();
-      temporary.cluster.startNodes();
+      temporary.startCluster(settings);
       return temporary;
     } catch (IOException | RuntimeException e) {
       temporary.close();
@@ -37,25 +37,44 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   public Path getClientConfigFile() {
-    return cluster.getClientConfigFile();
+    return Objects.requireNonNull(cluster).getClientConfigFile();
   }
 
   public List<String> getWorkerIds() {
-    return cluster.getWorkerIds();
+    return Objects.requireNonNull(cluster).getWorkerIds();
   }
 
   @Override
-  public void close() {
-    removeCluster();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-  }
-
-  private synchronized void removeCluster() {
-    cluster.stopNodes(Duration.ZERO);
+  public synchronized void close() {
+    if (cluster != null) {
+      cluster.stopNodes(Duration.ZERO);
+      cluster = null;
+    }
     try {
       FileUtils.deleteDirectory(directory.toFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Holds the lock, so that no file or process is created after {@link #close} has run. */
+  private synchronized void startCluster(ClusterSettings settings) throws IOException {
+    try {
+      LocalCluster created = LocalCluster.create(directory, settings);
+      cluster = created;
+      created.bindToCurrentProcess();
+      created.startNodes();
+    } finally {
+      starting = false;
+      // The interrupt of abortCluster must not end close.
+      Thread.interrupted();
+    }
+  }
+
+  private void abortCluster() {
+    if (starting) {
+      startingThread.interrupt();
+    }
+    close();
   }
 }

@@ -1,13 +1,12 @@
 package dev.keymine.cli.cluster;
 
-import dev.keymine.server.worker.WorkerNode;
-
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.server.security.NodeCredentials;
 import dev.keymine.server.worker.WorkerConfig;
+import dev.keymine.server.worker.WorkerNode;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

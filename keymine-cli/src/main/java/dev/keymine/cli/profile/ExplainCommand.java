@@ -47,7 +47,7 @@ public final class ExplainCommand extends BaseCommand {
       required = true,
       paramLabel = "A,B",
       description =
-          "The key or left-hand side; '' for none. Quote a name with a comma as in CSV: '\"a,b\",c'.")
+          "The key, or the left-hand side ('' for a constant column). Quote a name with a comma as in CSV: '\"a,b\",c'.")
   private List<String> lhsLists = new ArrayList<>();
 
   @Option(
@@ -87,6 +87,7 @@ public final class ExplainCommand extends BaseCommand {
   }
 
   private JsonObject explainFiles(List<String> lhs, JobReporter reporter) throws IOException {
+    InputFiles.checkNoStreams(patterns);
     try (LocalTable table = LocalTable.open(patterns, inputOptions, reporter)) {
       return ExplanationJson.encodeExplanation(
           table.explain(lhs, rhs, nulls == NullSemantics.DISTINCT));

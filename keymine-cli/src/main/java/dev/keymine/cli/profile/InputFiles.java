@@ -5,6 +5,7 @@ import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.storage.DirectoryDataRoot;
 import dev.keymine.storage.ShardLocation;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The files that the arguments of {@code profile} name. */
+/** The files that the arguments of {@code profile} and {@code explain} name. */
 final class InputFiles {
   static final Path FILE_SYSTEM_ROOT = Path.of("/");
 
@@ -20,6 +21,7 @@ final class InputFiles {
 
   /** Returns each matching file once, and refuses a pattern that matches nothing. */
   static List<String> listFiles(List<String> patterns) {
+    checkNoStreams(patterns);
     ListFiles.Result listing =
         new ListFiles(patterns).listUnder(DirectoryDataRoot.createUnconfined());
     OptionChecks.require(
@@ -50,5 +52,19 @@ final class InputFiles {
       shards.add(new ManifestShard(file, List.of(new ShardLocation(workerId, path))));
     }
     return shards;
+  }
+
+  static void checkNoStreams(List<String> patterns) {
+    for (String pattern : patterns) {
+      OptionChecks.require(
+          !pattern.equals("-") && !isSpecialFile(new File(pattern)),
+          "Cannot read a pipe or a device ("
+              + pattern
+              + "), because the input is read twice; save it to a file");
+    }
+  }
+
+  private static boolean isSpecialFile(File file) {
+    return file.exists() && !file.isFile() && !file.isDirectory();
   }
 }

@@ -81,7 +81,7 @@ public final class ProfileCommand extends BaseCommand {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "Deal the files to N temporary worker processes. Default: one process.")
+      description = "Assign the files to N temporary worker processes. Default: one process.")
   private @Nullable Integer workerCount;
 
   @Override

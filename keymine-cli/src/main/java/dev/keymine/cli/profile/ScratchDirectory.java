@@ -1,7 +1,6 @@
 package dev.keymine.cli.profile;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -11,7 +10,6 @@ import org.apache.commons.io.FileUtils;
 /** A private temporary directory that is deleted on close, and also on Ctrl-C. */
 final class ScratchDirectory implements AutoCloseable {
   private final Path path;
-  private final Thread shutdownHook = new Thread(this::deleteFiles);
 
   private ScratchDirectory(Path path) {
     this.path = path;
@@ -27,7 +25,7 @@ final class ScratchDirectory implements AutoCloseable {
     Files.createDirectory(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     ScratchDirectory directory = new ScratchDirectory(path);
-    Runtime.getRuntime().addShutdownHook(directory.shutdownHook);
+    Runtime.getRuntime().addShutdownHook(new Thread(directory::close));
     return directory;
   }
 
@@ -37,15 +35,7 @@ final class ScratchDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    deleteFiles();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-  }
-
-  private synchronized void deleteFiles() {
-    try {
-      FileUtils.deleteDirectory(path.toFile());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    // After Ctrl-C the engine is still running, and may remove its own files concurrently.
+    FileUtils.deleteQuietly(path.toFile());
   }
 }

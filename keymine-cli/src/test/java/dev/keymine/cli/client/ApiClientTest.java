@@ -7,11 +7,18 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.keymine.engine.job.JobOptions;
+import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.coordinator.User;
+import dev.keymine.server.http.ApiServer;
 import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.security.CredentialsGenerator;
+import dev.keymine.server.security.NodeCredentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +93,59 @@ class ApiClientTest {
         });
     String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
     assertThat(createClient(deposed, leader).send(LIST_JOBS).getString("id")).isEqualTo("1");
+  }
+
+  @Test
+  void abandonsAPausedCoordinatorDuringTheTlsHandshake() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
+      RemoteJobs jobs =
+          new RemoteJobs(createClient("https://127.0.0.1:" + paused.getLocalPort(), leader));
+      assertThat(jobs.submitJob("table", JobOptions.DEFAULT, null)).containsEntry("id", "1");
+    }
+  }
+
+  @Test
+  void acceptsOnlyACertificateOfTheConfiguredAuthority(@TempDir Path directory) {
+    NodeCredentials credentials =
+        CredentialsGenerator.createCredentials(directory.resolve("own"), List.of());
+    CredentialsGenerator.createCredentials(directory.resolve("other"), List.of());
+    ClusterService service =
+        (ClusterService)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ClusterService.class},
+                (_, _, _) -> User.ADMIN);
+    try (ApiServer server =
+        ApiServer.start(
+            service,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            credentials.getSslContext())) {
+      Function<String, JsonObject> getCaller =
+          authority ->
+              new ApiClient(
+                      new ClientConfig(
+                          List.of("https://127.0.0.1:" + server.getPort()),
+                          "token",
+                          directory.resolve(authority + "/ca.pem")),
+                      Duration.ofSeconds(10),
+                      _ -> {})
+                  .send(ApiRequest.create("GET", "user"));
+      assertThat(getCaller.apply("own")).containsEntry("name", "admin");
+      assertThatThrownBy(() -> getCaller.apply("other")).hasMessageContaining("not trusted");
+    }
+  }
+
+  @Test
+  void retriesAResponseThatIsShorterThanItsContentLength() throws IOException {
+    String crashing =
+        startServer(exchange -> {
+          exchange.sendResponseHeaders(200, 10);
+          exchange.getResponseBody().flush();
+          throw new IOException("Closes the connection after the header");
+        });
+    String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
+    assertThat(createClient(crashing, leader).send(LIST_JOBS)).containsEntry("id", "1");
   }
 
   @Test
