@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 
 /** The files of the local file system, optionally confined to one directory. */
@@ -80,7 +81,10 @@ public final class DirectoryDataRoot implements DataRoot {
       if (parent != null && Files.notExists(path)) {
         return findRealPath(parent).resolve(path.getFileName());
       }
-      return path.toRealPath();
+      // A pipe, such as /dev/stdin, has no real path; resolveFile refuses it.
+      return parent != null && Files.readAttributes(path, BasicFileAttributes.class).isOther()
+          ? findRealPath(parent).resolve(path.getFileName())
+          : path.toRealPath();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(path, e);
     }
