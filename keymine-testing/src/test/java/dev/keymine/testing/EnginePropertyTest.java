@@ -104,7 +104,7 @@ class EnginePropertyTest {
           }
         });
     if (SeedRunner.usesDefaultSeeds()) {
-      assertThat(wordCounts).as("words in a set of column classes").contains(1, 2);
+      assertThat(wordCounts).as("words in a set of column classes").contains(1, 2, 3);
     }
   }
 

@@ -36,10 +36,10 @@ record EngineScenario(
     SearchConfig defaults = SearchConfig.DEFAULT;
     SearchConfig search =
         new SearchConfig(
-            pick(random, 1, 2, 8, 32, defaults.sampleRowCount()),
+            pick(random, 1, 8, 32, 128, defaults.sampleRowCount()),
             pick(random, 1, 3, 16, defaults.candidateBatchSize()),
             pick(random, 1, 2, 16, defaults.minWitnessBudget()),
-            pick(random, 128 * scale, 512 * scale, 2048 * scale, defaults.maxWaveBytes()),
+            pick(random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
             pick(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
             pick(random, 1, 4, defaults.suspectLimit()),
             pick(random, 1L, 256L, defaults.minPilotBytes()),

@@ -66,30 +66,28 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
 
   /**
    * Returns a table of 62 to 140 columns that stay distinct classes, with a sparse result. A few
-   * columns are random. Each other one has a single duplicate value, or is a copy or a constant.
+   * columns are random. Each other one is constant except in one row, which otherwise copies an
+   * earlier row, so that nothing determines it and every key contains it.
    */
   public static RandomTable createWide(SplittableRandom random) {
-    int rowCount = random.nextInt(20, 40);
-    RandomTable core = create(random, random.nextInt(2, 7), rowCount);
-    List<List<String>> columns = new ArrayList<>();
-    for (int column = 0; column < core.columnCount(); column++) {
-      int index = column;
-      columns.add(core.rows().stream().map(row -> row.get(index)).toList());
-    }
+    RandomTable core = create(random, random.nextInt(4, 11), random.nextInt(5, 40));
     int columnCount = random.nextBoolean() ? random.nextInt(62, 72) : random.nextInt(72, 141);
-    while (columns.size() < columnCount) {
-      List<String> values =
-          IntStream.range(0, rowCount).mapToObj(Integer::toString).collect(Collectors.toList());
-      values.set(random.nextInt(rowCount), values.get(random.nextInt(rowCount)));
-      columns.add(
-          switch (random.nextInt(40)) {
-            case 0 -> columns.get(random.nextInt(columns.size()));
-            case 1 -> Collections.nCopies(rowCount, "x");
-            default -> values;
-          });
+    List<List<String>> rows = new ArrayList<>();
+    for (List<String> coreRow : core.rows()) {
+      rows.add(Stream.concat(coreRow.stream(), Stream.generate(() -> "0")).limit(columnCount).toList());
     }
-    Collections.shuffle(columns, random);
-    return new RandomTable(columnCount, transpose(columns, rowCount));
+    for (int column = core.columnCount(); column < columnCount; column++) {
+      List<String> row = new ArrayList<>(rows.get(random.nextInt(rows.size())));
+      row.set(column, "1");
+      if (random.nextInt(columnCount) < 4) {
+        // The column now takes part in dependencies among the random columns.
+        row.set(random.nextInt(core.columnCount()), "fresh");
+      }
+      rows.add(row);
+    }
+    List<Integer> order = IntStream.range(0, columnCount).boxed().collect(Collectors.toList());
+    Collections.shuffle(order, random);
+    return new RandomTable(columnCount, rows.stream().map(row -> order.stream().map(row::get).toList()).toList());
   }
 
   /** Returns a table with one column per character of each row. */

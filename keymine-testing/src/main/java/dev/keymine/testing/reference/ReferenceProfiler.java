@@ -97,7 +97,7 @@ public final class ReferenceProfiler {
         for (int column : differenceSet.stream().filter(index -> index != target).toArray()) {
           BitSet extended = (BitSet) set.clone();
           extended.set(column);
-          if (hitting.stream().noneMatch(other -> isSubset(other, extended))) {
+          if (hitting.stream().noneMatch(other -> other.get(column) && isSubset(other, extended))) {
             hittingSets.add(extended);
           }
         }
