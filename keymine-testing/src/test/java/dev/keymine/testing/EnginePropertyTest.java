@@ -53,7 +53,7 @@ class EnginePropertyTest {
           RandomTable table = RandomTable.createNarrow(random, 200);
           checkJobs(
               table,
-              EngineScenario.draw(random, mode, 1),
+              EngineScenario.draw(random, mode, 2),
               List.of(drawJob(table, random)),
               random,
               directory);
@@ -76,11 +76,7 @@ class EnginePropertyTest {
           RandomTable table =
               RandomTable.create(random, random.nextInt(6, 14), random.nextInt(1000, 5000));
           checkJobs(
-              table,
-              EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 32),
-              List.of(drawJob(table, random)),
-              random,
-              directory);
+              table, drawScenario(random, 256), List.of(drawJob(table, random)), random, directory);
         });
   }
 
@@ -99,7 +95,7 @@ class EnginePropertyTest {
                   false,
                   random.nextBoolean());
           for (JobOutcome outcome :
-              checkJobs(table, drawScenario(random), List.of(job), random, directory)) {
+              checkJobs(table, drawScenario(random, 512), List.of(job), random, directory)) {
             wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
           }
         });
@@ -125,7 +121,7 @@ class EnginePropertyTest {
                           random.nextInt(5) == 0,
                           random.nextBoolean()))
                   .toList();
-          checkJobs(table, drawScenario(random), jobs, random, directory);
+          checkJobs(table, drawScenario(random, 2), jobs, random, directory);
         });
   }
 
@@ -138,7 +134,7 @@ class EnginePropertyTest {
         (random, directory) -> {
           RandomTable table =
               RandomTable.create(random, random.nextInt(8, 20), random.nextInt(20, 120));
-          EngineScenario scenario = drawScenario(random);
+          EngineScenario scenario = drawScenario(random, 16);
           Job job =
               new Job(
                   table.listColumns(), ALL_LEVELS, random.nextInt(6) == 0, random.nextInt(3) == 0);
@@ -191,7 +187,7 @@ class EnginePropertyTest {
         100,
         root,
         (random, directory) ->
-            checkJobs(table, drawScenario(random), List.of(job), random, directory));
+            checkJobs(table, drawScenario(random, 1), List.of(job), random, directory));
   }
 
   @ParameterizedTest
@@ -240,8 +236,8 @@ class EnginePropertyTest {
     }
   }
 
-  private static EngineScenario drawScenario(SplittableRandom random) {
-    return EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), 1);
+  private static EngineScenario drawScenario(SplittableRandom random, long scale) {
+    return EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), scale);
   }
 
   private static Job drawJob(RandomTable table, SplittableRandom random) {

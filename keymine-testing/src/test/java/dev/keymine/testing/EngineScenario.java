@@ -39,7 +39,8 @@ record EngineScenario(
             pick(random, 1, 8, 32, 128, defaults.sampleRowCount()),
             pick(random, 1, 3, 16, defaults.candidateBatchSize()),
             pick(random, 1, 2, 16, defaults.minWitnessBudget()),
-            pick(random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
+            pick(
+                random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
             pick(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
             pick(random, 1, 4, defaults.suspectLimit()),
             pick(random, 1L, 256L, defaults.minPilotBytes()),

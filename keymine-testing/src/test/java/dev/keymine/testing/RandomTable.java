@@ -74,7 +74,8 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     int columnCount = random.nextBoolean() ? random.nextInt(62, 72) : random.nextInt(72, 141);
     List<List<String>> rows = new ArrayList<>();
     for (List<String> coreRow : core.rows()) {
-      rows.add(Stream.concat(coreRow.stream(), Stream.generate(() -> "0")).limit(columnCount).toList());
+      rows.add(
+          Stream.concat(coreRow.stream(), Stream.generate(() -> "0")).limit(columnCount).toList());
     }
     for (int column = core.columnCount(); column < columnCount; column++) {
       List<String> row = new ArrayList<>(rows.get(random.nextInt(rows.size())));
@@ -87,7 +88,8 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     }
     List<Integer> order = IntStream.range(0, columnCount).boxed().collect(Collectors.toList());
     Collections.shuffle(order, random);
-    return new RandomTable(columnCount, rows.stream().map(row -> order.stream().map(row::get).toList()).toList());
+    return new RandomTable(
+        columnCount, rows.stream().map(row -> order.stream().map(row::get).toList()).toList());
   }
 
   /** Returns a table with one column per character of each row. */
