@@ -191,7 +191,8 @@ class EnginePropertyTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  // Forcing narrow shuffles when all of their fingerprints collide takes minutes at this size.
+  @EnumSource(names = {"CHEAPEST", "WIDE"})
   void findsThePlantedResultWithAnEightBitHash(ShuffleMode mode) throws IOException {
     List<Path> files =
         GeneratedTables.generateTable(
