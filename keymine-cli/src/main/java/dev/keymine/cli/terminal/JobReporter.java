@@ -66,10 +66,8 @@ public final class JobReporter implements AutoCloseable {
   public synchronized int reportOutcome(JsonObject job) {
     eraseLine();
     String subject = "Job " + job.getString("id");
-    switch (job.getString("state")) {
-      case "complete" -> {
-        return ExitStatus.SUCCESS;
-      }
+    return switch (job.getString("state")) {
+      case "complete" -> ExitStatus.SUCCESS;
       case "partial" -> {
         List<String> shards = job.getStrings("unreachable_shards");
         environment.printMessage(
@@ -80,12 +78,12 @@ public final class JobReporter implements AutoCloseable {
                 + (shards.isEmpty()
                     ? ""
                     : "; unreachable shards: " + JobText.formatShards(shards)));
-        return job.getString("reason").equals("max_lhs") ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
+        yield job.getString("reason").equals("max_lhs") ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
       }
       case "failed" -> {
         environment.printMessage(subject + " failed: " + job.findString("message"));
         // A reason is an error code, or a cause such as driver_lost.
-        return Stream.of(ErrorCode.values())
+        yield Stream.of(ErrorCode.values())
             .filter(code -> JsonObject.formatEnum(code).equals(job.findString("reason")))
             .mapToInt(ExitStatus::fromErrorCode)
             .findFirst()
@@ -93,9 +91,9 @@ public final class JobReporter implements AutoCloseable {
       }
       default -> {
         environment.printMessage(subject + " is " + job.getString("state") + " and has no result");
-        return ExitStatus.FAILURE;
+        yield ExitStatus.FAILURE;
       }
-    }
+    };
   }
 
   /** Prints {@code text} on a line of its own. */

@@ -1,7 +1,5 @@
 package dev.keymine.server.http;
 
-import static dev.keymine.server.http.Route.create;
-
 import dev.keymine.server.coordinator.ClusterService;
 import dev.keymine.server.coordinator.User;
 import dev.keymine.server.json.ClusterJson;
@@ -13,15 +11,15 @@ import java.util.List;
 record AdministrationRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
-        create("GET", "/workers", this::listWorkers),
-        create("DELETE", "/workers/{id}", this::removeWorker),
-        create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true)),
-        create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false)),
-        create("GET", "/coordinators", this::listCoordinators),
-        create("GET", "/user", this::getCaller),
-        create("GET", "/users", this::listUsers),
-        create("POST", "/users", this::addUser),
-        create("DELETE", "/users/{name}", this::revokeUser));
+        Route.create("GET", "/workers", this::listWorkers),
+        Route.create("DELETE", "/workers/{id}", this::removeWorker),
+        Route.create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true)),
+        Route.create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false)),
+        Route.create("GET", "/coordinators", this::listCoordinators),
+        Route.create("GET", "/user", this::getCaller),
+        Route.create("GET", "/users", this::listUsers),
+        Route.create("POST", "/users", this::addUser),
+        Route.create("DELETE", "/users/{name}", this::revokeUser));
   }
 
   private void listWorkers(Exchange exchange) throws IOException {

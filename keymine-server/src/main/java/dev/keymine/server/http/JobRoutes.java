@@ -1,7 +1,5 @@
 package dev.keymine.server.http;
 
-import static dev.keymine.server.http.Route.create;
-
 import dev.keymine.server.coordinator.ClusterService;
 import dev.keymine.server.coordinator.JobState;
 import dev.keymine.server.coordinator.JobView;
@@ -19,11 +17,11 @@ record JobRoutes(ClusterService service) {
 
   List<Route> listRoutes() {
     return List.of(
-        create("GET", "/jobs", this::listJobs, "owner", "state", "limit"),
-        create("POST", "/jobs", this::submitJob),
-        create("GET", "/jobs/{id}", this::getJob, "wait_millis"),
-        create("DELETE", "/jobs/{id}", this::deleteJob),
-        create("POST", "/jobs/{id}/cancel", this::cancelJob));
+        Route.create("GET", "/jobs", this::listJobs, "owner", "state", "limit"),
+        Route.create("POST", "/jobs", this::submitJob),
+        Route.create("GET", "/jobs/{id}", this::getJob, "wait_millis"),
+        Route.create("DELETE", "/jobs/{id}", this::deleteJob),
+        Route.create("POST", "/jobs/{id}/cancel", this::cancelJob));
   }
 
   private void listJobs(Exchange exchange) throws IOException {

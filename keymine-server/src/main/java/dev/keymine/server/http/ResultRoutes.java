@@ -1,7 +1,5 @@
 package dev.keymine.server.http;
 
-import static dev.keymine.server.http.Route.create;
-
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.FormatOptions;
@@ -56,19 +54,20 @@ final class ResultRoutes {
 
   List<Route> listRoutes() {
     return List.of(
-        create(
+        Route.create(
             "GET",
             "/jobs/{id}/result",
             withResult(this::sendFormat),
             addFilterNames("format", "table", "top")),
-        create(
+        Route.create(
             "GET",
             "/jobs/{id}/items",
             withResult(ResultRoutes::sendPage),
             addFilterNames("offset", "limit")),
-        create("GET", "/jobs/{id}/summary", withResult(ResultRoutes::sendSummary), "top"),
-        create("GET", "/jobs/{id}/diff", withResult(this::sendDiff), "before", "limit"),
-        create("GET", "/jobs/{id}/file", exchange -> limiter.execute(this::sendFile, exchange)));
+        Route.create("GET", "/jobs/{id}/summary", withResult(ResultRoutes::sendSummary), "top"),
+        Route.create("GET", "/jobs/{id}/diff", withResult(this::sendDiff), "before", "limit"),
+        Route.create(
+            "GET", "/jobs/{id}/file", exchange -> limiter.execute(this::sendFile, exchange)));
   }
 
   private Route.Action withResult(ResultAction action) {

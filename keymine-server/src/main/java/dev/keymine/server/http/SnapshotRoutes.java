@@ -1,7 +1,5 @@
 package dev.keymine.server.http;
 
-import static dev.keymine.server.http.Route.create;
-
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.Explanation;
@@ -18,11 +16,11 @@ import java.util.List;
 record SnapshotRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
-        create("GET", "/snapshots", this::listSnapshots),
-        create("POST", "/snapshots", this::createSnapshot),
-        create("GET", "/snapshots/{name}", this::getSnapshot),
-        create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
-        create("POST", "/snapshots/{name}/explain", this::explainItem));
+        Route.create("GET", "/snapshots", this::listSnapshots),
+        Route.create("POST", "/snapshots", this::createSnapshot),
+        Route.create("GET", "/snapshots/{name}", this::getSnapshot),
+        Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
+        Route.create("POST", "/snapshots/{name}/explain", this::explainItem));
   }
 
   private void listSnapshots(Exchange exchange) throws IOException {
