@@ -3,7 +3,7 @@
 import {fetchJson, getToken, setToken} from './api.js';
 import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
 import {html, setChildren} from './dom.js';
-import {clearError, createActionListener, showError} from './tasks.js';
+import {clearError, createActionListener, setCoordinatorUrls, showError} from './tasks.js';
 import {showJob} from './views/job.js';
 import {showJobs} from './views/jobs.js';
 import {showSnapshot, showSnapshots} from './views/snapshots.js';
@@ -32,7 +32,12 @@ async function showRoute() {
     return;
   }
   try {
-    user ??= await fetchJson(['user'], {signal});
+    if (user === null) {
+      const caller = await fetchJson(['user'], {signal});
+      const {coordinators} = await fetchJson(['coordinators'], {signal});
+      setCoordinatorUrls(coordinators.map(({url}) => url));
+      user = caller;
+    }
     const url = new URL(location.hash.slice(1), location.origin);
     const [sectionName, ...segments] = url.pathname.split('/').slice(1).map(decodeURIComponent);
     const section = SECTIONS.get(sectionName) ?? SECTIONS.get('jobs');

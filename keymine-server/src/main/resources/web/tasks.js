@@ -6,6 +6,13 @@ import {escapeInvisible} from './format.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 
+let coordinatorUrls = [];
+
+/** Records the coordinators to offer when this one stops answering. */
+export function setCoordinatorUrls(urls) {
+  coordinatorUrls = urls;
+}
+
 export function clearError() {
   document.getElementById('alert').hidden = true;
 }
@@ -19,10 +26,11 @@ export function showError(error) {
     dispatchEvent(new Event('signout'));
   }
   const alert = document.getElementById('alert');
-  // The leader is another origin, so the user signs in again there.
-  const leaderLink = error.leaderUrl &&
-      html('a', {href: `${error.leaderUrl}/${location.hash}`}, 'Continue on the leader');
-  setChildren(alert, escapeInvisible(error.message), ' ', leaderLink);
+  // Another coordinator is another origin, so the user signs in again there.
+  const otherUrls = error.code === 'unavailable' ? coordinatorUrls.filter((url) => url !== location.origin) : [];
+  const links = (error.leaderUrl ? [error.leaderUrl] : otherUrls)
+      .map((url) => [' ', html('a', {href: `${url}/${location.hash}`}, `Continue on ${new URL(url).host}.`)]);
+  setChildren(alert, escapeInvisible(error.message), links);
   alert.hidden = false;
 }
 

@@ -86,12 +86,12 @@ function layOutSubtree(box, x, y, boxes) {
 }
 
 function drawEdge(parent, child) {
-  const anchorOffset = PADDING + LINE_HEIGHT / 2;
+  const anchorOffset = PADDING + LINE_HEIGHT / 2 + 0.5;
   const startX = parent.x + BOX_WIDTH;
   const endY = child.y + anchorOffset;
   return svg('path', {
     class: 'edge',
-    d: `M${startX} ${parent.y + anchorOffset}h${COLUMN_GAP / 2}V${endY}H${child.x - 1}m-6 -4l6 4l-6 4`,
+    d: `M${startX} ${parent.y + anchorOffset}h${COLUMN_GAP / 2 + 0.5}V${endY}H${child.x - 1}m-6 -4l6 4l-6 4`,
   });
 }
 

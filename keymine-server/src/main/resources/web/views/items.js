@@ -45,7 +45,7 @@ function createFilterForm(columnNames, filter, linkToItems) {
     const values = Object.fromEntries(['kind', 'min_level', 'max_level', 'rhs'].map((name) => [name, form.elements[name].value]));
     location.hash = linkToItems({...values, column: anySide.getSelection(), lhs: lhs.getSelection()});
   };
-  const form = html('form', {class: 'fields', onsubmit},
+  const form = html('form', {class: 'fields filter', onsubmit},
       createField('Kind', createSelect('kind', [['', 'any'], ['key', 'keys'], ['fd', 'dependencies']], filter.kind[0])),
       createField('From level', createLevelInput('min_level')),
       createField('To level', createLevelInput('max_level')),

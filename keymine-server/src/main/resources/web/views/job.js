@@ -54,7 +54,7 @@ function createStatus(job, user) {
         [html('a', {href: formatLink(['snapshots', job.snapshot])}, job.snapshot), createBadge(job.state)],
         createCancelButton(job, user)),
     createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
-    isActive(job) && createCard(null, createProgress(job)),
+    isActive(job) && job.state !== 'held' && createCard(null, createProgress(job)),
     createStateNotice(job),
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],
