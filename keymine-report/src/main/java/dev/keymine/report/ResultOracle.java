@@ -59,17 +59,21 @@ final class ResultOracle {
   /** The verdicts for one LHS at a time. Not thread-safe. */
   final class Query {
     private final long[] lhs = new long[wordCount];
+    private final long[] minimalRhs = new long[wordCount];
+    private final long[] impliedRhs = new long[wordCount];
     private int columnCount;
     private int classCount;
     private boolean hasUncheckedColumn;
-    private int equalItem;
+    private boolean impliedRhsComputed;
 
     /** Sets the LHS to one column from each of {@code lhsClasses[0, count)}. */
     void setLhs(int[] lhsClasses, int count) {
       Arrays.fill(lhs, 0);
+      Arrays.fill(minimalRhs, 0);
       columnCount = count;
       classCount = 0;
       hasUncheckedColumn = false;
+      impliedRhsComputed = false;
       for (int i = 0; i < count; i++) {
         int classIndex = lhsClasses[i];
         hasUncheckedColumn |= classIndex == UNCHECKED;
@@ -78,7 +82,9 @@ final class ResultOracle {
           classCount++;
         }
       }
-      equalItem = classCount == count ? index.findItem(lhs) : SubsetIndex.ABSENT;
+      if (classCount == count) {
+        index.addRhs(index.findItem(lhs), minimalRhs);
+      }
     }
 
     /** Judges the item with an RHS column of {@code rhsClass}, or {@link ItemBlock#KEY_BIT}. */
@@ -90,9 +96,15 @@ final class ResultOracle {
         return columnCount == 0 ? Verdict.MINIMAL : Verdict.IMPLIED;
       } else if (Blocks.hasBit(lhs, rhsClass)) {
         return columnCount == 1 ? Verdict.MINIMAL : Verdict.IMPLIED;
-      } else if (index.hasRhs(equalItem, rhsClass)) {
+      } else if (Blocks.hasBit(minimalRhs, rhsClass)) {
         return Verdict.MINIMAL;
-      } else if (index.containsSubset(lhs, rhsClass)) {
+      }
+      if (!impliedRhsComputed) {
+        Arrays.fill(impliedRhs, 0);
+        index.addRhsOfSubsets(lhs, impliedRhs);
+        impliedRhsComputed = true;
+      }
+      if (Blocks.hasBit(impliedRhs, rhsClass)) {
         return Verdict.IMPLIED;
       }
       // If the item held, a minimal one with at most classCount columns would be listed.

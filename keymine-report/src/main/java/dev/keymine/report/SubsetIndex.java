@@ -8,18 +8,14 @@ final class SubsetIndex {
   static final int ABSENT = -1;
 
   /** The approximate heap per item, besides its bit sets. */
-  static final int BYTES_PER_ITEM = 110;
+  static final int BYTES_PER_ITEM = 80;
 
   // A node is NODE_INTS consecutive ints. The children of a node are adjacent, by ascending bit.
   private static final int BIT = 0;
   private static final int ITEM = 1;
   private static final int FIRST_CHILD = 2;
   private static final int END_CHILD = 3;
-
-  /** Two ints: the union of all words of all right-hand sides in the node's subtree. */
-  private static final int RHS_SIGNATURE = 4;
-
-  private static final int NODE_INTS = 6;
+  private static final int NODE_INTS = 4;
 
   private final ItemBlock block;
   private int[] nodes;
@@ -52,34 +48,30 @@ final class SubsetIndex {
     return nodes[node + ITEM];
   }
 
-  /** Returns whether {@code itemIndex} is an item with {@code rhsBit}. */
-  boolean hasRhs(int itemIndex, int rhsBit) {
-    return itemIndex != ABSENT && Blocks.hasBit(block.rhs(), itemIndex, rhsBit);
+  /** Adds the RHS of one item to {@code union}. */
+  void addRhs(int itemIndex, long[] union) {
+    for (int word = 0; itemIndex != ABSENT && word < union.length; word++) {
+      union[word] |= block.rhs()[word][itemIndex];
+    }
   }
 
-  /** Returns whether an item with {@code rhsBit} has an LHS that is a subset of {@code set}. */
-  boolean containsSubset(long[] set, int rhsBit) {
-    return containsSubsetBelow(0, set, rhsBit);
+  /** Adds to {@code union} the RHS of every item whose LHS is a subset of {@code set}. */
+  void addRhsOfSubsets(long[] set, long[] union) {
+    addRhsBelow(0, set, union);
   }
 
-  private boolean containsSubsetBelow(int node, long[] set, int rhsBit) {
-    int signatureOffset = RHS_SIGNATURE + (rhsBit >> 5 & 1);
+  private void addRhsBelow(int node, long[] set, long[] union) {
+    addRhs(nodes[node + ITEM], union);
     int end = nodes[node + END_CHILD];
     for (int child = nodes[node + FIRST_CHILD]; child < end; child += NODE_INTS) {
-      int bit = nodes[child + BIT];
-      if ((set[bit >> 6] >>> bit & nodes[child + signatureOffset] >>> rhsBit & 1) != 0
-          && containsSubsetBelow(child, set, rhsBit)) {
-        return true;
+      if (Blocks.hasBit(set, nodes[child + BIT])) {
+        addRhsBelow(child, set, union);
       }
     }
-    return hasRhs(nodes[node + ITEM], rhsBit);
   }
 
-  /**
-   * Builds the subtree of the items in {@code entries[from, to)}, which share a path to it, and
-   * returns its RHS signature.
-   */
-  private long buildNode(int node, int bit, long[] entries, int from, int to) {
+  /** Builds the subtree of the items in {@code entries[from, to)}, which share a path to it. */
+  private void buildNode(int node, int bit, long[] entries, int from, int to) {
     for (int i = from; i < to; i++) {
       int itemIndex = (int) entries[i];
       entries[i] = (long) findNextBit(itemIndex, bit + 1) << 32 | itemIndex;
@@ -100,22 +92,15 @@ final class SubsetIndex {
     nodes[node + ITEM] = hasItem ? (int) entries[from] : ABSENT;
     nodes[node + FIRST_CHILD] = child;
     nodes[node + END_CHILD] = nodesLength;
-    long signature = 0;
-    for (int word = 0; hasItem && word < block.wordCount(); word++) {
-      signature |= block.rhs()[word][(int) entries[from]];
-    }
     for (; start < to; child += NODE_INTS) {
       int childBit = (int) (entries[start] >> 32);
       int end = start + 1;
       while (end < to && entries[end] >> 32 == childBit) {
         end++;
       }
-      signature |= buildNode(child, childBit, entries, start, end);
+      buildNode(child, childBit, entries, start, end);
       start = end;
     }
-    nodes[node + RHS_SIGNATURE] = (int) signature;
-    nodes[node + RHS_SIGNATURE + 1] = (int) (signature >>> 32);
-    return signature;
   }
 
   private int findNextBit(int itemIndex, int fromBit) {
