@@ -1,0 +1,29 @@
+# Ranking dependencies for the summary
+
+## Problem
+
+The summary of the dense table must show the TPC-H entities on one screen, out of 19 million items.
+Redundancy (rows minus distinct LHS values) alone cannot choose them. Any combination of an order's
+columns that happens to identify it, such as `(o_totalprice, o_orderdate)`, is exactly as redundant
+as `l_orderkey`, and combinations of supplier and customer columns are more so.
+
+## Decision
+
+Choose groups by level, and sort only the chosen ones by redundancy. Each column has one best
+determinant: the smallest LHS, and among those the most redundant. Groups that are the best
+determinant of some column come first, and each shows only those columns. That also drops transitive
+dependencies: `c_mktsegment` appears under the customer, not under the order.
+
+At 10,000, 100,000 and 1 million rows the 12 lines hold order, customer, part, supplier and both
+nations. At 1 million rows the decomposition, which uses the same order, extracts those six tables
+and two more (`p_brand` and `l_shipdate`), and nothing else.
+
+## What went wrong
+
+At 1 million rows the estimate for `(o_totalprice, o_orderdate) -> l_orderkey` was a redundancy of
+794,492, above the exact 750,013 of `l_orderkey`. That is impossible, since an LHS has at least as
+many distinct values as any column that it determines. Estimates are now raised to that bound.
+
+Three or four of the 12 lines on the dense table are still accidental composite left-hand sides.
+Nothing in a single snapshot tells them from real ones such as
+`(l_quantity, p_retailprice) -> l_extendedprice`.
