@@ -82,7 +82,6 @@ final class ShardReplicator implements AutoCloseable {
     // Otherwise two replicas could pass a corrupt file back and forth forever.
     for (BlockStore.Block block : metadata.blocks()) {
       store.readFromFile(block);
-      Thread.yield();
     }
     return metadata;
   }
