@@ -45,33 +45,71 @@ final class BitPacking {
     return pack(scratch, count);
   }
 
+  /** Joins neighbouring values while they fit one word, which saves most of the stores. */
   private static void packDifferences(
       long[] values, int count, long minimum, int width, byte[] block) {
+    int groupSize = getGroupSize(width);
+    int groupBits = groupSize * width;
     long pending = 0;
     int pendingBits = 0;
     int position = HEADER_BYTES;
-    for (int i = 0; i < count; i++) {
-      pending |= (values[i] - minimum) << pendingBits;
-      pendingBits += width;
+    int i = 0;
+    for (; i + groupSize <= count; i += groupSize) {
+      long group = values[i] - minimum;
+      if (groupSize > 1) {
+        group |= (values[i + 1] - minimum) << width;
+      }
+      if (groupSize > 2) {
+        group |= ((values[i + 2] - minimum) | (values[i + 3] - minimum) << width) << (2 * width);
+      }
+      pending |= group << pendingBits;
+      pendingBits += groupBits;
       Words.set(block, position, pending);
       position += pendingBits >>> 3;
       pending >>>= pendingBits & ~7;
       pendingBits &= 7;
     }
+    for (; i < count; i++, pendingBits += width) {
+      pending |= (values[i] - minimum) << pendingBits;
+    }
+    Words.set(block, position, pending);
+  }
+
+  private static int getGroupSize(int width) {
+    return 4 * width <= MAX_PACKED_BITS ? 4 : 2 * width <= MAX_PACKED_BITS ? 2 : 1;
   }
 
   /** Writes {@code count} values to {@code values}, starting at {@code offset}. */
   static void unpack(byte[] block, int count, long[] values, int offset) {
     int width = block[0];
     long minimum = Words.get(block, 1);
+    int end = offset + count;
     if (width == 0) {
-      Arrays.fill(values, offset, offset + count, minimum);
+      Arrays.fill(values, offset, end, minimum);
       return;
     }
     long mask = -1L >>> -width;
+    int groupSize = getGroupSize(width);
     long bit = 0;
-    for (int i = 0; i < count; i++, bit += width) {
-      values[offset + i] = minimum + (readBits(block, bit) & mask);
+    int i = offset;
+    if (groupSize == 4) {
+      for (; i < end - 3; i += 4, bit += 4L * width) {
+        long group = readBits(block, bit);
+        values[i] = minimum + (group & mask);
+        values[i + 1] = minimum + ((group >>> width) & mask);
+        group >>>= 2 * width;
+        values[i + 2] = minimum + (group & mask);
+        values[i + 3] = minimum + ((group >>> width) & mask);
+      }
+    } else if (groupSize == 2) {
+      for (; i < end - 1; i += 2, bit += 2L * width) {
+        long group = readBits(block, bit);
+        values[i] = minimum + (group & mask);
+        values[i + 1] = minimum + ((group >>> width) & mask);
+      }
+    }
+    for (; i < end; i++, bit += width) {
+      values[i] = minimum + (readBits(block, bit) & mask);
     }
   }
 

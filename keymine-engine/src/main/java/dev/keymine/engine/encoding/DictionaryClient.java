@@ -69,6 +69,13 @@ final class DictionaryClient {
   }
 
   private void addInputs(ValueTable table, int partitionIndex) {
+    int valueCount = 0;
+    long valueBytes = 0;
+    for (PartitionedValues input : inputs) {
+      valueCount += input.getCount(partitionIndex);
+      valueBytes += input.countBytes(partitionIndex);
+    }
+    table.presize(valueCount, valueBytes);
     for (PartitionedValues input : inputs) {
       input.addTo(table, partitionIndex);
     }

@@ -20,6 +20,9 @@ final class DictionaryPlanner {
   /** A column uses another owner for each multiple of this, however small its messages become. */
   private static final long MAX_OWNER_BYTES = 32 << 20;
 
+  /** Larger columns occupy all threads alone, and one after another they reuse the same memory. */
+  private static final long MAX_SHARED_ROUND_BYTES = 256 << 20;
+
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
   private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 8;
 
@@ -81,7 +84,8 @@ final class DictionaryPlanner {
     }
     long[] bytesByWorker = roundBytesByWorker.get(roundIndex);
     for (int i = 0; i < wave.ownerCount(); i++) {
-      if (bytesByWorker[wave.getOwnerIndex(i, workerCount)] + ownerBytes > budgetBytes) {
+      long usedBytes = bytesByWorker[wave.getOwnerIndex(i, workerCount)];
+      if (usedBytes > 0 && usedBytes + ownerBytes > Math.min(budgetBytes, MAX_SHARED_ROUND_BYTES)) {
         return false;
       }
     }

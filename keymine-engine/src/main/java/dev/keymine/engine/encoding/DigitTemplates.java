@@ -1,6 +1,7 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.storage.ColumnValues;
+import java.util.Arrays;
 
 /**
  * Splits text into a template and a number. The number is what the last {@link #MAX_DIGIT_COUNT}
@@ -27,6 +28,39 @@ final class DigitTemplates {
       int start = Words.getReadableStart(starts[i], length);
       numbers[i] = split(data, start, length, templates.getData(), position);
     }
+    convertAllFromBcd(numbers, count);
+  }
+
+  /**
+   * Replaces the values in {@code planes} by their templates, as {@link #splitAll} would. If a
+   * value has too many digits, it returns false and leaves the planes undefined.
+   */
+  static boolean trySplitPlanes(WordPlanes planes, int count, long[] numbers, long[] digitBits) {
+    Arrays.fill(numbers, 0, count, 0);
+    Arrays.fill(digitBits, 0, count, 0);
+    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
+      splitPlane(planes.getPlane(plane), count, numbers, digitBits);
+    }
+    convertAllFromBcd(numbers, count);
+    long maxDigitBits = 0;
+    for (int i = 0; i < count; i++) {
+      maxDigitBits = Math.max(maxDigitBits, digitBits[i]);
+    }
+    return maxDigitBits <= 4 * MAX_DIGIT_COUNT;
+  }
+
+  /** The length in plane 0 is below the code of any digit. */
+  private static void splitPlane(long[] words, int count, long[] bcds, long[] digitBits) {
+    for (int i = 0; i < count; i++) {
+      long word = words[i];
+      long nibbles = findDigitNibbles(word);
+      words[i] = word & ~nibbles;
+      bcds[i] = appendDigits(bcds[i], word, nibbles);
+      digitBits[i] += Long.bitCount(nibbles);
+    }
+  }
+
+  private static void convertAllFromBcd(long[] numbers, int count) {
     for (int i = 0; i < count; i++) {
       numbers[i] = convertFromBcd(numbers[i]);
     }
@@ -38,8 +72,8 @@ final class DigitTemplates {
     int digitBits = 0;
     int offset = 0;
     do {
-      long first = Words.get(data, start + offset) & Words.getMask(length - offset);
-      long second = Words.get(data, start + offset + 8) & Words.getMask(length - offset - 8);
+      long first = Words.getMasked(data, start + offset, length - offset, 0);
+      long second = Words.getMasked(data, start + offset, length - offset, 1);
       long firstNibbles = findDigitNibbles(first);
       long secondNibbles = findDigitNibbles(second);
       Words.set(target, position + offset, first & ~firstNibbles);

@@ -21,13 +21,10 @@ final class NumberRanges {
     }
   }
 
-  boolean containsAll(int[] indexes, long[] numbers, int count) {
-    long signs = 0;
+  void addAll(long[] indexes, long[] numbers, int count) {
     for (int i = 0; i < count; i++) {
-      int position = 2 * indexes[i];
-      signs |= (numbers[i] - bounds[position]) | (bounds[position + 1] - numbers[i]);
+      add((int) indexes[i], numbers[i], numbers[i]);
     }
-    return signs >= 0;
   }
 
   void add(int index, long minimum, long maximum) {

@@ -63,6 +63,15 @@ final class PartitionedValues {
     return partitionStarts[partitionIndex + 1] - partitionStarts[partitionIndex];
   }
 
+  int countBytes(int partitionIndex) {
+    int last = partitionStarts[partitionIndex + 1] - 1;
+    return getCount(partitionIndex) == 0
+        ? 0
+        : values.starts()[last]
+            + values.lengths()[last]
+            - values.starts()[partitionStarts[partitionIndex]];
+  }
+
   /** Adds the values of one partition to {@code table}, and records their indexes in it. */
   void addTo(ValueTable table, int partitionIndex) {
     table.addAll(

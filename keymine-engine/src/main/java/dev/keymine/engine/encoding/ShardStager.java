@@ -100,7 +100,7 @@ final class ShardStager {
     int rowCount = batch.getRowCount();
     int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
     StagingBuffers buffers = idleBuffers.poll();
-    if (buffers == null || buffers.hashes.length < blockRowCount) {
+    if (buffers == null || buffers.indexes.length < blockRowCount) {
       buffers = new StagingBuffers(Math.min(2 * blockRowCount, MAX_BLOCK_ROW_COUNT));
     }
     StagedBlock[][] runs =

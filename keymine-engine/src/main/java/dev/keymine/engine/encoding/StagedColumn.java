@@ -3,7 +3,6 @@ package dev.keymine.engine.encoding;
 import dev.keymine.engine.encoding.ColumnSummary.Form;
 import dev.keymine.storage.ColumnValues;
 import java.util.Arrays;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
@@ -20,21 +19,13 @@ final class StagedColumn {
   /** A table with this many entries, nearly all seen once, is certain to overflow. */
   private static final int DISTINCT_SAMPLE_SIZE = 4096;
 
-  /** Tables below this size may grow even if the worker's table budget is exhausted. */
-  private static final int MIN_TABLE_SIZE = 16;
-
-  private final ValueHasher hasher;
   private final BlockStore store;
-  private final BooleanSupplier budgetExhausted;
-  private final ReentrantReadWriteLock tableLock = new ReentrantReadWriteLock();
+  private final StagingTable values;
+  private final StagingTable templates;
   private volatile Form textForm = Form.VALUES;
 
-  // Guarded by tableLock.
-  private final ValueTable values;
-  private final ValueTable templates;
-  private final NumberRanges ranges = new NumberRanges();
-
   // Guarded by this.
+  private final NumberRanges ranges = new NumberRanges();
   private ColumnSummary summary = ColumnSummary.EMPTY;
   private long templatedValueCount;
 
@@ -44,13 +35,14 @@ final class StagedColumn {
       MemoryAccount memory,
       long maxTableBytes,
       BooleanSupplier budgetExhausted) {
-    this.hasher = hasher;
     this.store = store;
-    this.budgetExhausted = budgetExhausted;
     LongConsumer reserve = memory::reserve;
-    values = new ValueTable(hasher, Math.min(maxTableBytes, MAX_VALUE_TABLE_BYTES), reserve);
-    templates = new ValueTable(hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), reserve);
-    ranges.ensureCapacity(1);
+    values =
+        new StagingTable(
+            hasher, Math.min(maxTableBytes, MAX_VALUE_TABLE_BYTES), reserve, budgetExhausted);
+    templates =
+        new StagingTable(
+            hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), reserve, budgetExhausted);
   }
 
   ValueBuffer getValues() {
@@ -61,8 +53,9 @@ final class StagedColumn {
     return templates.getEntries();
   }
 
-  long[] copyTemplateBounds() {
-    return ranges.copyBounds(templates.getSize());
+  synchronized long[] copyTemplateBounds() {
+    ranges.ensureCapacity(getTemplates().getCount());
+    return ranges.copyBounds(getTemplates().getCount());
   }
 
   synchronized ColumnSummary getSummary() {
@@ -74,7 +67,7 @@ final class StagedColumn {
         Form.VALUES,
         summary.nullCount(),
         summary.valueBytes(),
-        values.getSize() - 1,
+        getValues().getCount() - 1,
         entryBytes,
         entryBytes,
         summary.minimum(),
@@ -92,22 +85,26 @@ final class StagedColumn {
     int[] lengths = text.lengths();
     int nullCount = 0;
     int lengthSum = 0;
+    int maxLength = 0;
     for (int i = 0; i < count; i++) {
       nullCount += lengths[i] >>> 31;
       lengthSum += lengths[i];
+      maxLength = Math.max(maxLength, lengths[i]);
     }
     Form form = textForm;
-    if (form == Form.VALUES && !lookUpValues(text, count, buffers)) {
+    if (form == Form.VALUES && !lookUpValues(text, count, maxLength, buffers)) {
       form = advanceTo(Form.TEMPLATES);
     }
-    if (form == Form.TEMPLATES && !lookUpTemplates(text, count, count - nullCount, buffers)) {
+    if (form == Form.TEMPLATES
+        && !(lookUpTemplates(text, count, maxLength, buffers)
+            && addRanges(count, count - nullCount, buffers))) {
       form = advanceTo(Form.RAW);
     }
     int valueBytes = lengthSum + nullCount;
     addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE);
     if (form == Form.RAW) {
       byte[] data = concatenate(text, count, valueBytes);
-      byte[] packedLengths = BitPacking.pack(lengths, count, buffers.packingScratch);
+      byte[] packedLengths = BitPacking.pack(lengths, count, buffers.scratch);
       return new StagedBlock(
           form, count, valueBytes, store.append(packedLengths), store.append(data));
     }
@@ -167,69 +164,63 @@ final class StagedColumn {
         form,
         count,
         valueBytes,
-        store.append(BitPacking.pack(buffers.indexes, count, buffers.packingScratch)),
+        store.append(BitPacking.pack(buffers.indexes, count)),
         form == Form.VALUES ? null : store.append(BitPacking.pack(buffers.numbers, count)));
   }
 
-  private boolean lookUpValues(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
-    hasher.hashAll(text, count, buffers.hashes);
-    tableLock.readLock().lock();
-    try {
-      if (values.findAll(text, count, buffers.hashes, buffers.indexes)) {
-        return true;
-      }
-    } finally {
-      tableLock.readLock().unlock();
+  private boolean lookUpValues(
+      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
+    int missCount;
+    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
+      buffers.planes.load(text, count, maxLength);
+      missCount = values.findShort(count, buffers);
+    } else {
+      missCount = buffers.missAll(count);
     }
-    tableLock.writeLock().lock();
-    try {
-      return addAbsent(values, text, count, buffers);
-    } finally {
-      tableLock.writeLock().unlock();
-    }
+    return values.addMissed(buffers.selectMissed(text, missCount), missCount, buffers);
   }
 
   private boolean lookUpTemplates(
-      ColumnValues.Bytes text, int count, int presentCount, StagingBuffers buffers) {
-    DigitTemplates.splitAll(text, count, buffers.values, buffers.numbers);
-    ColumnValues.Bytes blockTemplates = buffers.values.getValues();
-    hasher.hashAll(blockTemplates, count, buffers.hashes);
-    tableLock.readLock().lock();
-    try {
-      if (templates.findAll(blockTemplates, count, buffers.hashes, buffers.indexes)
-          && ranges.containsAll(buffers.indexes, buffers.numbers, count)) {
-        countTemplatedValues(presentCount);
-        return true;
-      }
-    } finally {
-      tableLock.readLock().unlock();
+      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
+    boolean transposed = maxLength <= WordPlanes.MAX_VALUE_BYTES;
+    if (transposed) {
+      buffers.planes.load(text, count, maxLength);
+      transposed =
+          DigitTemplates.trySplitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
     }
-    tableLock.writeLock().lock();
-    try {
-      if (textForm != Form.TEMPLATES || !addAbsent(templates, blockTemplates, count, buffers)) {
-        return false;
-      }
-      ranges.ensureCapacity(templates.getSize());
-      for (int i = 0; i < count; i++) {
-        ranges.add(buffers.indexes[i], buffers.numbers[i], buffers.numbers[i]);
-      }
-      int size = templates.getSize();
-      return size < 0.9 * countTemplatedValues(presentCount) || size < DISTINCT_SAMPLE_SIZE;
-    } finally {
-      ranges.ensureCapacity(templates.getSize());
-      tableLock.writeLock().unlock();
-    }
+    int missCount = transposed ? templates.findShort(count, buffers) : buffers.missAll(count);
+    DigitTemplates.splitAll(
+        buffers.selectMissed(text, missCount),
+        missCount,
+        buffers.missedTemplates,
+        transposed ? buffers.scratch : buffers.numbers);
+    return templates.addMissed(buffers.missedTemplates.getValues(), missCount, buffers);
   }
 
-  private boolean addAbsent(
-      ValueTable table, ColumnValues.Bytes text, int count, StagingBuffers buffers) {
-    return (table.getSize() < MIN_TABLE_SIZE || !budgetExhausted.getAsBoolean())
-        && table.addAbsent(text, count, buffers.hashes, buffers.indexes);
-  }
-
-  private synchronized long countTemplatedValues(int count) {
-    templatedValueCount += count;
-    return templatedValueCount;
+  /** Adds a block's numbers to the ranges, and returns whether templates still suit the column. */
+  private boolean addRanges(int count, int presentCount, StagingBuffers buffers) {
+    long[] indexes = buffers.indexes;
+    long[] numbers = buffers.numbers;
+    long minIndex = Long.MAX_VALUE;
+    long maxIndex = 0;
+    long minNumber = Long.MAX_VALUE;
+    long maxNumber = 0;
+    for (int i = 0; i < count; i++) {
+      minIndex = Math.min(minIndex, indexes[i]);
+      maxIndex = Math.max(maxIndex, indexes[i]);
+      minNumber = Math.min(minNumber, numbers[i]);
+      maxNumber = Math.max(maxNumber, numbers[i]);
+    }
+    synchronized (this) {
+      ranges.ensureCapacity((int) maxIndex + 1);
+      if (minIndex == maxIndex) {
+        ranges.add((int) minIndex, minNumber, maxNumber);
+      } else {
+        ranges.addAll(indexes, numbers, count);
+      }
+      templatedValueCount += presentCount;
+      return maxIndex < DISTINCT_SAMPLE_SIZE || maxIndex < 0.9 * templatedValueCount;
+    }
   }
 
   private synchronized Form advanceTo(Form form) {

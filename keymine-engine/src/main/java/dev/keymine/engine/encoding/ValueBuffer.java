@@ -104,7 +104,7 @@ final class ValueBuffer {
     }
   }
 
-  private void ensureCapacity(int addedCount, int addedBytes) {
+  void ensureCapacity(int addedCount, int addedBytes) {
     if (addedCount > starts.length - count) {
       int capacity = Math.max(2 * starts.length, count + addedCount);
       memory.accept(2L * Integer.BYTES * (capacity - starts.length));

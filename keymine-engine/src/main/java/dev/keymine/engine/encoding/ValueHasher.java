@@ -18,15 +18,27 @@ record ValueHasher(long mask) {
     long state = length * SPREAD_MULTIPLIER;
     int offset = 0;
     do {
-      long first = Words.get(data, start + offset) & Words.getMask(length - offset);
-      long second = Words.get(data, start + offset + 8) & Words.getMask(length - offset - 8);
-      first ^= FIRST_SEED;
-      second ^= SECOND_SEED ^ state;
-      state = (first * second) ^ Math.multiplyHigh(first, second);
-      offset += 16;
+      int position = start + offset;
+      int remaining = length - offset;
+      long low =
+          mix(
+              Words.getMasked(data, position, remaining, 0),
+              Words.getMasked(data, position, remaining, 1) ^ state);
+      long high =
+          mix(
+              Words.getMasked(data, position, remaining, 2),
+              Words.getMasked(data, position, remaining, 3));
+      state = low + Long.rotateLeft(high, 29);
+      offset += Words.PADDING_BYTES;
     } while (offset < length);
     long spread = (state & mask) * SPREAD_MULTIPLIER;
     return spread ^ (spread >>> 32);
+  }
+
+  private static long mix(long first, long second) {
+    long left = first ^ FIRST_SEED;
+    long right = second ^ SECOND_SEED;
+    return (left * right) ^ Math.multiplyHigh(left, right);
   }
 
   /** Writes the low half of the hash of value {@code i} to {@code hashes[i]}. */

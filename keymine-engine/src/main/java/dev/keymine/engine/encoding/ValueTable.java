@@ -19,6 +19,8 @@ final class ValueTable {
   private static final int CACHED_SLOT_COUNT = 1 << 13;
 
   private static final int PREFETCH_COUNT = 256;
+  private static final int MAX_PRESIZED_COUNT = (1 << 15) - 1;
+  private static final int MAX_PRESIZED_BYTES = 2 << 20;
 
   private final LongConsumer memory;
   private final long maxBytes;
@@ -48,6 +50,19 @@ final class ValueTable {
 
   ValueBuffer getEntries() {
     return entries;
+  }
+
+  /**
+   * Makes room in an empty table for the first values. Their number of distinct values is unknown,
+   * so the room is limited to what the CPU cache holds.
+   */
+  void presize(int valueCount, long valueBytes) {
+    int count = Math.min(valueCount, MAX_PRESIZED_COUNT);
+    if (getSize() == 1 && 2 * count > slots.length) {
+      entries.ensureCapacity(
+          count, (int) Math.min(valueBytes * count / valueCount, MAX_PRESIZED_BYTES));
+      resize(Integer.highestOneBit(count) * 4);
+    }
   }
 
   /** Writes each value's index or {@link #ABSENT}, and returns whether all values were present. */
@@ -133,16 +148,16 @@ final class ValueTable {
       return ABSENT;
     }
     if (index >= growthThreshold) {
-      grow();
+      resize(2 * slots.length);
     }
     entries.append(data, start, length);
     storeSlot(slots, ((long) hash << 32) | (index + 1));
     return index;
   }
 
-  private void grow() {
-    memory.accept((long) Long.BYTES * slots.length);
-    long[] grown = new long[2 * slots.length];
+  private void resize(int slotCount) {
+    memory.accept((long) Long.BYTES * (slotCount - slots.length));
+    long[] grown = new long[slotCount];
     for (long slot : slots) {
       if (slot != 0) {
         storeSlot(grown, slot);

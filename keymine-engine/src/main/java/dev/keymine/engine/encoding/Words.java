@@ -12,6 +12,18 @@ final class Words {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Loops advance by the padding, so that they run once for most values and predict well. */
+  private static final int WORDS_PER_STEP = PADDING_BYTES / Long.BYTES;
+
+  private static final long[] MASKS = new long[(PADDING_BYTES + 1) * WORDS_PER_STEP];
+
+  static {
+    for (int i = 0; i < MASKS.length; i++) {
+      int byteCount = Math.max(0, i / WORDS_PER_STEP - i % WORDS_PER_STEP * Long.BYTES);
+      MASKS[i] = byteCount >= Long.BYTES ? -1 : (1L << (byteCount * Byte.SIZE)) - 1;
+    }
+  }
+
   private Words() {}
 
   static long get(byte[] data, int offset) {
@@ -22,10 +34,14 @@ final class Words {
     LONGS.set(data, offset, word);
   }
 
-  /** Returns a mask of the low {@code byteCount} bytes, with the count clamped to 0..8. */
-  static long getMask(int byteCount) {
-    int halfShift = Math.min(Math.max(byteCount, 0), Long.BYTES) << 2;
-    return (1L << halfShift << halfShift) - 1;
+  /** Returns the bytes of word {@code wordIndex} that lie within the first {@code length} bytes. */
+  static long getMask(int length, int wordIndex) {
+    return MASKS[Math.min(Math.max(length, 0), PADDING_BYTES) * WORDS_PER_STEP + wordIndex];
+  }
+
+  /** Loads word {@code wordIndex} of a value, with zeros past its end. */
+  static long getMasked(byte[] data, int start, int length, int wordIndex) {
+    return get(data, start + wordIndex * Long.BYTES) & getMask(length, wordIndex);
   }
 
   /** Returns {@code start}, or 0 for a NULL, whose start is undefined. */
@@ -37,11 +53,13 @@ final class Words {
     long difference = 0;
     int offset = 0;
     do {
-      int a = leftStart + offset;
-      int b = rightStart + offset;
-      difference |= (get(left, a) ^ get(right, b)) & getMask(length - offset);
-      difference |= (get(left, a + 8) ^ get(right, b + 8)) & getMask(length - offset - 8);
-      offset += 16;
+      for (int word = 0; word < WORDS_PER_STEP; word++) {
+        int position = offset + word * Long.BYTES;
+        difference |=
+            (get(left, leftStart + position) ^ get(right, rightStart + position))
+                & getMask(length - offset, word);
+      }
+      offset += PADDING_BYTES;
     } while (offset < length);
     return difference == 0;
   }
@@ -49,7 +67,10 @@ final class Words {
   /** Copies {@code length} bytes, and may overwrite the padding that follows them. */
   static void copy(byte[] source, int sourceStart, byte[] target, int targetStart, int length) {
     if (length <= PADDING_BYTES) {
-      System.arraycopy(source, sourceStart, target, targetStart, PADDING_BYTES);
+      set(target, targetStart, get(source, sourceStart));
+      set(target, targetStart + 8, get(source, sourceStart + 8));
+      set(target, targetStart + 16, get(source, sourceStart + 16));
+      set(target, targetStart + 24, get(source, sourceStart + 24));
     } else {
       System.arraycopy(source, sourceStart, target, targetStart, length);
     }
