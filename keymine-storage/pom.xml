@@ -43,7 +43,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-24</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -16,6 +17,7 @@ final class BlockStore {
   private final BlockCache cache;
   private final CacheFile file;
   private final boolean persistent;
+  private volatile boolean damaged;
   private volatile long lastUseNanos = System.nanoTime();
 
   // Guarded by this. No I/O happens under the lock.
@@ -61,9 +63,19 @@ final class BlockStore {
   }
 
   static int computeChecksum(byte[] data) {
+    return computeChecksum(data, 0, data.length);
+  }
+
+  private static int computeChecksum(byte[] data, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(data);
+    checksum.update(data, offset, length);
     return (int) checksum.getValue();
+  }
+
+  /** Writes the checksum of a section to its first 4 bytes, so that it can be read alone. */
+  static void sealSection(byte[] data, int offset, int length) {
+    ByteBuffer.wrap(data)
+        .putInt(offset, computeChecksum(data, offset + Integer.BYTES, length - Integer.BYTES));
   }
 
   CacheFile getFile() {
@@ -112,13 +124,40 @@ final class BlockStore {
 
   byte[] readFromFile(Block block) {
     byte[] data = file.read(block.position, block.length);
-    if (computeChecksum(data) != block.checksum) {
+    verifyChecksum(block, computeChecksum(data), block.checksum);
+    return data;
+  }
+
+  /** Returns the content of a section of a block, without the checksum of {@link #sealSection}. */
+  ByteBuffer readSection(Block block, int offset, int length) {
+    byte[] data = block.data;
+    if (data != null) {
+      return ByteBuffer.wrap(data, offset + Integer.BYTES, length - Integer.BYTES);
+    }
+    try {
+      ByteBuffer section = ByteBuffer.wrap(file.read(block.position + offset, length));
+      int expected = section.getInt();
+      verifyChecksum(
+          block, computeChecksum(section.array(), Integer.BYTES, section.remaining()), expected);
+      return section;
+    } catch (KeymineException e) {
+      damaged = true;
+      throw e;
+    }
+  }
+
+  /** Returns whether {@link #readSection} has failed. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  private static void verifyChecksum(Block block, int actual, int expected) {
+    if (actual != expected) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,
-          "The cached block at position=%d, length=%d fails its checksum"
-              .formatted(block.position, block.length));
+          "The cached block at position=%d has checksum=%08x, expected %08x"
+              .formatted(block.position, actual, expected));
     }
-    return data;
   }
 
   /** Moves blocks out of memory until {@code bytes} are free, and returns the bytes freed. */

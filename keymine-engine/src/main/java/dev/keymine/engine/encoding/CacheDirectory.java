@@ -35,15 +35,24 @@ final class CacheDirectory {
 
   /** Reserves disk space, evicting cached files if needed, or throws {@code DISK_FULL}. */
   void reserve(long bytes) {
-    while (usedBytes.addAndGet(bytes) > capacityBytes) {
-      long otherBytes = usedBytes.addAndGet(-bytes);
-      if (evictors.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
-        throw new KeymineException(
-            ErrorCode.DISK_FULL,
-            "Cannot write %d bytes to %s: usedBytes=%d, cacheBytes=%d"
-                .formatted(bytes, path, otherBytes, capacityBytes));
+    while (!tryReserve(bytes)) {
+      // Under the lock, so that a thread sees the space that another is about to free.
+      synchronized (evictors) {
+        if (usedBytes.get() + bytes > capacityBytes
+            && evictors.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
+          throw new KeymineException(
+              ErrorCode.DISK_FULL,
+              "Cannot write %d bytes to %s: usedBytes=%d, cacheBytes=%d"
+                  .formatted(bytes, path, usedBytes.get(), capacityBytes));
+        }
       }
     }
+  }
+
+  private boolean tryReserve(long bytes) {
+    return usedBytes.getAndUpdate(used -> used + bytes <= capacityBytes ? used + bytes : used)
+            + bytes
+        <= capacityBytes;
   }
 
   /** Accounts for a file that exists already, even if it exceeds the budget. */

@@ -49,7 +49,9 @@ final class DictionaryClient {
               1,
               _ -> partitions.update(partitionIndex, table -> addInputs(table, partitionIndex))));
     } else if (inputs.stream().anyMatch(input -> input.getCount(partitionIndex) > 0)) {
-      PackedValues distinct = compute.call(() -> deduplicate(partitionIndex));
+      CompressedValues distinct =
+          compute.call(
+              () -> CompressedValues.compress(deduplicate(partitionIndex), run.getWorkerCount()));
       EncodingProtocol.PackedLongs reply =
           run.callOwner(ownerIndex, new AddValues(run.getTag(), wave, partitionIndex, distinct));
       compute.runAll(

@@ -93,7 +93,8 @@ public final class EncodingProtocol {
       implements Request<Acknowledgement> {}
 
   /** Returns the index of each value in one dictionary partition, adding those that are new. */
-  public record AddValues(JobTag tag, DictionaryWave wave, int partitionIndex, PackedValues values)
+  public record AddValues(
+      JobTag tag, DictionaryWave wave, int partitionIndex, CompressedValues values)
       implements Request<PackedLongs> {}
 
   /**

@@ -205,14 +205,15 @@ final class RunState implements JobRegistry.Resource {
   }
 
   PackedLongs addValues(AddValues request) {
-    receivedBytes.addAndGet(request.values().getSizeBytes());
+    receivedBytes.addAndGet(request.values().values().getSizeBytes());
     DictionaryPartitions partitions = getPartitions(request.wave());
     AtomicReference<PackedLongs> reply = new AtomicReference<>();
     MemoryAccount.retryWhileExhausted(() ->
         reply.set(
             compute.call(() ->
                 PackedLongs.pack(
-                    partitions.addValues(request.partitionIndex(), request.values())))));
+                    partitions.addValues(
+                        request.partitionIndex(), request.values().decompress())))));
     return Objects.requireNonNull(reply.get());
   }
 

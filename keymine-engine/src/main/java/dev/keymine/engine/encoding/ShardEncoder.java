@@ -151,12 +151,9 @@ final class ShardEncoder {
     for (Map.Entry<Integer, CodeMapping> entry : mappings.entrySet()) {
       int columnIndex = entry.getKey();
       int offset = 0;
-      for (StagedBlock[] rowRun : chunk.rowRuns()) {
-        StagedBlock block = rowRun[columnIndex];
-        staged
-            .columns()
-            .get(columnIndex)
-            .writeCodes(block, entry.getValue(), codes, offset, scratch);
+      for (StagedRows rows : chunk.rowRuns()) {
+        StagedBlock block = rows.readColumn(columnIndex, staged.store());
+        StagedColumn.writeCodes(block, entry.getValue(), codes, offset, scratch);
         offset += block.rowCount();
       }
       blocks[getBlockIndex(chunkIndex, columnIndex)] =
@@ -216,11 +213,14 @@ final class ShardEncoder {
 
   private PartitionedValues partitionChunk(StagedShard.Chunk chunk, DictionaryWave wave) {
     int columnIndex = wave.columnIndex();
-    ValueBuffer rows = new ValueBuffer(chunk.rowCount(), chunk.countValueBytes(columnIndex));
-    for (StagedBlock[] rowRun : chunk.rowRuns()) {
-      staged.columns().get(columnIndex).restoreValues(rowRun[columnIndex], rows);
+    ValueBuffer values = new ValueBuffer(chunk.rowCount(), chunk.countValueBytes(columnIndex));
+    for (StagedRows rows : chunk.rowRuns()) {
+      staged
+          .columns()
+          .get(columnIndex)
+          .restoreValues(rows.readColumn(columnIndex, staged.store()), values);
     }
-    return new PartitionedValues(rows, wave, run.getHasher());
+    return new PartitionedValues(values, wave, run.getHasher());
   }
 
   private void writeResolvedChunk(int chunkIndex, DictionaryWave wave, PartitionedValues resolved) {

@@ -35,7 +35,7 @@ final class ShardStager {
   private final MemoryAccount tableMemory;
   private final List<StagedColumn> columns = new ArrayList<>();
   private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, List<StagedBlock[]>> rowRunsBySplit =
+  private final Map<Integer, List<StagedRows>> rowRunsBySplit =
       Collections.synchronizedMap(new TreeMap<>());
   private final Object readLock = new Object();
 
@@ -51,7 +51,7 @@ final class ShardStager {
     this.tableMemory = tableMemory;
     long maxTableBytes = tableBudgetBytes / 2 / Math.max(1, schema.columns().size());
     for (int i = 0; i < schema.columns().size(); i++) {
-      columns.add(new StagedColumn(hasher, store, tableMemory, maxTableBytes, budgetExhausted));
+      columns.add(new StagedColumn(hasher, tableMemory, maxTableBytes, budgetExhausted));
     }
   }
 
@@ -68,11 +68,11 @@ final class ShardStager {
           }
           return lane;
         });
-    List<StagedBlock[]> rowRuns = new ArrayList<>();
+    List<StagedRows> rowRuns = new ArrayList<>();
     rowRunsBySplit.values().forEach(rowRuns::addAll);
     long rowCount = 0;
-    for (StagedBlock[] blocks : rowRuns) {
-      rowCount += blocks[0].rowCount();
+    for (StagedRows rows : rowRuns) {
+      rowCount += rows.rowCount();
     }
     return new StagedShard(
         new ScanShard.Result(reader.getSizeBytes(), reader.getChecksum(), rowCount),
@@ -90,13 +90,13 @@ final class ShardStager {
     if (split == null) {
       return false;
     }
-    List<StagedBlock[]> rowRuns = new ArrayList<>();
+    List<StagedRows> rowRuns = new ArrayList<>();
     compute.runAll(1, _ -> split.parse(batch -> stageBatch(batch, rowRuns)));
     rowRunsBySplit.put(split.getIndex(), rowRuns);
     return true;
   }
 
-  private void stageBatch(RowBatch batch, List<StagedBlock[]> rowRuns) {
+  private void stageBatch(RowBatch batch, List<StagedRows> rowRuns) {
     int rowCount = batch.getRowCount();
     int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
     StagingBuffers buffers = idleBuffers.poll();
@@ -119,7 +119,9 @@ final class ShardStager {
                 .stage(from == 0 ? values : slice(values, from, to), to - from, buffers);
       }
     }
-    Collections.addAll(rowRuns, runs);
+    for (StagedBlock[] blocks : runs) {
+      rowRuns.add(StagedRows.store(blocks, store));
+    }
     idleBuffers.add(buffers);
   }
 
@@ -144,28 +146,28 @@ final class ShardStager {
   }
 
   private static List<StagedShard.Chunk> groupIntoChunks(
-      List<StagedBlock[]> rowRuns, long shardRowCount) {
+      List<StagedRows> rowRuns, long shardRowCount) {
     int maxRowCount =
         Math.clamp(shardRowCount / TARGET_CHUNK_COUNT, MIN_CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT);
     List<StagedShard.Chunk> chunks = new ArrayList<>();
-    List<StagedBlock[]> chunkRuns = new ArrayList<>();
+    List<StagedRows> chunkRuns = new ArrayList<>();
     int rowCount = 0;
     long columnBytes = 0;
-    for (StagedBlock[] blocks : rowRuns) {
+    for (StagedRows rows : rowRuns) {
       int runColumnBytes = 0;
-      for (StagedBlock block : blocks) {
-        runColumnBytes = Math.max(runColumnBytes, block.valueBytes());
+      for (int valueBytes : rows.valueBytes()) {
+        runColumnBytes = Math.max(runColumnBytes, valueBytes);
       }
       if (rowCount > 0
-          && (rowCount + blocks[0].rowCount() > maxRowCount
+          && (rowCount + rows.rowCount() > maxRowCount
               || columnBytes + runColumnBytes > MAX_CHUNK_COLUMN_BYTES)) {
         chunks.add(new StagedShard.Chunk(rowCount, chunkRuns));
         chunkRuns = new ArrayList<>();
         rowCount = 0;
         columnBytes = 0;
       }
-      chunkRuns.add(blocks);
-      rowCount += blocks[0].rowCount();
+      chunkRuns.add(rows);
+      rowCount += rows.rowCount();
       columnBytes += runColumnBytes;
     }
     if (rowCount > 0) {

@@ -19,7 +19,8 @@ final class StagedColumn {
   /** A table with this many entries, nearly all seen once, is certain to overflow. */
   private static final int DISTINCT_SAMPLE_SIZE = 4096;
 
-  private final BlockStore store;
+  private static final byte[] NO_BODY = {};
+
   private final StagingTable values;
   private final StagingTable templates;
   private volatile Form textForm = Form.VALUES;
@@ -31,11 +32,10 @@ final class StagedColumn {
 
   StagedColumn(
       ValueHasher hasher,
-      BlockStore store,
       MemoryAccount memory,
       long maxTableBytes,
       BooleanSupplier budgetExhausted) {
-    this.store = store;
+
     LongConsumer reserve = memory::reserve;
     values =
         new StagingTable(
@@ -105,10 +105,9 @@ final class StagedColumn {
     if (form == Form.RAW) {
       byte[] data = concatenate(text, count, valueBytes);
       byte[] packedLengths = BitPacking.pack(lengths, count, buffers.scratch);
-      return new StagedBlock(
-          form, count, valueBytes, store.append(packedLengths), store.append(data));
+      return new StagedBlock(form, count, valueBytes, packedLengths, data);
     }
-    return storeIndexes(form, count, valueBytes, buffers);
+    return packIndexes(form, count, valueBytes, buffers);
   }
 
   private static byte[] concatenate(ColumnValues.Bytes text, int count, int valueBytes) {
@@ -139,7 +138,7 @@ final class StagedColumn {
     }
     int valueBytes = (count - nullCount) * Long.BYTES;
     addToSummary(Form.NUMBERS, count, nullCount, valueBytes, minimum, maximum);
-    return storeIndexes(Form.NUMBERS, count, valueBytes, buffers);
+    return packIndexes(Form.NUMBERS, count, valueBytes, buffers);
   }
 
   /** Gives NULLs index 0 and a number that does not widen the block, and returns their count. */
@@ -159,13 +158,14 @@ final class StagedColumn {
     return nullCount;
   }
 
-  private StagedBlock storeIndexes(Form form, int count, int valueBytes, StagingBuffers buffers) {
+  private static StagedBlock packIndexes(
+      Form form, int count, int valueBytes, StagingBuffers buffers) {
     return new StagedBlock(
         form,
         count,
         valueBytes,
-        store.append(BitPacking.pack(buffers.indexes, count)),
-        form == Form.VALUES ? null : store.append(BitPacking.pack(buffers.numbers, count)));
+        BitPacking.pack(buffers.indexes, count),
+        form == Form.VALUES ? NO_BODY : BitPacking.pack(buffers.numbers, count));
   }
 
   private boolean lookUpValues(
@@ -249,16 +249,14 @@ final class StagedColumn {
   /** Appends the values of {@code block} to {@code target}; fixed-width ones as 8 bytes. */
   void restoreValues(StagedBlock block, ValueBuffer target) {
     int count = block.rowCount();
-    byte[] head = store.read(block.head());
+    byte[] head = block.head();
     if (block.form() == Form.RAW) {
-      target.appendAll(new PackedValues(count, head, block.readBody(store)));
+      target.appendAll(new PackedValues(count, head, block.body()));
       return;
     }
     long[] indexes = BitPacking.unpack(head, count);
     long[] numbers =
-        block.form() == Form.VALUES
-            ? new long[count]
-            : BitPacking.unpack(block.readBody(store), count);
+        block.form() == Form.VALUES ? new long[count] : BitPacking.unpack(block.body(), count);
     if (block.form() == Form.NUMBERS) {
       for (int i = 0; i < count; i++) {
         int position = target.allocate(indexes[i] == 0 ? -1 : Long.BYTES);
@@ -277,10 +275,10 @@ final class StagedColumn {
   }
 
   /** Writes the codes of a block that is not {@code RAW} to {@code codes}, from {@code offset}. */
-  void writeCodes(
+  static void writeCodes(
       StagedBlock block, CodeMapping mapping, long[] codes, int offset, long[] scratch) {
     int count = block.rowCount();
-    BitPacking.unpack(store.read(block.head()), count, scratch, 0);
+    BitPacking.unpack(block.head(), count, scratch, 0);
     if (block.form() == Form.VALUES) {
       long[] valueCodes = mapping.valueCodes();
       for (int i = 0; i < count; i++) {
@@ -288,7 +286,7 @@ final class StagedColumn {
       }
       return;
     }
-    BitPacking.unpack(block.readBody(store), count, codes, offset);
+    BitPacking.unpack(block.body(), count, codes, offset);
     long[] bases = mapping.bases();
     for (int i = 0; i < count; i++) {
       long presentMask = -scratch[i] >> 63;

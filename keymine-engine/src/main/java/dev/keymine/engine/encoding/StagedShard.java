@@ -13,12 +13,12 @@ record StagedShard(
     List<Chunk> chunks,
     BlockStore store,
     MemoryAccount tableMemory) {
-  /** Consecutive runs of rows, each with one block per column. */
-  record Chunk(int rowCount, List<StagedBlock[]> rowRuns) {
+  /** Consecutive runs of rows. */
+  record Chunk(int rowCount, List<StagedRows> rowRuns) {
     int countValueBytes(int columnIndex) {
       int valueBytes = 0;
-      for (StagedBlock[] blocks : rowRuns) {
-        valueBytes += blocks[columnIndex].valueBytes();
+      for (StagedRows rows : rowRuns) {
+        valueBytes += rows.valueBytes()[columnIndex];
       }
       return valueBytes;
     }

@@ -83,6 +83,7 @@ final class StagingArea implements AutoCloseable {
     synchronized (this) {
       for (Entry entry : entries) {
         if (!entry.obsolete
+            && !entry.shard.store().isDamaged()
             && entry.path.equals(path)
             && isSameFile(entry.shard.file(), expected)
             && entry.schema.columns().equals(schema.columns())

@@ -12,6 +12,7 @@ import dev.keymine.storage.Snapshot;
 import dev.keymine.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,6 +97,20 @@ class EncodingExactnessTest {
       assertThat(cluster.countRequests(AddValues.class)).isZero();
       assertThat(encoding.countSentBytes()).isLessThan(2_000);
       assertThat(encoding.columns().getFirst().codeBits()).isEqualTo(36);
+    }
+  }
+
+  @Test
+  void compressesValuesInALargeCluster() throws IOException {
+    List<ColumnGenerator> columns =
+        List.of((random, _) -> TestTable.createWord(random.nextInt()) + "@mail.example.org");
+    int[] rowCounts = new int[32];
+    Arrays.fill(rowCounts, 0, 2, 20_000);
+    try (TestCluster cluster = new TestCluster(directory, rowCounts.length, Settings.DEFAULT)) {
+      Encoding encoding =
+          encodeAndVerify(cluster, "emails", TestTable.generate(7, columns, rowCounts));
+      assertThat(encoding.countSentBytes())
+          .isLessThan(encoding.columns().getFirst().valueBytes() * 2 / 3);
     }
   }
 
