@@ -36,8 +36,17 @@ public final class ApiClient {
     void readBody(InputStream body) throws IOException;
   }
 
+  /** What ended an attempt, from the least to the most informative for the user. */
+  private enum Cause {
+    REDIRECTED,
+    UNREACHABLE,
+    NO_LEADER,
+    REFUSED_BY_LEADER
+  }
+
   /** An attempt that another attempt may correct. */
-  private record Failure(String message, boolean possiblyExecuted, @Nullable String leaderUrl) {}
+  private record Failure(
+      Cause cause, String message, boolean possiblyExecuted, @Nullable String leaderUrl) {}
 
   /**
    * Creates a client without contacting a coordinator.
@@ -83,6 +92,7 @@ public final class ApiClient {
     boolean warned = false;
     long firstFailureNanos = 0;
     long lastProgress = -1;
+    Failure reported = null;
     for (int attemptIndex = 0; ; attemptIndex++) {
       Failure failure;
       try {
@@ -108,16 +118,19 @@ public final class ApiClient {
         lastProgress = progress.getAsLong();
         firstFailureNanos = System.nanoTime();
       }
+      if (reported == null || failure.cause().compareTo(reported.cause()) >= 0) {
+        reported = failure;
+      }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - firstFailureNanos);
       boolean triedAll = attemptIndex >= coordinators.size();
       if (triedAll && elapsed.compareTo(retryTimeout) >= 0) {
         String suffix = lastProgress > 0 ? "; the output is truncated" : "";
-        throw new KeymineException(ErrorCode.UNAVAILABLE, failure.message() + suffix);
+        throw new KeymineException(ErrorCode.UNAVAILABLE, reported.message() + suffix);
       }
       if (!warned && elapsed.compareTo(WARNING_DELAY) >= 0) {
         warned = true;
         warningListener.accept(
-            failure.message() + "; retrying for up to " + retryTimeout.toSeconds() + " s");
+            reported.message() + "; retrying for up to " + retryTimeout.toSeconds() + " s");
       }
       selectCoordinator(failure.leaderUrl());
       if (triedAll) {
@@ -164,7 +177,10 @@ public final class ApiClient {
             failure);
       }
       return new Failure(
-          "Cannot reach " + url + " (" + failure.getMessage() + ")", connected, null);
+          Cause.UNREACHABLE,
+          "Cannot reach " + url + " (" + failure.getMessage() + ")",
+          connected,
+          null);
     }
   }
 
@@ -176,13 +192,19 @@ public final class ApiClient {
           ErrorCode.UNAUTHENTICATED, url + " refused the token: it is wrong or was revoked");
     }
     if (!"application/json".equals(response.contentType())) {
-      return new Failure(url + " answered HTTP status " + response.status(), true, null);
+      return new Failure(
+          Cause.UNREACHABLE, url + " answered HTTP status " + response.status(), true, null);
     }
     JsonObject error = JsonObject.parse(response.body().readAllBytes()).getObject("error");
     String message = error.getString("message");
     return switch (error.getString("code")) {
-      case "not_leader" -> new Failure(message, false, error.findString("leader_url"));
-      case "unavailable", "cancelled" -> new Failure(message, true, null);
+      case "not_leader" ->
+          new Failure(
+              error.hasValue("leader_url") ? Cause.REDIRECTED : Cause.NO_LEADER,
+              message,
+              false,
+              error.findString("leader_url"));
+      case "unavailable", "cancelled" -> new Failure(Cause.REFUSED_BY_LEADER, message, true, null);
       default -> throw new KeymineException(error.getEnum("code", ErrorCode.INTERNAL), message);
     };
   }

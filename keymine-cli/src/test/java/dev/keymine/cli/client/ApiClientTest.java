@@ -57,6 +57,16 @@ class ApiClientTest {
   }
 
   @Test
+  void reportsTheLeadersErrorAndNotALaterRedirect() throws IOException {
+    String leader = startServer(exchange -> sendError(exchange, 503, "unavailable", null));
+    String follower = startServer(exchange -> sendError(exchange, 421, "not_leader", leader));
+    ClientConfig config = new ClientConfig(List.of(follower, leader), "token", null);
+    assertThatThrownBy(() -> new ApiClient(config, Duration.ZERO, _ -> {}).send(LIST_JOBS))
+        .hasMessage("unavailable");
+    assertThat(requestBodies).hasSize(3);
+  }
+
+  @Test
   void repeatsTheGeneratedRequestIdAfterALostResponse() throws IOException {
     String crashing = startServer(HttpExchange::close);
     String leader = startServer(exchange -> sendJson(exchange, 200, "{}"));
