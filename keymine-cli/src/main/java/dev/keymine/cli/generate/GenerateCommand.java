@@ -36,7 +36,7 @@ public final class GenerateCommand {
       footerHeading = "%nExample:%n",
       footer = "  keymine generate planted --rows 1000000 --shards 4 --output-directory data")
   static final class Planted implements Callable<Integer> {
-    @Mixin OutputOptions output = new OutputOptions();
+    @Mixin ShardOptions output = new ShardOptions();
 
     @Option(
         names = "--rows",
@@ -54,9 +54,9 @@ public final class GenerateCommand {
     @Override
     public Integer call() throws IOException {
       output.validate();
-      OutputOptions.checkRange(
+      ShardOptions.checkRange(
           "--rows", rowCount, PlantedTable.MINIMUM_ROW_COUNT, PlantedTable.MAXIMUM_ROW_COUNT);
-      OutputOptions.checkRange("--heavy-share", heavyShare, 0, 1);
+      ShardOptions.checkRange("--heavy-share", heavyShare, 0, 1);
       PlantedTable table =
           new PlantedTable(new RowRanges(rowCount, output.shardCount), output.seed, heavyShare);
       output.writeShards("planted", table);
@@ -69,7 +69,7 @@ public final class GenerateCommand {
 
   /** The options that the TPC-H tables share. */
   static final class TpchOptions {
-    @Mixin OutputOptions output = new OutputOptions();
+    @Mixin ShardOptions output = new ShardOptions();
 
     @Option(names = "--shuffle-columns", description = "Order the columns by --seed.")
     boolean shuffleColumns;
@@ -107,7 +107,7 @@ public final class GenerateCommand {
     @Override
     public Integer call() throws IOException {
       options.output.validate();
-      OutputOptions.checkRange("--rows", rowCount, 0, MAXIMUM_ROW_COUNT);
+      ShardOptions.checkRange("--rows", rowCount, 0, MAXIMUM_ROW_COUNT);
       TpchRows rows = new TpchRows((double) TpchRows.chooseScaleFactor(rowCount));
       options.writeTable("dense", rows, rowCount, true);
       return 0;
@@ -132,7 +132,7 @@ public final class GenerateCommand {
     @Override
     public Integer call() throws IOException {
       options.output.validate();
-      OutputOptions.checkRange("--scale-factor", scaleFactor, 0.001, TpchRows.MAXIMUM_SCALE_FACTOR);
+      ShardOptions.checkRange("--scale-factor", scaleFactor, 0.001, TpchRows.MAXIMUM_SCALE_FACTOR);
       TpchRows rows = new TpchRows(scaleFactor);
       options.writeTable("lineitem", rows, rows.getLineItemCount(), false);
       return 0;

@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -101,7 +102,7 @@ record BenchmarkTable(String kind, String size, List<String> options) {
       checkState(counts.equals(expected), run, "it has " + counts + ", expected " + expected);
       return summary + ", equal to the known counts";
     }
-    Path dataDirectory = tableDirectory.resolveSibling(".");
+    Path dataDirectory = Objects.requireNonNull(tableDirectory.getParent());
     try (Stream<Path> files = Files.list(ensureGenerated("csv", launcher, dataDirectory))) {
       List<Item> items = CheckItemsCommand.sampleItems(run.resultFile(), SAMPLE_SIZE, 1);
       List<String> faults =

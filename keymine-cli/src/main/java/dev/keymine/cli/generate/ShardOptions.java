@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that all generated tables share, and the writing of their shard files. */
-final class OutputOptions {
+final class ShardOptions {
   private static final int MAXIMUM_SHARD_COUNT = 10_000;
 
   enum Format {
