@@ -5,7 +5,8 @@ source "$home/bin/find-jdk.sh"
 [[ $(<"$JAVA_HOME/release") =~ JAVA_(RUNTIME_)?VERSION=\"([^\"]*)\" ]]
 aot_directory=$home/aot/${BASH_REMATCH[2]}
 
-# Sets the array java_options for the role $1: profile, worker, coordinator or client.
+# Sets the array java_options for the role $1 (profile, worker, coordinator or client), with any
+# further arguments before the user's options.
 set_java_options() {
   local collector=-XX:+UseParallelGC user_options
   java_options=(
@@ -18,15 +19,20 @@ set_java_options() {
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching
     # Maps the cache without patching its pointers, so that processes share its pages.
     -XX:ArchiveRelocationMode=0
+    # Otherwise picocli searches every jar for Groovy.
+    -Dpicocli.disable.closures=true
   )
   case $1 in
-    profile | worker) java_options+=(-XX:MaxRAMPercentage=80) ;;
+    # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.
+    profile) java_options+=(-XX:MaxRAMPercentage=80 -XX:NewRatio=4 -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0) ;;
+    # The old generation must hold the memory pool and the drivers. The page cache gets 25%.
+    worker) java_options+=(-XX:MaxRAMPercentage=75 -XX:NewRatio=4 -XX:+UseTransparentHugePages) ;;
     coordinator) ;;
     client) collector=-XX:+UseSerialGC ;;
   esac
   [[ ${KEYMINE_JAVA_OPTIONS:-} =~ -XX:\+Use(Serial|Parallel|G1|Z|Shenandoah)GC ]] || java_options+=("$collector")
   read -ra user_options <<<"${KEYMINE_JAVA_OPTIONS:-}"
-  java_options+=("${user_options[@]}")
+  java_options+=("${@:2}" "${user_options[@]}")
 }
 
 # A cache is valid only for the modification times of its jars, which a copy may not preserve.

@@ -55,7 +55,11 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
-    System.exit(execute(ProcessEnvironment.createDefault(), arguments));
+    int status = execute(ProcessEnvironment.createDefault(), arguments);
+    // System.exit looks for a logger in every jar. Commands leave only daemon threads behind.
+    if (status != ExitStatus.SUCCESS) {
+      System.exit(status);
+    }
   }
 
   /** Runs one command line and returns its exit status. */

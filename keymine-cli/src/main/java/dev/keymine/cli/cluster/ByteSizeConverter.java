@@ -8,7 +8,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses a size such as {@code 512m} or {@code 12g}, in the binary units of the JVM's options. */
 final class ByteSizeConverter implements ITypeConverter<Long> {
-  private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,5})([kmgt])(?:i?b)?");
+  private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,11})([kmgt])(?:i?b)?");
 
   @Override
   public Long convert(String text) {
@@ -16,6 +16,7 @@ final class ByteSizeConverter implements ITypeConverter<Long> {
     if (!size.matches()) {
       throw new TypeConversionException("'" + text + "' is not a size such as 512m or 12g");
     }
-    return Long.parseLong(size.group(1)) << (10 * (1 + "kmgt".indexOf(size.group(2))));
+    long unitBytes = 1L << (10 * (1 + "kmgt".indexOf(size.group(2))));
+    return Math.multiplyExact(Long.parseLong(size.group(1)), unitBytes);
   }
 }

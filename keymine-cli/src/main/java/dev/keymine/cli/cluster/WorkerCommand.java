@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "worker",
     description =
-        "Run one worker in the foreground. Its heap is 80%% of the machine's memory, unless KEYMINE_JAVA_OPTIONS sets -Xmx.",
+        "Run one worker in the foreground. Its heap is 75%% of the machine's memory, unless KEYMINE_JAVA_OPTIONS sets -Xmx.",
     footerHeading = "%nExample:%n",
     footer = {
       "  keymine worker --id worker-7 --coordinators a,b,c --bind 0.0.0.0 \\",

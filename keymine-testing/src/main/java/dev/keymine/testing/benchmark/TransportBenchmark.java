@@ -30,7 +30,7 @@ import java.util.stream.LongStream;
  * Sends slices all-to-all among the nodes of one process over loopback. Each second it prints the
  * throughput, the CPU time per byte of both ends together, and another job's round-trip time.
  *
- * <p>Arguments: NODE_COUNT SLICE_BYTES (plain|tls) BUSY_THREAD_COUNT SECONDS
+ * <p>Arguments: NODES SLICE_BYTES (plain|tls) BUSY_THREAD_COUNT SECONDS
  */
 public final class TransportBenchmark {
   private static final int REQUESTS_PER_NODE = 8;

@@ -1,0 +1,149 @@
+package dev.keymine.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.security.CredentialFiles;
+import dev.keymine.server.security.NodeCredentials;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+final class ClusterCommandsTest {
+  private static final String EXPECTED_RESULT = "FD 0->1\nFD 0->2\nFD 1->2\nUCC 0\n";
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    if (ClusterFile.existsIn(directory.resolve("cluster"))) {
+      LocalCluster.open(directory.resolve("cluster")).stopNodes();
+    }
+  }
+
+  @Test
+  void runsJobOverTlsAndRestartsOnlyDeadNodes() throws Exception {
+    writeShard(0, "id,postcode,city\n1,10,a\n2,20,a\n");
+    writeShard(1, "id,postcode,city\n3,10,a\n4,30,b\n");
+    run("cluster start --directory cluster --data-root data --workers 2 --coordinators 1 --worker-heap 64m --tls-on-loopback")
+        .requireOutput();
+    run("snapshot create table --path *.csv").requireOutput();
+    Map<String, JsonObject> before = readStatus();
+    assertThat(before).containsOnlyKeys("coordinator-0", "worker-0", "worker-1");
+    assertThat(before.get("coordinator-0").getBoolean("leader")).isTrue();
+
+    ProcessHandle victim = ProcessHandle.of(before.get("worker-1").getLong("pid")).orElseThrow();
+    String token = NodeCredentials.load(directory.resolve("cluster/credentials")).readAdminToken();
+    assertThat(victim.info().commandLine().orElseThrow()).doesNotContain(token);
+    victim.destroyForcibly();
+    assertThat(readStatus().get("worker-1").getBoolean("alive")).isFalse();
+    run("cluster start --directory cluster --coordinators 3").assertRefused("has --coordinators 1");
+    run("cluster start --directory cluster").requireOutput();
+    Map<String, JsonObject> after = readStatus();
+    assertThat(after.get("worker-0")).isEqualTo(before.get("worker-0"));
+    assertThat(after.get("worker-1").getLong("pid")).isNotEqualTo(victim.pid());
+
+    String jobId = run("job submit table --wait").requireOutput().strip();
+    assertThat(run("job result " + jobId + " --format canonical").requireOutput())
+        .isEqualTo(EXPECTED_RESULT);
+    run("cluster stop --directory cluster").requireOutput();
+    assertThat(readStatus().values()).noneMatch(node -> node.getBoolean("alive"));
+    assertThat(directory.resolve("cluster/logs/coordinator-0.log")).content().doesNotContain(token);
+  }
+
+  @Test
+  void reportsLogOfNodeThatCannotStart() throws Exception {
+    CommandResult result =
+        run(
+            "cluster start --directory cluster --data-root data --workers 1 --coordinators 1 --worker-heap 64m --worker-memory 1g");
+    assertThat(result.status()).isEqualTo(ExitStatus.FAILURE);
+    assertThat(result.errors()).contains("worker-0 exited", "--memory is 1024 MiB");
+  }
+
+  @Test
+  void createsPrivateCredentialsOnce() throws Exception {
+    String command =
+        "credentials create --directory keys --coordinators a.example.com,10.0.0.2:8000 --hosts *.example.org";
+    assertThat(run(command).requireOutput()).isEmpty();
+    try (Stream<Path> files = Files.list(directory.resolve("keys"))) {
+      assertThat(files)
+          .hasSize(5)
+          .allSatisfy(file ->
+              assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                  .isEqualTo("rw-------"));
+    }
+    ClientConfig config = ClientConfig.load(directory.resolve("keys/client.properties"), null);
+    assertThat(config.coordinators())
+        .containsExactly("https://a.example.com:7401", "https://10.0.0.2:8001");
+    assertThat(config.caCertificate()).isEqualTo(directory.resolve("keys/ca.pem"));
+    assertThat(
+            CredentialFiles.readCertificate(directory.resolve("keys/node.pem"))
+                .getSubjectAlternativeNames())
+        .map(name -> name.get(1).toString())
+        .contains("a.example.com", "10.0.0.2", "*.example.org", "localhost");
+    run(command).assertRefused("exists");
+  }
+
+  @Test
+  void refusesNodeWithoutCredentialsOrReachableAddress() throws Exception {
+    String options = " --credentials missing --state-directory state";
+    run("worker --id w --data-root . --coordinators 127.0.0.1" + options)
+        .assertRefused("keymine credentials create");
+    run("coordinator --id coordinator-0 --coordinators a.example.com" + options)
+        .assertRefused("pass --bind");
+    run("cluster status --directory cluster").assertRefused("holds no cluster");
+  }
+
+  @Test
+  void parsesCoordinatorListsAndSizes() {
+    List<CoordinatorAddress> expected =
+        List.of(
+            new CoordinatorAddress("coordinator-0", "a", 7400, 7401),
+            new CoordinatorAddress("spare", "[::1]", 10, 20));
+    assertThat(CoordinatorAddress.parseList("a, spare=[::1]:10:20")).isEqualTo(expected);
+    assertThat(CoordinatorAddress.parseList(CoordinatorAddress.formatList(expected)))
+        .isEqualTo(expected);
+    for (String invalid : List.of("", "a,", "a:0", "a:65535", "a:5:5", "x=a,x=b", "https://a")) {
+      assertThatThrownBy(() -> CoordinatorAddress.parseList(invalid))
+          .as(invalid)
+          .isInstanceOf(KeymineException.class);
+    }
+    assertThat(new ByteSizeConverter().convert("3GiB")).isEqualTo(3L << 30);
+    assertThatThrownBy(() -> new ByteSizeConverter().convert("512")).hasMessageContaining("512m");
+  }
+
+  private CommandResult run(String arguments) throws IOException, InterruptedException {
+    return CommandResult.runKeymine(directory, arguments);
+  }
+
+  private void writeShard(int workerIndex, String text) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("data/worker-" + workerIndex))
+            .resolve(workerIndex + ".csv"),
+        text);
+  }
+
+  private Map<String, JsonObject> readStatus() throws IOException, InterruptedException {
+    byte[] json =
+        run("cluster status --directory cluster --json")
+            .requireOutput()
+            .getBytes(StandardCharsets.UTF_8);
+    return JsonObject.parse(json).getObjects("nodes").stream()
+        .collect(Collectors.toMap(node -> node.getString("id"), node -> node));
+  }
+}
