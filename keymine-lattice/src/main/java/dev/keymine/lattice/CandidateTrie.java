@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * the parts that no rows reach cost nothing. Thread-safe.
  *
  * <p>Two rows that agree on the node's path can violate a descendant only if the columns of {@link
- * #getOpenColumns} on which they agree weigh at least {@link #getThreshold}.
+ * #getOpenColumns} on which they agree weigh at least {@link #getThreshold}, together with their
+ * heaviest {@link Anomaly}.
  */
 public final class CandidateTrie {
   /** Nodes with at most this many descendants are searched linearly. */
@@ -27,8 +28,12 @@ public final class CandidateTrie {
 
   private final int itemCount;
   private final int threshold;
+  private final int anomalyMask;
 
-  /** Per descendant, three sets and a weight: LHS, RHS, the closure of the LHS, and its weight. */
+  /**
+   * Per descendant: the LHS, the RHS, the closure of the LHS, and a word with the least weight of a
+   * refuting pair in its low half and the anomalies that count towards it in its high half.
+   */
   private long[] items;
 
   private volatile CandidateTrie @Nullable [] children;
@@ -37,8 +42,9 @@ public final class CandidateTrie {
   /** Validation state that is derived from the node. Races only repeat work. */
   private @Nullable Object attachment;
 
-  /** Builds the root. */
-  public static CandidateTrie create(ItemBlock candidates, ColumnWeights weights) {
+  /** Builds the root. The {@code anomalies} are sorted by descending weight. */
+  public static CandidateTrie create(
+      ItemBlock candidates, ColumnWeights weights, Anomaly[] anomalies) {
     int wordCount = candidates.wordCount();
     int stride = getStride(wordCount);
     long[] items = new long[candidates.size() * stride];
@@ -66,8 +72,39 @@ public final class CandidateTrie {
         items[offset + 3 * wordCount] += weights.weighWord(items[offset + 2 * wordCount + w], w);
       }
     }
+    long[] rhs = new long[wordCount];
+    for (int offset = 0; offset < items.length && anomalies.length > 0; offset += stride) {
+      System.arraycopy(items, offset + wordCount, rhs, 0, wordCount);
+      items[offset + 3 * wordCount] +=
+          weighAnomalies(anomalies, items, offset + 2 * wordCount, rhs);
+    }
     return new CandidateTrie(
         weights, wordCount * Long.SIZE, new ColumnSet(new long[wordCount]), items);
+  }
+
+  /**
+   * Returns the anomalies that refuting an item implies, if each of its {@code rhs} implies one.
+   */
+  private static long weighAnomalies(
+      Anomaly[] anomalies, long[] items, int closureOffset, long[] rhs) {
+    long mask = 0;
+    int weight = 0;
+    for (int i = 0; i < anomalies.length; i++) {
+      int equal = anomalies[i].equalColumn();
+      int different = anomalies[i].differentColumn();
+      if ((items[closureOffset + (equal >>> 6)] >>> equal & rhs[different >>> 6] >>> different & 1)
+          != 0) {
+        rhs[different >>> 6] &= ~(1L << different);
+        mask |= 1L << i;
+        weight = anomalies[i].weight();
+      }
+    }
+    for (long word : rhs) {
+      if (word != 0) {
+        return 0;
+      }
+    }
+    return mask << Integer.SIZE | weight;
   }
 
   /** Takes over {@code items}, whose left-hand sides all start with the path. */
@@ -98,11 +135,14 @@ public final class CandidateTrie {
       sets[wordCount + w] = rhs;
       sets[2 * wordCount + w] = closure & ~pathClosure.words()[w];
     }
-    long minWeight = Integer.MAX_VALUE;
+    int minWeight = Integer.MAX_VALUE;
+    long anomalyBits = 0;
     for (int offset = 0; offset < end; offset += stride) {
-      minWeight = Math.min(minWeight, items[offset + 3 * wordCount]);
+      minWeight = Math.min(minWeight, (int) items[offset + 3 * wordCount]);
+      anomalyBits |= items[offset + 3 * wordCount];
     }
-    this.threshold = (int) minWeight - pathWeight;
+    this.threshold = minWeight - pathWeight;
+    this.anomalyMask = (int) (anomalyBits >>> Integer.SIZE);
     this.itemCount = end / stride;
     this.items = items;
   }
@@ -117,19 +157,17 @@ public final class CandidateTrie {
     return pathWeight;
   }
 
-  /**
-   * Returns the right-hand sides of the candidate whose LHS is the path; empty if there is none.
-   */
-  public ColumnSet getOwnRhs() {
-    return new ColumnSet(Arrays.copyOf(sets, wordCount));
-  }
-
   public ColumnSet getOpenColumns() {
     return new ColumnSet(Arrays.copyOfRange(sets, 2 * wordCount, 3 * wordCount));
   }
 
   public int getThreshold() {
     return threshold;
+  }
+
+  /** Returns a bit for the index of each anomaly that counts towards the threshold. */
+  public int getAnomalyMask() {
+    return anomalyMask;
   }
 
   public int getDescendantCount() {
@@ -150,8 +188,8 @@ public final class CandidateTrie {
   }
 
   /** Returns whether {@code agreeSet} passes the weight test, which most pairs of rows fail. */
-  public boolean reachesThreshold(long[] agreeSet) {
-    int weight = weights.weighWord(agreeSet[0] & sets[2 * wordCount], 0);
+  public boolean reachesThreshold(long[] agreeSet, int anomalyWeight) {
+    int weight = anomalyWeight + weights.weighWord(agreeSet[0] & sets[2 * wordCount], 0);
     for (int w = 1; w < wordCount; w++) {
       weight += weights.weighWord(agreeSet[w] & sets[2 * wordCount + w], w);
     }
@@ -166,7 +204,7 @@ public final class CandidateTrie {
   }
 
   /** Returns whether {@code agreeSet}, which contains the path, refutes a descendant. */
-  public boolean refutesDescendant(long[] agreeSet) {
+  public boolean refutesDescendant(long[] agreeSet, int anomalyWeight) {
     if (!lacksAny(agreeSet, sets, wordCount)) {
       return false;
     }
@@ -185,7 +223,8 @@ public final class CandidateTrie {
       if ((agreeSet[bit >>> 6] >>> bit & 1) != 0) {
         CandidateTrie child = nodes[i];
         if (child.refutesOwn(agreeSet)
-            || (child.reachesThreshold(agreeSet) && child.refutesDescendant(agreeSet))) {
+            || (child.reachesThreshold(agreeSet, anomalyWeight)
+                && child.refutesDescendant(agreeSet, anomalyWeight))) {
           return true;
         }
       }

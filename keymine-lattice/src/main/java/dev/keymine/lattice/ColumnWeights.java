@@ -28,16 +28,21 @@ public record ColumnWeights(int[] weights, List<ColumnSet> closures, long[] plan
       for (int determined : closures.get(bit).without(bit).toArray()) {
         conditionalBits[bit] = Math.max(0, conditionalBits[bit] - conditionalBits[determined]);
       }
-      for (int level : LEVELS) {
-        if (weights[bit] == 0 || level + weights[bit] < 4 * conditionalBits[bit]) {
-          weights[bit] = level;
-        }
-      }
+      weights[bit] = toWeight(conditionalBits[bit]);
       for (int plane = 0; plane < PLANE_COUNT; plane++) {
         planes[(bit >>> 6) * PLANE_COUNT + plane] |= (weights[bit] >>> plane & 1L) << bit;
       }
     }
     return new ColumnWeights(weights, closures, planes);
+  }
+
+  /** Returns the weight that is nearest to a surprise of {@code bits}. */
+  public static int toWeight(double bits) {
+    int weight = LEVELS[0];
+    for (int level : LEVELS) {
+      weight = level + weight < 4 * bits ? level : weight;
+    }
+    return weight;
   }
 
   /** Returns the chance that two rows agree on columns of a total {@code weight}. */

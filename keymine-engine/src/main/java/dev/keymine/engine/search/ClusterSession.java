@@ -51,6 +51,7 @@ final class ClusterSession {
   final Compute compute;
   final long rowCount;
   final JobMeter meter;
+  final ReducerSpeeds speeds = new ReducerSpeeds();
 
   private final JobListener listener;
   private final WorkerMonitor transport;

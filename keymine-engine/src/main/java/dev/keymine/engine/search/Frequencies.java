@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  * How often the values of a sample repeat.
  *
  * @param previousRows by row, the previous row with the same value, or -1
+ * @param occurrences by row, the number of earlier rows with the same value
  */
 record Frequencies(
-    int[] previousRows, int distinctCount, int singletonCount, int doubletonCount, long pairCount) {
+    int[] previousRows,
+    int[] occurrences,
+    int distinctCount,
+    int singletonCount,
+    int doubletonCount,
+    long pairCount) {
   /** Counts {@code values}. Rows that are flagged in {@code unequal} equal no other row. */
   static Frequencies count(long[] values, boolean @Nullable [] unequal) {
     int[] lastRows = new int[Integer.highestOneBit(values.length + 1) * 4];
@@ -33,6 +39,7 @@ record Frequencies(
     }
     return new Frequencies(
         previousRows,
+        occurrences,
         rowCountsByOccurrence[0],
         rowCountsByOccurrence[0] - rowCountsByOccurrence[1],
         rowCountsByOccurrence[1] - rowCountsByOccurrence[2],

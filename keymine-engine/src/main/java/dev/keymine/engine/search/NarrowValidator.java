@@ -7,6 +7,7 @@ import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.shuffle.StreamPlan;
 import dev.keymine.engine.validation.CheckFingerprints;
 import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -254,6 +255,17 @@ final class NarrowValidator {
                           recordCounts, stream -> wave.getRecordCount(stream, reducerIndex));
                       return new CheckFingerprints(session.tag, inputs, recordCounts, reducerLimit);
                     }));
+    List<ReducerSpeeds.Measurement> measurements = new ArrayList<>();
+    for (int reducer = 0; reducer < replies.size(); reducer++) {
+      long recordCount = 0;
+      for (int stream = 0; stream < checks.size(); stream++) {
+        recordCount += wave.getRecordCount(stream, reducer);
+      }
+      measurements.add(
+          new ReducerSpeeds.Measurement(
+              wave.reducerIds().get(reducer), recordCount, replies.get(reducer).elapsedNanos()));
+    }
+    session.speeds.update(measurements);
     // Nothing below can fail, so a wave is counted once.
     for (int stream = 0; stream < checks.size(); stream++) {
       Check check = checks.get(stream);
@@ -328,6 +340,7 @@ final class NarrowValidator {
                       streams.getWideColumns(item.lhs()));
               return rows.validate(
                   Item.toBlock(item.lhs().words().length, List.of(item)),
+                  new Anomaly[0],
                   rows.getReducers(),
                   16L * session.config.suspectLimit());
             });

@@ -2,9 +2,11 @@ package dev.keymine.engine.search;
 
 import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One wide stream of a wave, on which batches of candidates are validated until it is finished. */
@@ -44,7 +46,7 @@ final class ResidentRows {
       if (recordCount > 1) {
         reducers.add(
             new ValidateRows.Reducer(
-                wave.reducerIds().get(i), recordCount, new boolean[partitionCount]));
+                wave.reducerIds().get(i), recordCount, new boolean[partitionCount], 0));
       }
     }
   }
@@ -54,9 +56,41 @@ final class ResidentRows {
     return reducers;
   }
 
+  long getRecordCount() {
+    long count = 0;
+    for (ValidateRows.Reducer reducer : reducers) {
+      count += reducer.recordCount();
+    }
+    return count;
+  }
+
+  /**
+   * Returns the reducers with all partitions skipped but those between two fractions of their
+   * number.
+   */
+  static List<ValidateRows.Reducer> selectSlice(
+      List<ValidateRows.Reducer> reducers, double start, double end) {
+    List<ValidateRows.Reducer> slice = new ArrayList<>();
+    for (ValidateRows.Reducer reducer : reducers) {
+      boolean[] skipped = new boolean[reducer.finished().length];
+      Arrays.fill(skipped, true);
+      Arrays.fill(
+          skipped,
+          (int) Math.ceil(start * skipped.length),
+          (int) Math.ceil(end * skipped.length),
+          false);
+      slice.add(new ValidateRows.Reducer(reducer.workerId(), reducer.recordCount(), skipped, 0));
+    }
+    slice.removeIf(ValidateRows.Reducer::isFinished);
+    return slice;
+  }
+
   /** Validates {@code candidates} once. The reply lists only the reducers that are not finished. */
   ValidateRows.Reply validate(
-      ItemBlock candidates, List<ValidateRows.Reducer> pending, long witnessBudget) {
+      ItemBlock candidates,
+      Anomaly[] anomalies,
+      List<ValidateRows.Reducer> pending,
+      long witnessBudget) {
     if (pending.isEmpty()) {
       return new ValidateRows.Reply(new long[candidates.wordCount()][0], pending, null);
     }
@@ -67,6 +101,7 @@ final class ResidentRows {
             sentColumns,
             knowledge.space.close(route).minus(route),
             knowledge.space.weights(),
+            anomalies,
             candidates,
             knowledge.cover.getRhs(),
             Math.clamp(witnessBudget / pending.size(), 1, Integer.MAX_VALUE),
@@ -84,6 +119,15 @@ final class ResidentRows {
     }
     List<ValidateRows.Reducer> unfinished = new ArrayList<>(reply.reducers());
     unfinished.removeIf(ValidateRows.Reducer::isFinished);
+    if (unfinished.isEmpty() && pending.size() == reducers.size()) {
+      List<ReducerSpeeds.Measurement> measurements = new ArrayList<>();
+      for (ValidateRows.Reducer reducer : reply.reducers()) {
+        measurements.add(
+            new ReducerSpeeds.Measurement(
+                reducer.workerId(), reducer.recordCount(), reducer.elapsedNanos()));
+      }
+      session.speeds.update(measurements);
+    }
     return new ValidateRows.Reply(reply.agreeSets(), unfinished, null);
   }
 }

@@ -76,8 +76,10 @@ final class Shuffler {
       WaveAssignment finished =
           session.retry(() -> {
             List<String> reducerIds = chooseReducers(reducerCount);
+            double[] shares = new double[reducerIds.size()];
+            Arrays.setAll(shares, i -> session.speeds.getShare(reducerIds.get(i)));
             WaveAssignment assignment =
-                WaveAssignment.create(remainingBytes, reducerIds.size(), capacityBytes[0]);
+                WaveAssignment.create(remainingBytes, shares, capacityBytes[0]);
             try {
               runWave(streams, assignment, reducerIds, reduce);
             } catch (KeymineException e) {
@@ -105,6 +107,8 @@ final class Shuffler {
     Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
     ids.sort((a, b) ->
         Long.compare(session.meter.getReceivedBytes(a), session.meter.getReceivedBytes(b)));
+    ids.sort(
+        (a, b) -> Boolean.compare(session.speeds.getShare(a) < 1, session.speeds.getShare(b) < 1));
     return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
   }
 

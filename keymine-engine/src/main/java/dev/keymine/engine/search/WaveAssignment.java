@@ -10,11 +10,13 @@ import java.util.PriorityQueue;
  */
 record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
   /**
-   * Assigns the largest buckets first, each to the least loaded reducer, so that the remaining
-   * buckets take equal waves of at most {@code capacityBytes} a reducer. Empty buckets are not
-   * assigned.
+   * Assigns the largest buckets first, each to the reducer that is least loaded for its share, so
+   * that the remaining buckets take equal waves of at most {@code capacityBytes} a reducer. Empty
+   * buckets are not assigned.
    */
-  static WaveAssignment create(double[] bucketBytes, int reducerCount, double capacityBytes) {
+  static WaveAssignment create(double[] bucketBytes, double[] shares, double capacityBytes) {
+    int reducerCount = shares.length;
+    double totalShare = Arrays.stream(shares).sum();
     double totalBytes = 0;
     long[] order = new long[bucketBytes.length];
     for (int bucket = 0; bucket < order.length; bucket++) {
@@ -22,13 +24,15 @@ record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
       order[bucket] = (long) Float.floatToIntBits((float) bucketBytes[bucket]) << 32 | bucket;
     }
     Arrays.sort(order);
-    double waveCount = Math.ceil(totalBytes / reducerCount / capacityBytes);
+    double waveCount = Math.ceil(totalBytes / totalShare / capacityBytes);
     double limitBytes =
-        waveCount <= 1 ? Double.POSITIVE_INFINITY : totalBytes / reducerCount / waveCount;
+        waveCount <= 1 ? Double.POSITIVE_INFINITY : totalBytes / totalShare / waveCount;
     double[] loads = new double[reducerCount];
     PriorityQueue<Integer> reducers =
-        new PriorityQueue<>(
-            (a, b) -> loads[a] == loads[b] ? a - b : Double.compare(loads[a], loads[b]));
+        new PriorityQueue<>((a, b) -> {
+          int byLoad = Double.compare((loads[a] + 1) / shares[a], (loads[b] + 1) / shares[b]);
+          return byLoad == 0 ? a - b : byLoad;
+        });
     for (int reducer = 0; reducer < reducerCount; reducer++) {
       reducers.add(reducer);
     }
@@ -36,7 +40,7 @@ record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
     Arrays.fill(reducerByBucket, (short) -1);
     for (int i = order.length - 1; i >= 0; i--) {
       int bucket = (int) order[i];
-      double load = loads[reducers.element()];
+      double load = loads[reducers.element()] / shares[reducers.element()];
       if (bucketBytes[bucket] > 0 && (load == 0 || load + bucketBytes[bucket] / 2 <= limitBytes)) {
         int reducer = reducers.remove();
         loads[reducer] += bucketBytes[bucket];

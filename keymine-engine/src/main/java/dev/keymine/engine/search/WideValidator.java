@@ -3,11 +3,15 @@ package dev.keymine.engine.search;
 import dev.keymine.engine.shuffle.BucketFilter;
 import dev.keymine.engine.shuffle.StreamPlan;
 import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.Anomaly;
+import dev.keymine.lattice.AnomalyTable;
 import dev.keymine.lattice.Candidates;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.Region;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +26,20 @@ final class WideValidator {
 
   private static final double WITNESSES_PER_CANDIDATE = 4;
 
+  /**
+   * The first wave is validated in slices of 1/64, 7/64 and the rest, if it has a chunk for each
+   * 64th.
+   */
+  private static final int SLICE_GROWTH = 8;
+
+  private static final int FIRST_SLICE_DIVISOR = SLICE_GROWTH * SLICE_GROWTH;
+
   private final ClusterSession session;
   private final Knowledge knowledge;
   private final RowSample sample;
   private final Shuffler shuffler;
   private final StreamFactory streams;
+  private @Nullable List<Anomaly> anomalies;
 
   /**
    * A shuffle of the rows of a scope.
@@ -99,6 +112,7 @@ final class WideValidator {
       bucketBytes[bucket] *= skipped.selectedBuckets()[bucket] ? 0 : 1;
     }
     session.meter.count("wide_shuffles", 1);
+    AtomicBoolean firstWave = new AtomicBoolean(true);
     shuffler.shuffle(
         List.of(plan.stream),
         bucketBytes,
@@ -107,8 +121,45 @@ final class WideValidator {
           ResidentRows rows =
               new ResidentRows(
                   session, knowledge, wave, 0, plan.route, streams.getWideColumns(plan.route));
-          validateResident(region, rows, rows.getReducers());
+          List<ValidateRows.Reducer> reducers = rows.getReducers();
+          // Unrefuted false candidates lower the weight thresholds, so small slices go first to
+          // refute them.
+          double start = 0;
+          boolean sliced =
+              firstWave.getAndSet(false)
+                  && rows.getRecordCount() / FIRST_SLICE_DIVISOR
+                      >= session.config.validation().chunkRowCount();
+          for (double end = sliced ? 1.0 / FIRST_SLICE_DIVISOR : 1;
+              start < 1;
+              end = Math.min(1, end * SLICE_GROWTH)) {
+            validateResident(region, rows, ResidentRows.selectSlice(reducers, start, end));
+            start = end;
+          }
         });
+  }
+
+  private Anomaly[] chooseAnomalies(Region region) {
+    if (anomalies == null) {
+      anomalies = AnomalyFinder.findAnomalies(session, knowledge.space, sample);
+    }
+    ColumnSet equalColumns = knowledge.space.close(region.required());
+    List<Anomaly> chosen = new ArrayList<>();
+    ColumnSet named = knowledge.space.getEmptySet();
+    for (Anomaly anomaly : anomalies) {
+      boolean applies =
+          (equalColumns.contains(anomaly.equalColumn())
+                  || region.allowed().contains(anomaly.equalColumn()))
+              && !equalColumns.contains(anomaly.differentColumn())
+              && knowledge.cover.getRhs().contains(anomaly.differentColumn());
+      ColumnSet extended = named.with(anomaly.equalColumn(), anomaly.differentColumn());
+      if (applies
+          && chosen.size() < Anomaly.MAX_COUNT
+          && extended.size() <= AnomalyTable.MAX_COLUMN_COUNT) {
+        named = extended;
+        chosen.add(anomaly);
+      }
+    }
+    return chosen.toArray(new Anomaly[0]);
   }
 
   /**
@@ -137,7 +188,9 @@ final class WideValidator {
               Math.max(session.config.minWitnessBudget(), knowledge.getBatchSize()));
       List<ValidateRows.Reducer> current = pending;
       ValidateRows.Reply reply =
-          session.meter.time("validate_microseconds", () -> rows.validate(items, current, budget));
+          session.meter.time(
+              "validate_microseconds",
+              () -> rows.validate(items, chooseAnomalies(region), current, budget));
       session.meter.countCandidates(items.size());
       session.meter.count("rounds", 1);
       session.meter.count("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);

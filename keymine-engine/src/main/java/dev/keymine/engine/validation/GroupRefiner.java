@@ -1,19 +1,27 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.engine.shuffle.RecordLayout;
 
-/** Splits groups by the exact codes of one column. */
+/** Splits groups by the exact codes of one column, with a counting sort. */
 final class GroupRefiner {
+  /**
+   * Codes are their own subgroup indexes if there are at most this many for each row of the group.
+   */
+  private static final int MAX_CODES_PER_ROW = 4;
+
+  private static final int MIN_SLOT_BITS = 8;
+
   /** By slot, one more than the index of a subgroup. All zero between calls. */
   private int[] slots = {};
 
-  private int[] subgroupByRow = {};
+  // By row of the group.
+  private long[] codes = {};
+  private int[] subgroups = {};
 
-  // By subgroup.
-  private long[] subgroupCodes = {};
-  private int[] subgroupSlots = {};
+  // By subgroup. The row counts are all zero between calls.
+  private int[] rowCounts = {};
   private int[] positions = {};
+  private long[] subgroupCodes = {};
 
   /**
    * Appends the subgroups of {@code rows[start..end)} that have two or more rows to {@code target}.
@@ -27,64 +35,66 @@ final class GroupRefiner {
       int column,
       Groups target) {
     int size = end - start;
-    if (subgroupByRow.length < size) {
-      subgroupByRow = new int[size];
+    if (codes.length < size) {
+      codes = new long[size + size / 4];
+      subgroups = new int[codes.length];
     }
+    int bits = comparator.getCodeBits(column);
+    comparator.readCodes(records, rows, start, size, column, codes);
     int subgroupCount =
-        assignSubgroups(
-            records,
-            rows,
-            start,
-            size,
-            comparator.getOffset(column),
-            comparator.getCodeBits(column));
+        1L << bits <= (long) MAX_CODES_PER_ROW * size
+            ? countCodes(size, 1 << bits)
+            : countHashedCodes(size, bits);
+    if (comparator.areNullsDistinct()) {
+      for (int i = 0; i < size; i++) {
+        rowCounts[subgroups[i]] = codes[i] == EncodedShard.NULL_CODE ? 0 : rowCounts[subgroups[i]];
+      }
+    }
     int position = target.getRowCount();
     // Rows that leave the partition are all written to one spare position.
     int sparePosition = position + size;
-    target.ensureCapacity(sparePosition + 1);
+    target.ensureCapacity(sparePosition + 2);
+    int[] ends = target.ends;
+    int groupCount = target.count;
     for (int subgroup = 0; subgroup < subgroupCount; subgroup++) {
-      slots[subgroupSlots[subgroup]] = 0;
-      int count = positions[subgroup];
-      if (count > 1
-          && !(comparator.areNullsDistinct()
-              && subgroupCodes[subgroup] == EncodedShard.NULL_CODE)) {
-        positions[subgroup] = position;
-        position += count;
-        target.ends[target.count++] = position;
-      } else {
-        positions[subgroup] = sparePosition;
-      }
+      // Whether a subgroup stays is unpredictable, so it is a mask and not a branch.
+      int stays = (1 - rowCounts[subgroup]) >> 31;
+      positions[subgroup] = (position & stays) | (sparePosition & ~stays);
+      position += rowCounts[subgroup] & stays;
+      rowCounts[subgroup] = 0;
+      ends[groupCount] = position;
+      groupCount -= stays;
     }
+    target.count = groupCount;
     int[] targetRows = target.rows;
     for (int i = 0; i < size; i++) {
-      targetRows[Math.min(positions[subgroupByRow[i]]++, sparePosition)] = rows[start + i];
+      targetRows[Math.min(positions[subgroups[i]]++, sparePosition)] = rows[start + i];
     }
   }
 
-  /**
-   * Numbers the distinct codes, counts their rows in {@link #positions}, and returns how many there
-   * are.
-   */
-  private int assignSubgroups(
-      long[] records, int[] rows, int start, int size, int offset, int bits) {
-    int tableBits =
-        Math.min(bits, Math.max(12, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size)));
+  private int countCodes(int size, int codeCount) {
+    ensureSubgroupCapacity(codeCount);
+    for (int i = 0; i < size; i++) {
+      subgroups[i] = (int) codes[i];
+      rowCounts[(int) codes[i]]++;
+    }
+    return codeCount;
+  }
+
+  /** Numbers the distinct codes, counts their rows, and returns how many there are. */
+  private int countHashedCodes(int size, int bits) {
+    int slotBits = Math.max(MIN_SLOT_BITS, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size));
     // Codes that fit the table are their own slots, and never collide.
-    long multiplier = bits == tableBits ? 1L << -bits : 0x9E3779B97F4A7C15L;
-    int slotMask = (1 << tableBits) - 1;
+    long multiplier = bits <= slotBits ? 1L << -slotBits : 0x9E3779B97F4A7C15L;
+    int slotMask = (1 << slotBits) - 1;
     if (slots.length <= slotMask) {
       slots = new int[slotMask + 1];
     }
-    if (positions.length < Math.min(size, slotMask + 1)) {
-      positions = new int[Math.min(2 * size, slotMask + 1)];
-      subgroupCodes = new long[positions.length];
-      subgroupSlots = new int[positions.length];
-    }
-    long mask = RecordLayout.createMask(bits);
+    ensureSubgroupCapacity(size);
     int subgroupCount = 0;
     for (int i = 0; i < size; i++) {
-      long code = RecordLayout.readBits(records, rows[start + i], offset) & mask;
-      int slot = (int) (code * multiplier >>> -tableBits);
+      long code = codes[i];
+      int slot = (int) (code * multiplier >>> -slotBits);
       int subgroup = slots[slot] - 1;
       while (subgroup >= 0 && subgroupCodes[subgroup] != code) {
         slot = (slot + 1) & slotMask;
@@ -94,12 +104,22 @@ final class GroupRefiner {
         subgroup = subgroupCount++;
         slots[slot] = subgroupCount;
         subgroupCodes[subgroup] = code;
-        subgroupSlots[subgroup] = slot;
-        positions[subgroup] = 0;
+        positions[subgroup] = slot;
       }
-      positions[subgroup]++;
-      subgroupByRow[i] = subgroup;
+      rowCounts[subgroup]++;
+      subgroups[i] = subgroup;
+    }
+    for (int subgroup = 0; subgroup < subgroupCount; subgroup++) {
+      slots[positions[subgroup]] = 0;
     }
     return subgroupCount;
+  }
+
+  private void ensureSubgroupCapacity(int count) {
+    if (rowCounts.length < count) {
+      rowCounts = new int[count + count / 4];
+      positions = new int[rowCounts.length];
+      subgroupCodes = new long[rowCounts.length];
+    }
   }
 }

@@ -3,13 +3,16 @@ package dev.keymine.engine.validation;
 import dev.keymine.lattice.CandidateTrie;
 import dev.keymine.lattice.ColumnWeights;
 
-/** Estimates, in nanoseconds a row, what each method costs for a group at one trie node. */
+/**
+ * Estimates, in nanoseconds a row, what each method costs for a group at one trie node. The
+ * constants were fitted on the dense table (journal/pair-filtering.md).
+ */
 final class NodePlan {
-  private static final double COMPARE_NANOS = 7;
-  private static final double SURVIVOR_NANOS = 60;
-  private static final double SCAN_SETUP_NANOS = 1.5;
-  private static final double SCAN_WORD_NANOS = 0.6;
-  private static final double REFINE_NANOS = 5;
+  private static final double COMPARE_NANOS = 18;
+  private static final double SURVIVOR_NANOS = 90;
+  private static final double SCAN_SETUP_NANOS = 3;
+  private static final double SCAN_WORD_NANOS = 1;
+  private static final double REFINE_NANOS = 11;
 
   /** The estimated survival rate counts as this many observed pairs. */
   private static final double PRIOR_PAIR_COUNT = 4096;
@@ -18,8 +21,8 @@ final class NodePlan {
   private static final int MAX_UNPLANNED_PARTNER_COUNT = 2;
 
   private final CandidateTrie node;
-  private final ColumnWeights weights;
-  private final int[] openColumns;
+  private final ValidateRows.Task task;
+  private final ScanInputs inputs;
   private final double estimatedSurvivalRate;
 
   /** By the rounded logarithm of the number of other rows in the group; 0 until it is computed. */
@@ -28,25 +31,34 @@ final class NodePlan {
   // Updated without synchronization: a lost update only blurs the estimate.
   private double pairCount;
   private double survivorCount;
+  private int weighedWordCount;
 
-  private NodePlan(CandidateTrie node, ColumnWeights weights) {
+  private NodePlan(CandidateTrie node, ValidateRows.Task task) {
     this.node = node;
-    this.weights = weights;
-    openColumns = node.getOpenColumns().toArray();
+    this.task = task;
+    inputs = ScanInputs.create(node, task);
     estimatedSurvivalRate = estimateSurvivalRate();
   }
 
-  static NodePlan get(CandidateTrie node, ColumnWeights weights) {
+  static NodePlan get(CandidateTrie node, ValidateRows.Task task) {
     if (node.getAttachment() instanceof NodePlan plan) {
       return plan;
     }
-    NodePlan plan = new NodePlan(node, weights);
+    NodePlan plan = new NodePlan(node, task);
     node.setAttachment(plan);
     return plan;
   }
 
-  int[] getOpenColumns() {
-    return openColumns;
+  /** Returns how many words of a record the weight test reads. */
+  int getWeighedWordCount(RowComparator comparator) {
+    if (weighedWordCount == 0) {
+      weighedWordCount = comparator.countWords(task.route().below(0).with(inputs.columns()));
+    }
+    return weighedWordCount;
+  }
+
+  ScanInputs getScanInputs() {
+    return inputs;
   }
 
   /**
@@ -81,10 +93,10 @@ final class NodePlan {
 
   private double estimateScanCost(double partnerCount) {
     if (partnerCount >= PairScanner.MAX_GROUP_SIZE
-        || openColumns.length > PairScanner.MAX_COLUMN_COUNT) {
+        || inputs.columns().length > PairScanner.MAX_COLUMN_COUNT) {
       return Double.POSITIVE_INFINITY;
     }
-    return openColumns.length
+    return inputs.columns().length
             * (SCAN_SETUP_NANOS + (partnerCount / 2 / Long.SIZE + 1) * SCAN_WORD_NANOS)
         + partnerCount / 2 * getSurvivalRate() * (COMPARE_NANOS + SURVIVOR_NANOS);
   }
@@ -112,12 +124,12 @@ final class NodePlan {
     if (partnerCount <= MAX_UNPLANNED_PARTNER_COUNT) {
       return partnerCount / 2 * 2 * COMPARE_NANOS;
     }
-    NodePlan plan = get(child, weights);
+    NodePlan plan = get(child, task);
     double cost =
         Math.min(plan.estimateCompareCost(partnerCount), plan.estimateScanCost(partnerCount));
     // Refining costs at least a visit for each child, and a node has about one for two open
     // columns.
-    return cost <= REFINE_NANOS * (1 + plan.openColumns.length / 2.0)
+    return cost <= REFINE_NANOS * (1 + plan.inputs.columns().length / 2.0)
         ? cost
         : Math.min(cost, plan.estimateRefineCost(partnerCount));
   }
@@ -127,9 +139,9 @@ final class NodePlan {
     int threshold = Math.max(0, node.getThreshold());
     double[] chanceOfAtLeast = new double[threshold + 1];
     chanceOfAtLeast[0] = 1;
-    for (int column : openColumns) {
-      int weight = weights.weights()[column];
-      double agreeChance = ColumnWeights.toProbability(weight);
+    for (int input = 0; input < inputs.weights().length; input++) {
+      int weight = inputs.weights()[input];
+      double agreeChance = ColumnWeights.toProbability(inputs.getSurprise(input));
       for (int total = threshold; total > 0; total--) {
         chanceOfAtLeast[total] +=
             agreeChance * (chanceOfAtLeast[Math.max(0, total - weight)] - chanceOfAtLeast[total]);

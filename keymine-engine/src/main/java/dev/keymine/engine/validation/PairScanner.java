@@ -32,12 +32,13 @@ final class PairScanner {
 
   // By position in the batch.
   private final int[] rows = new int[CAPACITY];
+  private final long[] codes = new long[CAPACITY];
   private final int[] groupStarts = new int[CAPACITY];
   private final int[] groupEnds = new int[CAPACITY];
   private final List<short[]> signatures = new ArrayList<>();
   private int rowCount;
 
-  private final long[] rowsBySignature = new long[NULL_SIGNATURE + 1];
+  private final long[] rowsBySignature = new long[2 * NULL_SIGNATURE];
   private final int[] entryRows = new int[ENTRY_CAPACITY];
   private final int[] entryWindows = new int[ENTRY_CAPACITY];
   private final ThresholdAdder adder = new ThresholdAdder(ENTRY_CAPACITY);
@@ -60,22 +61,21 @@ final class PairScanner {
   void scan(
       long[] records,
       RowComparator comparator,
-      int[] columns,
-      int[] weightsByBit,
+      ScanInputs inputs,
       int threshold,
       PairConsumer consumer) {
     if (rowCount == 0) {
       return;
     }
-    int[] weights = new int[columns.length];
+    int[] columns = inputs.columns();
     for (int c = 0; c < columns.length; c++) {
-      weights[c] = weightsByBit[columns[c]];
+
       if (c == signatures.size()) {
         signatures.add(new short[CAPACITY]);
       }
       computeSignatures(records, comparator, columns[c], signatures.get(c));
     }
-    adder.ensureInputCount(columns.length);
+    adder.ensureInputCount(inputs.weights().length);
     for (int window = 0; window < rowCount; window += Long.SIZE) {
       int windowEnd = Math.min(window + Long.SIZE, rowCount);
       for (int start = groupStarts[window]; start < windowEnd - 1; ) {
@@ -83,23 +83,23 @@ final class PairScanner {
         addEntries(columns.length, window, windowEnd, start, count);
         start += count;
         if (entryCount == ENTRY_CAPACITY) {
-          reportEntries(weights, threshold, consumer);
+          reportEntries(inputs, threshold, consumer);
         }
       }
     }
-    reportEntries(weights, threshold, consumer);
+    reportEntries(inputs, threshold, consumer);
     rowCount = 0;
   }
 
   private void computeSignatures(
       long[] records, RowComparator comparator, int column, short[] target) {
-    int offset = comparator.getOffset(column);
+    comparator.readCodes(records, rows, 0, rowCount, column, codes);
     int bits = comparator.getCodeBits(column);
-    long mask = RecordLayout.createMask(bits);
+
     long multiplier = bits <= Byte.SIZE ? 1L << 56 : 0x9E3779B97F4A7C15L;
-    long nullSignature = comparator.areNullsDistinct() && bits > 0 ? NULL_SIGNATURE : 0;
+    long nullSignature = comparator.areNullsDistinct() ? NULL_SIGNATURE : 0;
     for (int i = 0; i < rowCount; i++) {
-      long code = RecordLayout.readBits(records, rows[i], offset) & mask;
+      long code = codes[i];
       target[i] = (short) (code * multiplier >>> 56 | (code - 1) >> 63 & nullSignature);
     }
   }
@@ -118,21 +118,38 @@ final class PairScanner {
   private void compareWithWindow(
       short[] column, int window, int windowEnd, int start, int count, long[] matches) {
     long[] table = rowsBySignature;
+    // Masking by the length lets the compiler drop the bounds checks.
+    int mask = table.length - 1;
     for (int i = window; i < windowEnd; i++) {
-      table[column[i]] |= 1L << i;
+      table[column[i] & mask] |= 1L << i;
     }
     table[NULL_SIGNATURE] = 0;
     int target = entryCount;
     for (int i = 0; i < count; i++) {
-      matches[target + i] = table[column[start + i]];
+      matches[target + i] = table[column[start + i] & mask];
     }
     for (int i = window; i < windowEnd; i++) {
-      table[column[i]] = 0;
+      table[column[i] & mask] = 0;
     }
   }
 
-  private void reportEntries(int[] weights, int threshold, PairConsumer consumer) {
-    long[] reached = adder.findReached(weights, threshold, entryCount);
+  private static void removeMatches(long[] target, long[] matches, int length) {
+    for (int i = 0; i < length; i++) {
+      target[i] &= ~matches[i];
+    }
+  }
+
+  private void reportEntries(ScanInputs inputs, int threshold, PairConsumer consumer) {
+    for (int i = 0; i < inputs.equalInputs().length; i++) {
+      long[] anomalous = adder.getInput(inputs.columns().length + i);
+      if (inputs.equalInputs()[i] < 0) {
+        Arrays.fill(anomalous, 0, entryCount, -1);
+      } else {
+        System.arraycopy(adder.getInput(inputs.equalInputs()[i]), 0, anomalous, 0, entryCount);
+      }
+      removeMatches(anomalous, adder.getInput(inputs.differentInputs()[i]), entryCount);
+    }
+    long[] reached = adder.findReached(inputs.weights(), threshold, entryCount);
     for (int entry = 0; entry < entryCount; entry++) {
       if (reached[entry] != 0) {
         int row = entryRows[entry];

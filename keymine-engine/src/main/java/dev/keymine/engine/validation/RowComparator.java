@@ -1,42 +1,42 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.SetList;
 
 /** Reads and compares the records of a wide stream, all fields of a word at once. Immutable. */
 final class RowComparator {
+  /**
+   * A piece is the fields of one record word whose columns are in one word of a column set. It has
+   * the index of that record word, the word's bits other than the highest of each field, the
+   * highest bits of its own fields, and their columns.
+   */
+  private static final int PIECE_LENGTH = 4;
+
   private final int wordCount;
   private final boolean nullsDistinct;
+  private final long[] sentColumns;
   private final long[] comparedColumns;
 
   // By bit.
   private final int[] offsets;
   private final int[] codeBits;
 
-  /** By record word, the bits of the fields other than the highest that each has in that word. */
-  private final long[] lowBits;
-
-  // By piece: the fields of one record word whose columns are in one word of a column set.
-  private final int[] pieceRecordWords;
-  private final int[] pieceSetWords;
-  private final long[] pieceHighBits;
-  private final long[] pieceColumns;
-  private final int pieceCount;
+  /** By word of a column set, its pieces. */
+  private final long[][] pieces;
 
   RowComparator(ValidateRows.Task task) {
     RecordLayout layout = task.input().layout();
     wordCount = layout.getWordCount();
     nullsDistinct = task.input().nullsDistinct();
+    sentColumns = task.sentColumns().words();
     comparedColumns = task.sentColumns().union(task.equalColumns()).words();
-    offsets = new int[comparedColumns.length * Long.SIZE];
+    offsets = new int[sentColumns.length * Long.SIZE];
     codeBits = new int[offsets.length];
-    lowBits = new long[wordCount];
-    int capacity = wordCount + comparedColumns.length;
-    pieceRecordWords = new int[capacity];
-    pieceSetWords = new int[capacity];
-    pieceHighBits = new long[capacity];
-    pieceColumns = new long[capacity];
+    long[] lowBits = new long[wordCount];
+    long[][] highBits = new long[sentColumns.length][wordCount];
+    long[][] columns = new long[sentColumns.length][wordCount];
     int[] bits = task.sentColumns().toArray();
-    int piece = -1;
     for (int field = 0; field < bits.length; field++) {
       int bit = bits[field];
       offsets[bit] = layout.offsets()[field];
@@ -44,18 +44,24 @@ final class RowComparator {
       for (int start = offsets[bit]; start < layout.offsets()[field + 1]; ) {
         int word = start / Long.SIZE;
         int end = Math.min(layout.offsets()[field + 1], (word + 1) * Long.SIZE);
-        if (piece < 0 || pieceRecordWords[piece] != word || pieceSetWords[piece] != bit >>> 6) {
-          piece++;
-          pieceRecordWords[piece] = word;
-          pieceSetWords[piece] = bit >>> 6;
-        }
         lowBits[word] |= RecordLayout.createMask(end - start - 1) << start;
-        pieceHighBits[piece] |= 1L << (end - 1);
-        pieceColumns[piece] |= 1L << bit;
+        highBits[bit >>> 6][word] |= 1L << (end - 1);
+        columns[bit >>> 6][word] |= 1L << bit;
         start = end;
       }
     }
-    pieceCount = piece + 1;
+    pieces = new long[sentColumns.length][];
+    for (int w = 0; w < pieces.length; w++) {
+      SetList list = new SetList(1);
+      for (int word = 0; word < wordCount; word++) {
+        if (columns[w][word] != 0) {
+          list.addAll(
+              new long[][] {{word, lowBits[word], highBits[w][word], columns[w][word]}},
+              PIECE_LENGTH);
+        }
+      }
+      pieces[w] = list.toArrays()[0];
+    }
   }
 
   int getWordCount() {
@@ -66,42 +72,62 @@ final class RowComparator {
     return nullsDistinct;
   }
 
-  int getOffset(int bit) {
-    return offsets[bit];
-  }
-
-  /** Returns the width of a column, or 0 if it was not sent. */
   int getCodeBits(int bit) {
     return codeBits[bit];
   }
 
-  /** Writes the agree set of the records that start at {@code first} and {@code second}. */
-  void computeAgreeSet(long[] records, int first, int second, long[] agreeSet) {
-    int piece = 0;
-    for (int w = 0; w < agreeSet.length; w++) {
-      long equal = comparedColumns[w];
-      int firstPiece = piece;
-      for (; piece < pieceCount && pieceSetWords[piece] == w; piece++) {
-        int word = pieceRecordWords[piece];
-        equal &= ~findNonzeroColumns(records[first + word] ^ records[second + word], piece);
+  /** Returns how many words of a record hold {@code columns}, counting from its start. */
+  int countWords(ColumnSet columns) {
+    int end = 0;
+    for (int bit : columns.toArray()) {
+      end = Math.max(end, offsets[bit] + codeBits[bit]);
+    }
+    return Math.ceilDiv(end, Long.SIZE);
+  }
+
+  /** Writes the code of {@code column} in {@code count} of {@code rows}, from {@code start}. */
+  void readCodes(long[] records, int[] rows, int start, int count, int column, long[] codes) {
+    int offset = offsets[column];
+    long mask = RecordLayout.createMask(codeBits[column]);
+    if (offset % Long.SIZE + codeBits[column] <= Long.SIZE) {
+      int word = offset / Long.SIZE;
+      for (int i = 0; i < count; i++) {
+        codes[i] = records[rows[start + i] + word] >>> offset & mask;
       }
-      if (nullsDistinct) {
-        long sent = 0;
-        long nonNull = 0;
-        for (int i = firstPiece; i < piece; i++) {
-          sent |= pieceColumns[i];
-          nonNull |= findNonzeroColumns(records[first + pieceRecordWords[i]], i);
-        }
-        equal &= nonNull | ~sent;
+    } else {
+      for (int i = 0; i < count; i++) {
+        codes[i] = RecordLayout.readBits(records, rows[start + i], offset) & mask;
       }
-      agreeSet[w] = equal;
     }
   }
 
-  private long findNonzeroColumns(long word, int piece) {
-    long low = lowBits[pieceRecordWords[piece]];
+  /**
+   * Writes the agree set of the records that start at {@code first} and {@code second}. Only the
+   * first {@code comparedWordCount} words are compared; the fields beyond them may count as equal.
+   */
+  void computeAgreeSet(
+      long[] records, int first, int second, int comparedWordCount, long[] agreeSet) {
+    for (int w = 0; w < agreeSet.length; w++) {
+      long[] piece = pieces[w];
+      long different = 0;
+      for (int i = 0; i < piece.length && piece[i] < comparedWordCount; i += PIECE_LENGTH) {
+        int word = (int) piece[i];
+        different |= findNonzeroColumns(records[first + word] ^ records[second + word], piece, i);
+      }
+      if (nullsDistinct) {
+        long nonNull = 0;
+        for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
+          nonNull |= findNonzeroColumns(records[first + (int) piece[i]], piece, i);
+        }
+        different |= sentColumns[w] & ~nonNull;
+      }
+      agreeSet[w] = comparedColumns[w] & ~different;
+    }
+  }
+
+  private static long findNonzeroColumns(long word, long[] piece, int index) {
     // Adding all ones carries into the highest bit of a field exactly if a lower bit is set.
-    long nonzero = ((word & low) + low) | word;
-    return Long.expand(Long.compress(nonzero, pieceHighBits[piece]), pieceColumns[piece]);
+    long nonzero = ((word & piece[index + 1]) + piece[index + 1]) | word;
+    return Long.expand(Long.compress(nonzero, piece[index + 2]), piece[index + 3]);
   }
 }

@@ -103,7 +103,7 @@ final class TrieValidator {
 
   /** Checks the candidate whose LHS is the path, in time linear in the rows that satisfy it. */
   private void validateOwnItem(CandidateTrie node, long[] records, Groups groups) {
-    if (round.task.equalColumns().containsAll(node.getOwnRhs())) {
+    if (!node.refutesOwn(round.task.equalColumns().words())) {
       return;
     }
     int[] rows = groups.rows;
@@ -127,7 +127,7 @@ final class TrieValidator {
   }
 
   private boolean checkOwnPair(CandidateTrie node, long[] records, int first, int second) {
-    comparator.computeAgreeSet(records, first, second, agreeSet);
+    comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
     boolean refuted = node.refutesOwn(agreeSet);
     if (refuted) {
       round.addWitness(agreeSet);
@@ -136,9 +136,10 @@ final class TrieValidator {
   }
 
   private void validateDescendants(CandidateTrie node, int depth, long[] records, Groups groups) {
-    NodePlan plan = NodePlan.get(node, round.task.weights());
+    NodePlan plan = NodePlan.get(node, round.task);
     int[] refinedGroups = new int[groups.count];
     int refinedCount = 0;
+    int weighedWordCount = plan.getWeighedWordCount(comparator);
     long pairCount = 0;
     survivorCount = 0;
     for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
@@ -150,7 +151,7 @@ final class TrieValidator {
       int size = groups.ends[group] - start;
       ValidationLimits.Method method = chooseMethod(plan, depth, size);
       if (method == ValidationLimits.Method.COMPARE) {
-        compareAllPairs(node, records, groups.rows, start, start + size);
+        compareAllPairs(node, weighedWordCount, records, groups.rows, start, start + size);
       } else if (method == ValidationLimits.Method.SCAN) {
         if (!getScanner().hasRoom(size)) {
           scanPairs(node, plan, records);
@@ -184,10 +185,11 @@ final class TrieValidator {
         : limits.method();
   }
 
-  private void compareAllPairs(CandidateTrie node, long[] records, int[] rows, int start, int end) {
+  private void compareAllPairs(
+      CandidateTrie node, int weighedWordCount, long[] records, int[] rows, int start, int end) {
     for (int i = start + 1; i < end; i++) {
       for (int j = start; j < i; j++) {
-        checkPair(node, records, rows[j], rows[i]);
+        checkPair(node, weighedWordCount, records, rows[j], rows[i]);
       }
     }
   }
@@ -197,22 +199,30 @@ final class TrieValidator {
       scanner.scan(
           records,
           comparator,
-          plan.getOpenColumns(),
-          round.task.weights().weights(),
+          plan.getScanInputs(),
           node.getThreshold(),
           (first, second) -> {
             if (!round.abandonIfBudgetSpent(partition)) {
-              checkPair(node, records, first, second);
+              checkPair(node, comparator.getWordCount(), records, first, second);
             }
           });
     }
   }
 
-  private void checkPair(CandidateTrie node, long[] records, int first, int second) {
-    comparator.computeAgreeSet(records, first, second, agreeSet);
-    if (node.reachesThreshold(agreeSet)) {
+  /**
+   * Applies the weight test, which needs only the first words of the records, and then the trie.
+   */
+  private void checkPair(
+      CandidateTrie node, int weighedWordCount, long[] records, int first, int second) {
+    comparator.computeAgreeSet(records, first, second, weighedWordCount, agreeSet);
+    int anomalyWeight = node.getAnomalyMask() == 0 ? 0 : round.anomalyTable.weighPair(agreeSet);
+    if (node.reachesThreshold(agreeSet, anomalyWeight)) {
       survivorCount++;
-      if (node.refutesDescendant(agreeSet)) {
+      if (weighedWordCount < comparator.getWordCount()) {
+        comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
+        anomalyWeight = round.anomalyTable.weighPair(agreeSet);
+      }
+      if (node.refutesDescendant(agreeSet, anomalyWeight)) {
         round.addWitness(agreeSet);
       }
     }

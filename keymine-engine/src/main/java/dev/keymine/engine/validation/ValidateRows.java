@@ -3,6 +3,7 @@ package dev.keymine.engine.validation;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.transport.Request;
+import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.ItemBlock;
@@ -19,12 +20,16 @@ public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
   /** A reducer's memory for a candidate, its trie nodes and its share of the witnesses. */
   public static final int BYTES_PER_CANDIDATE_WORD = 256;
 
+  /** The widest column in which an anomaly may differ: its signatures are its codes. */
+  public static final int MAX_ANOMALY_CODE_BITS = Byte.SIZE;
+
   /**
    * The part that all reducers share.
    *
    * @param route the columns of the stream's key; every candidate's LHS starts with them
    * @param sentColumns the bits of the fields of the records, in the same order
    * @param equalColumns the columns that the route determines; other unsent columns always differ
+   * @param anomalies heaviest first
    * @param coverRhs the right-hand sides for which the driver keeps agree sets
    * @param witnessBudget the number of distinct agree sets at which a reducer stops
    */
@@ -34,6 +39,7 @@ public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
       ColumnSet sentColumns,
       ColumnSet equalColumns,
       ColumnWeights weights,
+      Anomaly[] anomalies,
       ItemBlock candidates,
       ColumnSet coverRhs,
       int witnessBudget,
@@ -43,8 +49,9 @@ public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
    * The rows of one reducer.
    *
    * @param finished by partition, whether to skip it; its length is the partition count
+   * @param elapsedNanos the time that the reducer has spent on these rows
    */
-  public record Reducer(String workerId, long recordCount, boolean[] finished) {
+  public record Reducer(String workerId, long recordCount, boolean[] finished, long elapsedNanos) {
     public boolean isFinished() {
       for (boolean partitionFinished : finished) {
         if (!partitionFinished) {

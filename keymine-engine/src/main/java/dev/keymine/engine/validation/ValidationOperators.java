@@ -41,7 +41,8 @@ public final class ValidationOperators {
 
   private CheckFingerprints.Reply checkFingerprints(CheckFingerprints request) {
     Compute compute = context.getCompute(request.tag());
-    return new CheckFingerprints.Reply(
+    long startNanos = System.nanoTime();
+    List<CheckFingerprints.Conflicts> conflicts =
         Futures.mapConcurrently(
             request.inputs(),
             STREAM_CONCURRENCY,
@@ -54,7 +55,8 @@ public final class ValidationOperators {
                   request.recordCounts()[input.streamIndex()],
                   request.suspectLimit(),
                   compute);
-            }));
+            });
+    return new CheckFingerprints.Reply(conflicts, System.nanoTime() - startNanos);
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {
@@ -79,6 +81,7 @@ public final class ValidationOperators {
 
   private ValidateRows.Reply validateOwnRows(ValidateRows request) {
     Compute compute = context.getCompute(request.tag());
+    long startNanos = System.nanoTime();
     ValidateRows.Task task = request.task();
     ValidateRows.Reducer reducer = request.reducers().getFirst();
     long[][] partitions =
@@ -91,12 +94,18 @@ public final class ValidationOperators {
     context.memory().reserve(trieBytes);
     try {
       CandidateTrie root =
-          compute.call(() -> CandidateTrie.create(task.candidates(), task.weights()));
+          compute.call(
+              () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
       ValidationRound round = new ValidationRound(task, partitions.length, compute);
       boolean[] finished = round.validate(root, partitions, reducer.finished());
       return new ValidateRows.Reply(
           MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute),
-          List.of(new ValidateRows.Reducer(reducer.workerId(), reducer.recordCount(), finished)),
+          List.of(
+              new ValidateRows.Reducer(
+                  reducer.workerId(),
+                  reducer.recordCount(),
+                  finished,
+                  reducer.elapsedNanos() + System.nanoTime() - startNanos)),
           null);
     } finally {
       context.memory().release(trieBytes);

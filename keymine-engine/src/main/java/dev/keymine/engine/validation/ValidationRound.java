@@ -2,6 +2,7 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
 import dev.keymine.lattice.AgreeSetCollector;
+import dev.keymine.lattice.AnomalyTable;
 import dev.keymine.lattice.CandidateTrie;
 import java.util.Arrays;
 import java.util.Queue;
@@ -14,6 +15,7 @@ final class ValidationRound {
   final ValidateRows.Task task;
   final RowComparator comparator;
   final int routeSize;
+  final AnomalyTable anomalyTable;
 
   private final Compute.TaskGroup tasks;
   private final Queue<TrieValidator> idleValidators = new ConcurrentLinkedQueue<>();
@@ -29,6 +31,7 @@ final class ValidationRound {
     this.task = task;
     comparator = new RowComparator(task);
     routeSize = task.route().size();
+    anomalyTable = new AnomalyTable(task.anomalies(), task.candidates().wordCount());
     tasks = compute.createGroup();
     witnesses = new AgreeSetCollector(task.candidates().wordCount());
     finished = new boolean[partitionCount];
