@@ -17,6 +17,12 @@ final class RegionSearch {
   /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
   private static final int MAX_FRUITLESS_COUNT = 2;
 
+  /**
+   * The most heavy splits of one pivot that only balance the load. Further columns do not spread a
+   * value that is heavy on all of them, and each split multiplies the shuffles.
+   */
+  private static final int MAX_BALANCING_SPLIT_COUNT = 16;
+
   private final ClusterSession session;
   private final Knowledge knowledge;
   private final NarrowValidator narrow;
@@ -25,6 +31,8 @@ final class RegionSearch {
 
   /** Probes are tried while they have been removing candidates. */
   private int probeCredit;
+
+  private int splitCount;
 
   RegionSearch(ClusterSession session, Knowledge knowledge, RowSample sample, Shuffler shuffler) {
     this.session = session;
@@ -48,6 +56,7 @@ final class RegionSearch {
 
   /** Searches {@code region}. The regions that hold its subsets must have been searched. */
   void search(Region region) {
+    splitCount = 0;
     search(region, List.of());
   }
 
@@ -64,7 +73,11 @@ final class RegionSearch {
     if (findOpenItems(region) instanceof List<Item> open && open.isEmpty()) {
       return;
     }
-    WideValidator.Plan plan = wide.plan(region.required(), scope);
+    WideValidator.Plan plan =
+        wide.plan(
+            region.required(),
+            scope,
+            splitCount < MAX_BALANCING_SPLIT_COUNT || !region.isSplittable());
     if (searchNarrow(region, plan)) {
       return;
     }
@@ -73,6 +86,7 @@ final class RegionSearch {
     if (heavy != null) {
       // The rows of heavy values are shuffled again for each further column, which spreads them.
       session.meter.count("heavy_splits", 1);
+      splitCount++;
       List<BucketFilter> heavyScope = new ArrayList<>(scope);
       heavyScope.add(heavy);
       for (Region part : region.split()) {

@@ -21,6 +21,9 @@ final class Shuffler {
   /** The share of a worker's memory pool that one wave of one job may reserve. */
   private static final double WAVE_MEMORY_SHARE = 0.4;
 
+  /** Keeps the largest group within one array. */
+  private static final double MAX_CAPACITY_BYTES = 4e9;
+
   private static final int BUCKETS_PER_REDUCER = 32;
   private static final int MAX_BUCKET_COUNT = 1 << 16;
 
@@ -38,8 +41,12 @@ final class Shuffler {
 
   /** Returns the most record bytes that a reducer holds at once. */
   double getWaveCapacityBytes() {
+    return Math.min((double) session.config.maxWaveBytes(), getMemoryCapacityBytes());
+  }
+
+  double getMemoryCapacityBytes() {
     return Math.min(
-        (double) session.config.maxWaveBytes(),
+        MAX_CAPACITY_BYTES,
         session.getWorkerMemoryBytes() * WAVE_MEMORY_SHARE / Exchange.MEMORY_FACTOR);
   }
 

@@ -67,7 +67,10 @@ final class WideValidator {
     this.streams = streams;
   }
 
-  Plan plan(ColumnSet route, List<BucketFilter> scope) {
+  /**
+   * Plans a shuffle. Unless {@code balanced}, a bucket is heavy only if no reducer could hold it.
+   */
+  Plan plan(ColumnSet route, List<BucketFilter> scope, boolean balanced) {
     StreamPlan stream = streams.createWideStream(route, streams.createRouteKey(route), scope, null);
     int recordBytes = stream.layout().getByteCount();
     double tableBytes = (double) session.rowCount * recordBytes;
@@ -77,13 +80,15 @@ final class WideValidator {
     double[] bucketBytes = sample.estimateBucketRowCounts(stream.key(), scope, bucketCount);
     // A reducer copies a large group while it splits it, so one group gets part of a wave only.
     double heavyBytes =
-        Math.max(
-            (double) session.config.minHeavyRowCount() * recordBytes,
-            HEAVY_LOAD_FACTOR * tableBytes / reducerCount);
-    heavyBytes =
-        Math.min(
-            heavyBytes,
-            Math.max(shuffler.getWaveCapacityBytes() / 2, 4 * tableBytes / bucketCount));
+        Math.max(shuffler.getMemoryCapacityBytes() / 2, 4 * tableBytes / bucketCount);
+    if (balanced) {
+      heavyBytes =
+          Math.min(
+              heavyBytes,
+              Math.max(
+                  (double) session.config.minHeavyRowCount() * recordBytes,
+                  HEAVY_LOAD_FACTOR * tableBytes / reducerCount));
+    }
     boolean[] heavy = new boolean[bucketCount];
     boolean anyHeavy = false;
     double rowCount = 0;
