@@ -53,8 +53,8 @@ Two mistakes in the first version:
 ## Truncated downloads
 
 A response without a length and with `Connection: close`, or over HTTP/1.0, ends where the connection ends, so a crash looks like
-success. The server forces chunked encoding and refuses HTTP/1.0. `HttpURLConnection` does not report a body that is shorter than
-its `Content-Length`, so the client compares the lengths.
+success. The server forces chunked encoding and refuses HTTP/1.0. A guess that `HttpURLConnection` accepts a body shorter than
+its `Content-Length` was wrong: on JDK 25 it throws "Premature EOF", so the client needs no check of its own.
 
 Formats are deterministic, so the client resumes on the next leader by reading from the start and comparing the CRC-32C of the
 bytes that it has already written. With the leader killed 20 MiB into a 217 MB listing, the output had the SHA-256 of an

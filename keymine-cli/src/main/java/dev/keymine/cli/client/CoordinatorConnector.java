@@ -4,7 +4,6 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.server.json.JsonObject;
 import dev.keymine.server.security.NodeCredentials;
 import java.io.ByteArrayInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -125,11 +124,6 @@ final class CoordinatorConnector {
     }
     try (body) {
       byte[] content = body.readAllBytes();
-      // HttpURLConnection reports a truncated body only in chunked encoding.
-      if (content.length < connection.getContentLengthLong()
-          && status != HttpURLConnection.HTTP_UNAUTHORIZED) {
-        throw new EOFException("truncated response");
-      }
       return new Response(status, connection.getContentType(), new ByteArrayInputStream(content));
     }
   }

@@ -29,6 +29,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,9 @@ class ApiServerTest {
   @TempDir Path directory;
   private ClusterService service;
   private ApiServer server;
+
+  /** Blocks the requests for the result while a test holds it. */
+  private final ReentrantLock resultLock = new ReentrantLock();
 
   @BeforeEach
   void startServer() throws IOException {
@@ -130,6 +136,26 @@ class ApiServerTest {
   }
 
   @Test
+  void refusesTheSeventeenthConcurrentResultRequestOfAUser() throws Exception {
+    String request = "GET /api/v1/jobs/1/file HTTP/1.1";
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      resultLock.lock();
+      try {
+        for (int i = 0; i < 16; i++) {
+          var _ = executor.submit(() -> sendRequest(request));
+        }
+        for (int i = 0; i < 1000 && resultLock.getQueueLength() < 16; i++) {
+          Thread.sleep(10);
+        }
+        assertThat(sendRequest(request)).startsWith("HTTP/1.1 429").contains("limit of 16");
+      } finally {
+        resultLock.unlock();
+      }
+    }
+    assertThat(sendRequest(request)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void refusesALargeBodyBeforeItIsSent() throws IOException {
     assertThat(
             sendRequest(
@@ -211,7 +237,12 @@ class ApiServerTest {
   }
 
   private Path getResultFile() {
-    return directory.resolve("result");
+    resultLock.lock();
+    try {
+      return directory.resolve("result");
+    } finally {
+      resultLock.unlock();
+    }
   }
 
   private String sendRequest(String head) throws IOException {
