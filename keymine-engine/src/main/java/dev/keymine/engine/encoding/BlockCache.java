@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory of all block stores of a worker: at most half of the pool, and reclaimable. */
+/** The memory of all block stores of a worker: a bounded share of the pool, and reclaimable. */
 final class BlockCache {
   private final MemoryPool pool;
   private final CacheDirectory directory;
@@ -43,8 +43,10 @@ final class BlockCache {
     stores.remove(store);
   }
 
-  boolean tryReserve(long bytes) {
-    if (residentBytes.addAndGet(bytes) <= pool.getCapacityBytes() / 2 && pool.tryReserve(bytes)) {
+  /** A block that is not {@code onDisk} may fill more of the pool, because it saves a write. */
+  boolean tryReserve(long bytes, boolean onDisk) {
+    long limitBytes = pool.getCapacityBytes() / 8 * (onDisk ? 4 : 5);
+    if (residentBytes.addAndGet(bytes) <= limitBytes && pool.tryReserve(bytes)) {
       return true;
     }
     residentBytes.addAndGet(-bytes);

@@ -222,7 +222,7 @@ final class BlockStore {
   }
 
   private synchronized boolean tryCache(Block block, byte[] data) {
-    if (closed || block.data != null || !cache.tryReserve(block.getResidentBytes())) {
+    if (closed || block.data != null || !cache.tryReserve(block.getResidentBytes(), persistent)) {
       return false;
     }
     block.data = data;

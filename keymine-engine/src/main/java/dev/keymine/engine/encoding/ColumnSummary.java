@@ -16,9 +16,11 @@ public record ColumnSummary(
     long entryBytes,
     long maxShardEntryBytes,
     long minimum,
-    long maximum) {
+    long maximum,
+    DistinctSketch sketch) {
   static final ColumnSummary EMPTY =
-      new ColumnSummary(Form.VALUES, 0, 0, 0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
+      new ColumnSummary(
+          Form.VALUES, 0, 0, 0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE, DistinctSketch.EMPTY);
 
   /** How a block is staged. A text column moves to the next form when its table is full. */
   public enum Form {
@@ -41,6 +43,19 @@ public record ColumnSummary(
         entryBytes + other.entryBytes,
         Math.max(maxShardEntryBytes, other.maxShardEntryBytes),
         Math.min(minimum, other.minimum),
-        Math.max(maximum, other.maximum));
+        Math.max(maximum, other.maximum),
+        sketch.merge(other.sketch));
+  }
+
+  /** Returns a bound for the distinct entries. Those outside the sketch all count. */
+  long estimateDistinctCount() {
+    return entryCount - sketch.valueCount() + sketch.estimateUpperBound();
+  }
+
+  /** Returns a bound for the bytes of the distinct entries, which may be the longest ones. */
+  long estimateDistinctBytes() {
+    return entryBytes
+        - sketch.valueBytes()
+        + Math.min(sketch.valueBytes(), sketch.estimateUpperBound() * sketch.maxLength());
   }
 }

@@ -1,9 +1,7 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
-import dev.keymine.engine.transport.Acknowledgement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,13 +31,13 @@ final class DictionaryClient {
     // Senders start at different owners.
     Collections.rotate(
         partitionIndexes, ThreadLocalRandom.current().nextInt(wave.partitionCount()));
-    Futures.mapConcurrently(
+    ConcurrentCalls.runForEach(
         partitionIndexes,
         REQUESTS_PER_THREAD * run.getCompute().getThreadCount(),
         new DictionaryClient(run, wave, inputs)::resolvePartition);
   }
 
-  private Acknowledgement resolvePartition(int partitionIndex) {
+  private void resolvePartition(int partitionIndex) {
     Compute compute = run.getCompute();
     int ownerIndex = wave.getOwnerIndex(partitionIndex, run.getWorkerCount());
     if (run.isLocal(ownerIndex)) {
@@ -61,7 +59,6 @@ final class DictionaryClient {
             inputs.forEach(input -> input.translateIndexes(partitionIndex, ownerIndexes));
           });
     }
-    return Acknowledgement.INSTANCE;
   }
 
   private PackedValues deduplicate(int partitionIndex) {
@@ -77,7 +74,8 @@ final class DictionaryClient {
       valueCount += input.getCount(partitionIndex);
       valueBytes += input.countBytes(partitionIndex);
     }
-    table.presize(valueCount, valueBytes);
+    table.presize(
+        Math.min(valueCount, wave.partitionSize()), valueBytes / Math.max(1, valueCount) + 1);
     for (PartitionedValues input : inputs) {
       input.addTo(table, partitionIndex);
     }

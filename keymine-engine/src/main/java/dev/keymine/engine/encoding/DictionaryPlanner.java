@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Decides the partitions, owners and waves of the dictionaries, and groups the waves into rounds
- * that fit every owner's memory even if all values are distinct.
+ * that fit every owner's memory.
  */
 final class DictionaryPlanner {
   /** A partition of this size stays in the CPU cache while one task fills it. */
@@ -20,14 +20,15 @@ final class DictionaryPlanner {
   /** A column uses another owner for each multiple of this, however small its messages become. */
   private static final long MAX_OWNER_BYTES = 32 << 20;
 
-  /** Larger columns occupy all threads alone, and one after another they reuse the same memory. */
-  private static final long MAX_SHARED_ROUND_BYTES = 256 << 20;
+  /** With no network to overlap, large columns run one after another and reuse the same memory. */
+  private static final long MAX_SINGLE_WORKER_ROUND_BYTES = 256 << 20;
 
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
   private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 8;
 
   private final int workerCount;
   private final long budgetBytes;
+  private final long maxRoundBytes;
   private final List<List<DictionaryWave>> rounds = new ArrayList<>();
   private final List<long[]> roundBytesByWorker = new ArrayList<>();
   private int nextOwnerIndex;
@@ -35,6 +36,8 @@ final class DictionaryPlanner {
   DictionaryPlanner(int workerCount, long workerMemoryBytes) {
     this.workerCount = workerCount;
     budgetBytes = getBudgetBytes(workerMemoryBytes);
+    maxRoundBytes =
+        workerCount == 1 ? Math.min(budgetBytes, MAX_SINGLE_WORKER_ROUND_BYTES) : budgetBytes;
   }
 
   static long getBudgetBytes(long workerMemoryBytes) {
@@ -43,28 +46,41 @@ final class DictionaryPlanner {
 
   void addColumn(int columnIndex, ColumnSummary column) {
     // A table's byte array may be half empty.
-    long tableBytes =
+    long allDistinctBytes =
         1 + 2 * column.entryBytes() + column.entryCount() * ValueTable.ENTRY_OVERHEAD_BYTES;
+    long distinctCount = column.estimateDistinctCount();
+    long tableBytes =
+        1 + 2 * column.estimateDistinctBytes() + distinctCount * ValueTable.ENTRY_OVERHEAD_BYTES;
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
-    long requiredOwnerCount = Math.ceilDiv(tableBytes, Math.min(budgetBytes, MAX_OWNER_BYTES));
+    long requiredOwnerCount =
+        Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);
     int ownerCount = Math.clamp(Math.max(requiredOwnerCount, messageCount), 1, workerCount);
     int waveCount =
         Math.toIntExact(Math.ceilDiv(Math.ceilDiv(tableBytes, ownerCount), budgetBytes));
     long ownerBytes = tableBytes / ownerCount / waveCount;
     long preferredPerOwner =
         Math.clamp(
-            Math.min(ownerBytes / TARGET_PARTITION_BYTES, messageCount / ownerCount / waveCount),
+            Math.min(
+                allDistinctBytes / ownerCount / waveCount / TARGET_PARTITION_BYTES,
+                messageCount / ownerCount / waveCount),
             1,
             Math.max(
                 PREFERRED_MAX_PARTITION_COUNT / ownerCount, PREFERRED_MAX_PARTITIONS_PER_OWNER));
     long partitionsPerOwner =
         Math.max(preferredPerOwner, Math.ceilDiv(ownerBytes, MAX_PARTITION_BYTES));
     int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);
+    long partitionSize = distinctCount / waveCount / partitionCount;
     int roundIndex = -1;
     for (int waveIndex = 0; waveIndex < waveCount; waveIndex++) {
       DictionaryWave wave =
           new DictionaryWave(
-              columnIndex, waveIndex, waveCount, partitionCount, nextOwnerIndex, ownerCount);
+              columnIndex,
+              waveIndex,
+              waveCount,
+              partitionCount,
+              partitionSize,
+              nextOwnerIndex,
+              ownerCount);
       do {
         roundIndex++;
       } while (!tryAddToRound(roundIndex, wave, ownerBytes));
@@ -85,7 +101,7 @@ final class DictionaryPlanner {
     long[] bytesByWorker = roundBytesByWorker.get(roundIndex);
     for (int i = 0; i < wave.ownerCount(); i++) {
       long usedBytes = bytesByWorker[wave.getOwnerIndex(i, workerCount)];
-      if (usedBytes > 0 && usedBytes + ownerBytes > Math.min(budgetBytes, MAX_SHARED_ROUND_BYTES)) {
+      if (usedBytes > 0 && usedBytes + ownerBytes > maxRoundBytes) {
         return false;
       }
     }

@@ -5,12 +5,14 @@ package dev.keymine.engine.encoding;
  * {@code ownerCount} consecutive participants of the run.
  *
  * @param partitionCount in each wave
+ * @param partitionSize the entries of a partition for which memory is planned
  */
 public record DictionaryWave(
     int columnIndex,
     int waveIndex,
     int waveCount,
     int partitionCount,
+    long partitionSize,
     int firstOwnerIndex,
     int ownerCount) {
   /** Returns the partition of a hash, or {@code partitionCount} if it belongs to another wave. */
@@ -36,7 +38,7 @@ public record DictionaryWave(
     return waveIndex == waveCount - 1;
   }
 
-  /** Identifies this wave within a run. */
+  /** Identifies this wave within a run. The keys of a column's waves are consecutive. */
   long getKey() {
     return ((long) columnIndex << 32) | waveIndex;
   }

@@ -100,11 +100,7 @@ final class EncodingRun {
     try {
       participants.open(snapshot.id());
       prepareShards();
-      DictionaryPlanner planner = new DictionaryPlanner(participants.getCount(), minMemoryBytes);
-      for (int columnIndex : encodeDirectColumns()) {
-        planner.addColumn(columnIndex, summaries[columnIndex]);
-      }
-      planner.getRounds().forEach(this::encodeRound);
+      encodeColumns();
       Map<String, Long> receivedBytes = participants.verifyState();
       List<Encoding.Column> columns = describeColumns();
       callShards(shardIndex -> new CommitShard(tag, shardIndex, columns));
@@ -164,8 +160,8 @@ final class EncodingRun {
     return false;
   }
 
-  /** Encodes the columns that need no dictionary, and returns the indexes of the others. */
-  private Set<Integer> encodeDirectColumns() {
+  /** Chooses each column's kind of code, and writes the codes of all shards. */
+  private void encodeColumns() {
     Set<Integer> dictionaryColumns = new TreeSet<>();
     List<OffsetPlan> offsets = new ArrayList<>();
     List<TemplatePlan> candidates = new ArrayList<>();
@@ -193,10 +189,17 @@ final class EncodingRun {
         maxCodes[plan.columnIndex()] = templateMaxCodes.get(i);
       }
     }
+    DictionaryPlanner planner = new DictionaryPlanner(participants.getCount(), minMemoryBytes);
+    dictionaryColumns.forEach(
+        columnIndex -> planner.addColumn(columnIndex, summaries[columnIndex]));
+    // The direct columns need only CPU and disk, which the dictionaries leave idle in part.
+    List<Runnable> steps = new ArrayList<>();
+    steps.add(() -> planner.getRounds().forEach(this::encodeRound));
     if (!offsets.isEmpty() || !templates.isEmpty()) {
-      callShards(shardIndex -> new EncodeDirectColumns(tag, shardIndex, offsets, templates));
+      steps.add(() ->
+          callShards(shardIndex -> new EncodeDirectColumns(tag, shardIndex, offsets, templates)));
     }
-    return dictionaryColumns;
+    ConcurrentCalls.runForEach(steps, steps.size(), Runnable::run);
   }
 
   private List<Long> mergeTemplates(List<TemplatePlan> plans) {
@@ -220,13 +223,13 @@ final class EncodingRun {
             .add(wave);
       }
     }
-    Futures.mapConcurrently(
+    ConcurrentCalls.runForEach(
         List.copyOf(wavesByOwner.entrySet()),
         EncodingInventory.CALL_CONCURRENCY,
         entry -> closeDictionaries(entry.getKey(), entry.getValue()));
   }
 
-  private Acknowledgement closeDictionaries(int ownerIndex, List<DictionaryWave> waves) {
+  private void closeDictionaries(int ownerIndex, List<DictionaryWave> waves) {
     long[] ownerMaxCodes =
         participants.call(ownerIndex, new CloseDictionaries(tag, waves)).unpack();
     synchronized (maxCodes) {
@@ -235,7 +238,6 @@ final class EncodingRun {
         maxCodes[columnIndex] = Math.max(maxCodes[columnIndex], ownerMaxCodes[i]);
       }
     }
-    return Acknowledgement.INSTANCE;
   }
 
   private List<Encoding.Column> describeColumns() {

@@ -30,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What one worker holds for one encoding run: shard encoders, templates and dictionary partitions.
@@ -122,7 +123,7 @@ final class RunState implements JobRegistry.Resource {
    */
   void runWithSegmentMemory(long bytes, Runnable task) {
     long reservedBytes = Math.min(bytes, maxSegmentBytes);
-    Permits.callWith(
+    ConcurrentCalls.callWithPermits(
         segmentPermits,
         (int) (reservedBytes / PERMIT_BYTES),
         () -> {
@@ -154,7 +155,7 @@ final class RunState implements JobRegistry.Resource {
         context.config().persistCache()
             ? blockCache.createPersistentStore()
             : blockCache.createScratchStore();
-    return new ShardEncoder(this, staged, output, blockCache.createScratchStore());
+    return new ShardEncoder(this, staged, output, blockCache);
   }
 
   /**
@@ -193,7 +194,7 @@ final class RunState implements JobRegistry.Resource {
           request.templates().getSizeBytes() + (long) Long.BYTES * request.bounds().length);
     }
     TemplateTable table = getTemplates(request.columnIndex());
-    return compute.call(() ->
+    return computeWithMemory(() ->
         PackedLongs.pack(table.add(ValueBuffer.unpack(request.templates()), request.bounds())));
   }
 
@@ -207,13 +208,14 @@ final class RunState implements JobRegistry.Resource {
   PackedLongs addValues(AddValues request) {
     receivedBytes.addAndGet(request.values().values().getSizeBytes());
     DictionaryPartitions partitions = getPartitions(request.wave());
+    return computeWithMemory(() ->
+        PackedLongs.pack(
+            partitions.addValues(request.partitionIndex(), request.values().decompress())));
+  }
+
+  private PackedLongs computeWithMemory(Supplier<PackedLongs> task) {
     AtomicReference<PackedLongs> reply = new AtomicReference<>();
-    MemoryAccount.retryWhileExhausted(() ->
-        reply.set(
-            compute.call(() ->
-                PackedLongs.pack(
-                    partitions.addValues(
-                        request.partitionIndex(), request.values().decompress())))));
+    MemoryAccount.retryWhileExhausted(() -> reply.set(compute.call(task)));
     return Objects.requireNonNull(reply.get());
   }
 

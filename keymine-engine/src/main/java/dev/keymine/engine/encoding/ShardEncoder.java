@@ -2,18 +2,19 @@ package dev.keymine.engine.encoding;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.OffsetPlan;
 import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
 import dev.keymine.engine.encoding.StagedColumn.CodeMapping;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Turns one staged shard into the codes of one encoding, column by column. */
 final class ShardEncoder {
@@ -25,8 +26,10 @@ final class ShardEncoder {
   private final List<StagedShard.Chunk> chunks;
   private final BlockStore output;
 
-  /** Holds the codes of a column between its waves. */
-  private final BlockStore partialOutput;
+  private final BlockCache blockCache;
+
+  /** By wave key: the codes of a column until its next wave has ended. Guarded by this. */
+  private final Map<Long, BlockStore> partialOutputs = new HashMap<>();
 
   /** By chunk, then column. Each column is written by one request at a time. */
   private final BlockStore.Block[] blocks;
@@ -38,11 +41,11 @@ final class ShardEncoder {
   // Guarded by this.
   private boolean committed;
 
-  ShardEncoder(RunState run, StagedShard staged, BlockStore output, BlockStore partialOutput) {
+  ShardEncoder(RunState run, StagedShard staged, BlockStore output, BlockCache blockCache) {
     this.run = run;
     this.staged = staged;
     this.output = output;
-    this.partialOutput = partialOutput;
+    this.blockCache = blockCache;
     chunks = staged.chunks();
     blocks = new BlockStore.Block[Math.multiplyExact(chunks.size(), staged.columns().size())];
   }
@@ -53,8 +56,9 @@ final class ShardEncoder {
   }
 
   void registerTemplates(List<TemplatePlan> plans) {
-    runForColumns(
+    ConcurrentCalls.runForEach(
         plans,
+        COLUMN_CONCURRENCY,
         plan ->
             registrations.put(
                 plan.columnIndex(),
@@ -68,8 +72,9 @@ final class ShardEncoder {
       mappings.put(
           plan.columnIndex(), new CodeMapping(NO_CODES, new long[] {0, 1 - plan.minimum()}));
     }
-    runForColumns(
+    ConcurrentCalls.runForEach(
         templates,
+        COLUMN_CONCURRENCY,
         plan ->
             mappings.put(
                 plan.columnIndex(),
@@ -80,8 +85,9 @@ final class ShardEncoder {
 
   void encodeDictionaryColumns(List<DictionaryWave> waves) {
     Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
-    runForColumns(
+    ConcurrentCalls.runForEach(
         waves,
+        COLUMN_CONCURRENCY,
         wave -> {
           StagedColumn column = staged.columns().get(wave.columnIndex());
           if (column.getSummary().form() != ColumnSummary.Form.VALUES) {
@@ -121,44 +127,54 @@ final class ShardEncoder {
   }
 
   synchronized void release() {
-    partialOutput.delete();
+    partialOutputs.values().forEach(BlockStore::delete);
     if (!committed) {
       output.delete();
     }
   }
 
-  private static <T> void runForColumns(List<T> plans, Consumer<T> action) {
-    Futures.mapConcurrently(
-        plans,
-        COLUMN_CONCURRENCY,
-        plan -> {
-          action.accept(plan);
-          return plan;
-        });
+  /** Runs {@code action} on virtual threads, so that a slow disk never blocks a compute thread. */
+  private void runForChunks(int from, int to, Consumer<Integer> action) {
+    ConcurrentCalls.runForEach(
+        IntStream.range(from, to).boxed().toList(), run.getCompute().getThreadCount() + 1, action);
   }
 
   private void writeMappedColumns(Map<Integer, CodeMapping> mappings) {
-    if (!mappings.isEmpty()) {
-      run.getCompute().runAll(chunks.size(), chunkIndex -> writeMappedChunk(chunkIndex, mappings));
-      finishedColumns.addAll(mappings.keySet());
+    // Groups of columns bound the codes that wait for the disk.
+    List<Integer> columnIndexes = List.copyOf(mappings.keySet());
+    for (int from = 0; from < columnIndexes.size(); from += COLUMN_CONCURRENCY) {
+      List<Integer> group =
+          columnIndexes.subList(from, Math.min(columnIndexes.size(), from + COLUMN_CONCURRENCY));
+      runForChunks(
+          0,
+          chunks.size(),
+          chunkIndex -> {
+            byte[][] packed =
+                run.getCompute().call(() -> mapChunk(chunks.get(chunkIndex), group, mappings));
+            for (int i = 0; i < packed.length; i++) {
+              blocks[getBlockIndex(chunkIndex, group.get(i))] = output.append(packed[i]);
+            }
+          });
     }
+    finishedColumns.addAll(columnIndexes);
   }
 
-  private void writeMappedChunk(int chunkIndex, Map<Integer, CodeMapping> mappings) {
-    StagedShard.Chunk chunk = chunks.get(chunkIndex);
+  private byte[][] mapChunk(
+      StagedShard.Chunk chunk, List<Integer> columnIndexes, Map<Integer, CodeMapping> mappings) {
     long[] codes = new long[chunk.rowCount()];
     long[] scratch = new long[Math.min(codes.length, ShardStager.MAX_BLOCK_ROW_COUNT)];
-    for (Map.Entry<Integer, CodeMapping> entry : mappings.entrySet()) {
-      int columnIndex = entry.getKey();
+    byte[][] packed = new byte[columnIndexes.size()][];
+    for (int i = 0; i < packed.length; i++) {
+      CodeMapping mapping = Objects.requireNonNull(mappings.get(columnIndexes.get(i)));
       int offset = 0;
       for (StagedRows rows : chunk.rowRuns()) {
-        StagedBlock block = rows.readColumn(columnIndex, staged.store());
-        StagedColumn.writeCodes(block, entry.getValue(), codes, offset, scratch);
-        offset += block.rowCount();
+        StagedColumn.writeCodes(
+            rows.readColumn(columnIndexes.get(i), staged.store()), mapping, codes, offset, scratch);
+        offset += rows.rowCount();
       }
-      blocks[getBlockIndex(chunkIndex, columnIndex)] =
-          output.append(BitPacking.pack(codes, codes.length));
+      packed[i] = BitPacking.pack(codes, codes.length);
     }
+    return packed;
   }
 
   /** Resolves the distinct values of a column that is wholly in form {@code VALUES}. */
@@ -187,6 +203,9 @@ final class ShardEncoder {
       run.runWithSegmentMemory(bytes, () -> resolveSegment(wave, segmentStart, segmentEnd));
       from = to;
     }
+    if (wave.waveIndex() > 0) {
+      deletePartialOutput(wave.getKey() - 1);
+    }
     if (wave.isLast()) {
       finishedColumns.add(wave.columnIndex());
     }
@@ -208,7 +227,15 @@ final class ShardEncoder {
     PartitionedValues[] inputs = new PartitionedValues[to - from];
     compute.runAll(inputs.length, i -> inputs[i] = partitionChunk(chunks.get(from + i), wave));
     DictionaryClient.resolve(run, wave, List.of(inputs));
-    compute.runAll(inputs.length, i -> writeResolvedChunk(from + i, wave, inputs[i]));
+    BlockStore target = wave.isLast() ? output : getPartialOutput(wave.getKey());
+    runForChunks(
+        from,
+        to,
+        chunkIndex -> {
+          byte[] packed =
+              compute.call(() -> packResolvedChunk(chunkIndex, wave, inputs[chunkIndex - from]));
+          blocks[getBlockIndex(chunkIndex, wave.columnIndex())] = target.append(packed);
+        });
   }
 
   private PartitionedValues partitionChunk(StagedShard.Chunk chunk, DictionaryWave wave) {
@@ -223,15 +250,26 @@ final class ShardEncoder {
     return new PartitionedValues(values, wave, run.getHasher());
   }
 
-  private void writeResolvedChunk(int chunkIndex, DictionaryWave wave, PartitionedValues resolved) {
+  private byte[] packResolvedChunk(
+      int chunkIndex, DictionaryWave wave, PartitionedValues resolved) {
     int blockIndex = getBlockIndex(chunkIndex, wave.columnIndex());
     long[] codes = new long[chunks.get(chunkIndex).rowCount()];
     if (wave.waveIndex() > 0) {
-      BitPacking.unpack(partialOutput.read(blocks[blockIndex]), codes.length, codes, 0);
+      BitPacking.unpack(
+          getPartialOutput(wave.getKey() - 1).read(blocks[blockIndex]), codes.length, codes, 0);
     }
     resolved.writeCodes(codes);
-    blocks[blockIndex] =
-        (wave.isLast() ? output : partialOutput).append(BitPacking.pack(codes, codes.length));
+    return BitPacking.pack(codes, codes.length);
+  }
+
+  private synchronized BlockStore getPartialOutput(long waveKey) {
+    run.checkOpen();
+    return partialOutputs.computeIfAbsent(waveKey, _ -> blockCache.createScratchStore());
+  }
+
+  private synchronized void deletePartialOutput(long waveKey) {
+    getPartialOutput(waveKey).delete();
+    partialOutputs.remove(waveKey);
   }
 
   private int getBlockIndex(int chunkIndex, int columnIndex) {

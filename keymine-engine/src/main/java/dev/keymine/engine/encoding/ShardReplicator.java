@@ -57,7 +57,8 @@ final class ShardReplicator implements AutoCloseable {
   private void runCopy(String name, CopyShard request) {
     BlockStore store = blockCache.createPersistentStore();
     try {
-      shards.commit(Permits.callWith(copyPermits, 1, () -> download(request, store)), store);
+      shards.commit(
+          ConcurrentCalls.callWithPermits(copyPermits, 1, () -> download(request, store)), store);
       staging.discard(request.checksum());
     } catch (RuntimeException e) {
       store.delete();

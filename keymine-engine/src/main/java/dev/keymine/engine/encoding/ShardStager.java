@@ -1,7 +1,6 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.Futures;
 import dev.keymine.storage.ColumnValues;
 import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.ShardReader;
@@ -58,15 +57,16 @@ final class ShardStager {
   /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
   StagedShard stage(ShardReader reader, Compute compute, Semaphore splitPermits) {
     List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
-    Futures.mapConcurrently(
+    ConcurrentCalls.runForEach(
         lanes,
         lanes.size(),
-        lane -> {
+        _ -> {
           boolean hasSplit = true;
           while (hasSplit) {
-            hasSplit = Permits.callWith(splitPermits, 1, () -> stageNextSplit(reader, compute));
+            hasSplit =
+                ConcurrentCalls.callWithPermits(
+                    splitPermits, 1, () -> stageNextSplit(reader, compute));
           }
-          return lane;
         });
     List<StagedRows> rowRuns = new ArrayList<>();
     rowRunsBySplit.values().forEach(rowRuns::addAll);

@@ -21,6 +21,8 @@ final class StagedColumn {
 
   private static final byte[] NO_BODY = {};
 
+  private final ValueHasher hasher;
+  private final long unsketchedBytes;
   private final StagingTable values;
   private final StagingTable templates;
   private volatile Form textForm = Form.VALUES;
@@ -36,6 +38,9 @@ final class StagedColumn {
       long maxTableBytes,
       BooleanSupplier budgetExhausted) {
 
+    this.hasher = hasher;
+    // A small column needs no estimate, and a truncated hash would give one that is far too low.
+    unsketchedBytes = hasher.mask() == -1 ? maxTableBytes : Long.MAX_VALUE;
     LongConsumer reserve = memory::reserve;
     values =
         new StagingTable(
@@ -71,7 +76,8 @@ final class StagedColumn {
         entryBytes,
         entryBytes,
         summary.minimum(),
-        summary.maximum());
+        summary.maximum(),
+        DistinctSketch.EMPTY);
   }
 
   StagedBlock stage(ColumnValues column, int count, StagingBuffers buffers) {
@@ -101,7 +107,11 @@ final class StagedColumn {
       form = advanceTo(Form.RAW);
     }
     int valueBytes = lengthSum + nullCount;
-    addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE);
+    DistinctSketch sketch =
+        form == Form.RAW && getSummary().valueBytes() > unsketchedBytes
+            ? DistinctSketch.create(text, count, nullCount, hasher)
+            : DistinctSketch.EMPTY;
+    addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE, sketch);
     if (form == Form.RAW) {
       byte[] data = concatenate(text, count, valueBytes);
       byte[] packedLengths = BitPacking.pack(lengths, count, buffers.scratch);
@@ -137,7 +147,8 @@ final class StagedColumn {
       }
     }
     int valueBytes = (count - nullCount) * Long.BYTES;
-    addToSummary(Form.NUMBERS, count, nullCount, valueBytes, minimum, maximum);
+    addToSummary(
+        Form.NUMBERS, count, nullCount, valueBytes, minimum, maximum, DistinctSketch.EMPTY);
     return packIndexes(Form.NUMBERS, count, valueBytes, buffers);
   }
 
@@ -231,7 +242,13 @@ final class StagedColumn {
   }
 
   private synchronized void addToSummary(
-      Form form, int count, int nullCount, int valueBytes, long minimum, long maximum) {
+      Form form,
+      int count,
+      int nullCount,
+      int valueBytes,
+      long minimum,
+      long maximum,
+      DistinctSketch sketch) {
     long shardBytes = summary.valueBytes() + valueBytes;
     summary =
         summary.merge(
@@ -239,11 +256,12 @@ final class StagedColumn {
                 form,
                 nullCount,
                 valueBytes,
-                count - nullCount,
+                (long) count - nullCount,
                 valueBytes,
                 shardBytes,
                 minimum,
-                maximum));
+                maximum,
+                sketch));
   }
 
   /** Appends the values of {@code block} to {@code target}; fixed-width ones as 8 bytes. */

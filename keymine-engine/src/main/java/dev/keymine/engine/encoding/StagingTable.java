@@ -1,5 +1,7 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ColumnValues;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
@@ -70,6 +72,13 @@ final class StagingTable {
         shortValues.update(table.getEntries());
       }
       return !full;
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
+        throw e;
+      }
+      // The column continues in a form that needs no table.
+      full = true;
+      return false;
     } finally {
       lock.writeLock().unlock();
     }

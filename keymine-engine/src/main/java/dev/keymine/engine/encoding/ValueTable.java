@@ -56,11 +56,10 @@ final class ValueTable {
    * Makes room in an empty table for the first values. Their number of distinct values is unknown,
    * so the room is limited to what the CPU cache holds.
    */
-  void presize(int valueCount, long valueBytes) {
-    int count = Math.min(valueCount, MAX_PRESIZED_COUNT);
+  void presize(long valueCount, long bytesPerValue) {
+    int count = (int) Math.min(valueCount, MAX_PRESIZED_COUNT);
     if (getSize() == 1 && 2 * count > slots.length) {
-      entries.ensureCapacity(
-          count, (int) Math.min(valueBytes * count / valueCount, MAX_PRESIZED_BYTES));
+      entries.ensureCapacity(count, (int) Math.min(bytesPerValue * count, MAX_PRESIZED_BYTES));
       resize(Integer.highestOneBit(count) * 4);
     }
   }

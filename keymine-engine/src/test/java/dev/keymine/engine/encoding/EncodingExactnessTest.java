@@ -57,7 +57,7 @@ class EncodingExactnessTest {
   void usesWavesAndSpillsForATableLargerThanMemory() throws IOException {
     int memoryBytes = 600_000;
     try (TestCluster cluster =
-        new TestCluster(directory, 3, new Settings(memoryBytes, 1L << 30, false, 64))) {
+        new TestCluster(directory, 3, new Settings(memoryBytes, 8 << 20, false, 64))) {
       AtomicInteger maxWaveCount = new AtomicInteger();
       cluster.setInterceptor((_, request) -> {
         if (request instanceof AddValues add) {
@@ -69,6 +69,19 @@ class EncodingExactnessTest {
       assertThat(snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum())
           .isGreaterThan(5L * 3 * memoryBytes);
       assertThat(maxWaveCount.get()).isGreaterThan(4);
+    }
+  }
+
+  @Test
+  void budgetsForDistinctValuesThatAreFarLongerThanTheAverage() throws IOException {
+    List<ColumnGenerator> columns =
+        List.of((random, _) ->
+            random.nextInt(50) > 0 ? "none" : TestTable.createWord(random.nextInt()).repeat(80));
+    try (TestCluster cluster =
+        new TestCluster(directory, 1, new Settings(2 << 20, 1L << 30, false, 64))) {
+      Encoding encoding =
+          encodeAndVerify(cluster, "comments", TestTable.generate(8, columns, 100_000));
+      assertThat(encoding.columns().getFirst().valueBytes()).isGreaterThan(4 << 20);
     }
   }
 

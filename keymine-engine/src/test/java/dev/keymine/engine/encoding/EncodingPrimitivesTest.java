@@ -70,7 +70,8 @@ class EncodingPrimitivesTest {
             30 * shardRowCount,
             30 * shardRowCount,
             0,
-            0);
+            0,
+            DistinctSketch.EMPTY);
     ColumnSummary table =
         Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
@@ -94,9 +95,28 @@ class EncodingPrimitivesTest {
   }
 
   @Test
+  void boundsTheDistinctCountFromAbove() {
+    for (int distinctCount : new int[] {1, 700, 5_000, 60_000}) {
+      DistinctSketch sketch = DistinctSketch.EMPTY;
+      for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
+        ValueBuffer values = new ValueBuffer(0, 0);
+        for (long i = 0; i < 60_000; i++) {
+          int position = values.allocate(Long.BYTES);
+          Words.set(values.getData(), position, i % distinctCount);
+        }
+        sketch =
+            sketch.merge(
+                DistinctSketch.create(values.getValues(), 60_000, 0, ValueHasher.withBits(64)));
+      }
+      assertThat(sketch.estimateUpperBound())
+          .isBetween((long) distinctCount, 300 + distinctCount * 16L / 10);
+    }
+  }
+
+  @Test
   void assignsEveryHashToExactlyOneWave() {
     List<DictionaryWave> waves =
-        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 0, 200)).toList();
+        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 1, 0, 200)).toList();
     LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), new SplittableRandom(3).longs(10_000))
         .forEach(hash ->
             assertThat(waves.stream().filter(wave -> wave.getPartitionIndex(hash) < 1600).count())

@@ -21,6 +21,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
 import dev.keymine.engine.encoding.TestCluster.Settings;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.worker.MemoryPool;
 import dev.keymine.storage.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -248,6 +249,17 @@ class EncodingRecoveryTest {
       cluster.createSnapshot("unused", TABLE, 1);
       cluster.getWorker("w0").context().memory().reserve(64 << 20);
       cluster.assertExact(encoding, TABLE);
+    }
+  }
+
+  @Test
+  void scansAShardWhileOtherJobsHoldAllMemory() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, Settings.DEFAULT)) {
+      MemoryPool memory = cluster.getWorker("w0").context().memory();
+      memory.reserve(memory.getCapacityBytes());
+      Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
+      memory.release(memory.getCapacityBytes());
+      cluster.assertExact(cluster.encode(snapshot), TABLE);
     }
   }
 

@@ -1,0 +1,68 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.storage.ColumnValues;
+
+/**
+ * A HyperLogLog sketch of some of a column's values. It only sizes dictionaries, and never decides
+ * a result.
+ *
+ * @param valueCount the values added, repeated ones included
+ * @param registers empty if {@code valueCount} is 0
+ */
+public record DistinctSketch(long valueCount, long valueBytes, int maxLength, byte[] registers) {
+  static final DistinctSketch EMPTY = new DistinctSketch(0, 0, 0, new byte[0]);
+
+  private static final int INDEX_BITS = 8;
+  private static final int REGISTER_COUNT = 1 << INDEX_BITS;
+  private static final double BIAS_CORRECTION = 0.7213 / (1 + 1.079 / REGISTER_COUNT);
+
+  /** Over four standard errors. */
+  private static final double SAFETY_FACTOR = 1.3;
+
+  static DistinctSketch create(
+      ColumnValues.Bytes values, int count, int nullCount, ValueHasher hasher) {
+    byte[] registers = new byte[REGISTER_COUNT];
+    long lengthSum = 0;
+    int maxLength = 0;
+    for (int i = 0; i < count; i++) {
+      int length = values.lengths()[i];
+      lengthSum += length;
+      maxLength = Math.max(maxLength, length);
+      long hash =
+          hasher.hash(values.data(), Words.getReadableStart(values.starts()[i], length), length);
+      int index = (int) (hash >>> -INDEX_BITS);
+      registers[index] =
+          (byte) Math.max(registers[index], Long.numberOfLeadingZeros(hash << INDEX_BITS) + 1);
+    }
+    return new DistinctSketch(count - nullCount, lengthSum + nullCount, maxLength, registers);
+  }
+
+  DistinctSketch merge(DistinctSketch other) {
+    if (valueCount == 0 || other.valueCount == 0) {
+      return valueCount == 0 ? other : this;
+    }
+    byte[] merged = new byte[REGISTER_COUNT];
+    for (int i = 0; i < REGISTER_COUNT; i++) {
+      merged[i] = (byte) Math.max(registers[i], other.registers[i]);
+    }
+    return new DistinctSketch(
+        valueCount + other.valueCount,
+        valueBytes + other.valueBytes,
+        Math.max(maxLength, other.maxLength),
+        merged);
+  }
+
+  /** Returns an estimate that is very unlikely to be below the number of distinct values. */
+  long estimateUpperBound() {
+    if (valueCount == 0) {
+      return 0;
+    }
+    double sum = 0;
+    for (byte register : registers) {
+      sum += Math.scalb(1.0, -register);
+    }
+    return Math.min(
+        valueCount,
+        (long) (SAFETY_FACTOR * BIAS_CORRECTION * REGISTER_COUNT * REGISTER_COUNT / sum));
+  }
+}
