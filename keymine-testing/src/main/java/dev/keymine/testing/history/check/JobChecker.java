@@ -1,0 +1,176 @@
+package dev.keymine.testing.history.check;
+
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.Operation;
+import dev.keymine.testing.history.table.SnapshotName;
+import dev.keymine.testing.history.table.TableCatalog;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks the events of one job. {@code faults} is empty if another program injected them. */
+record JobChecker(
+    TableCatalog catalog, List<Event> faults, long auditStartMicros, Violations violations) {
+  private static final List<String> FINAL_FIELDS =
+      List.of(
+          "state", "reason", "levels_checked", "key_count", "dependency_count", "result_checksum");
+
+  /** The service stores submit times in milliseconds. */
+  private static final long CLOCK_RESOLUTION_MICROS = 2000;
+
+  void checkJob(JobHistory job) {
+    List<Event> statuses = job.listStatuses();
+    List<Event> results =
+        job.streamRequests(Operation.GET_RESULT)
+            .filter(event -> event.status() == Event.OK)
+            .toList();
+    List<Event> absences =
+        job.requests().stream().filter(event -> event.status() == Event.NOT_FOUND).toList();
+    new Lifetime(
+            Stream.concat(statuses.stream(), results.stream()).toList(),
+            absences,
+            job.streamRequests(Operation.DELETE_JOB).toList())
+        .checkOrder(violations);
+    checkSubmits(job);
+    for (Event status : statuses) {
+      violations.requireEqual(
+          job.getSnapshot().toString(),
+          status.response().getString("snapshot"),
+          Promise.WHOLE_SNAPSHOT,
+          status,
+          "snapshot");
+      violations.require(
+          !status.showsState("held") || !status.response().getList("unreachable_shards").isEmpty(),
+          Promise.NO_SUBSET,
+          status,
+          "held, but names no shard");
+      violations.require(
+          status.operation() != Operation.CANCEL_JOB || status.showsFinalState(),
+          Promise.TRUE_STATUS,
+          status,
+          "not final after a cancel");
+    }
+    job.findFinalStatus().ifPresent(status -> checkFinalStatus(job, status, results));
+    if (auditStartMicros < Long.MAX_VALUE && absences.isEmpty()) {
+      Event last = statuses.getLast();
+      violations.require(
+          last.startMicros() >= auditStartMicros
+              && last.showsFinalState()
+              && (!last.showsResult()
+                  || results.stream().anyMatch(result -> result.startMicros() >= auditStartMicros)),
+          Promise.RECOVERY,
+          last,
+          "the audit did not get a final state and its result");
+    }
+  }
+
+  private void checkSubmits(JobHistory job) {
+    for (Event submit : job.submits()) {
+      if (submit.isRetryable()) {
+        continue;
+      }
+      if (submit.request().equals(job.submits().getFirst().request())) {
+        violations.requireEqual(
+            job.id(), submit.response().findString("id"), Promise.IDEMPOTENT, submit, "id");
+      } else {
+        violations.require(
+            submit.status() == Event.CONFLICT,
+            Promise.IDEMPOTENT,
+            submit,
+            "the request id had other options");
+      }
+    }
+  }
+
+  private void checkFinalStatus(JobHistory job, Event first, List<Event> results) {
+    for (Event status : job.listStatuses()) {
+      if (status.showsFinalState() || status.startMicros() > first.endMicros()) {
+        violations.requireEqual(
+            listFinalFields(first),
+            listFinalFields(status),
+            Promise.FINAL_STATE,
+            status,
+            FINAL_FIELDS.toString());
+      }
+    }
+    checkReason(job, first);
+    if (!first.showsResult()) {
+      return;
+    }
+    ResultChecker checker =
+        new ResultChecker(
+            catalog.getTable(job.getSnapshot().tableIndex()), job.getOptions(), violations);
+    checker.checkStatus(first);
+    checkShardsWereReachable(job, first);
+    if (!results.isEmpty()) {
+      checker.checkResult(first, results.getFirst());
+    }
+    for (Event result : results) {
+      violations.require(
+          result
+              .response()
+              .getString("text")
+              .equals(results.getFirst().response().getString("text")),
+          Promise.FINAL_STATE,
+          result,
+          "differs from the result that was read first");
+    }
+  }
+
+  private static List<String> listFinalFields(Event status) {
+    return FINAL_FIELDS.stream()
+        .map(field -> String.valueOf(status.response().get(field)))
+        .toList();
+  }
+
+  /** The tables fit in memory and on disk, so no resource limit is a true reason. */
+  private void checkReason(JobHistory job, Event status) {
+    String outcome =
+        status.response().getString("state")
+            + " "
+            + Objects.toString(status.response().findString("reason"), "");
+    boolean justified =
+        switch (outcome.strip()) {
+          case "complete", "failed driver_lost" -> true;
+          case "partial max_lhs" -> job.getOptions().hasValue("max_lhs");
+          case "partial timeout" ->
+              job.getOptions().hasValue("timeout_millis")
+                  && status.endMicros() - job.getSubmitStartMicros() + CLOCK_RESOLUTION_MICROS
+                      >= job.getOptions().getLong("timeout_millis") * 1000;
+          default ->
+              status.showsState("cancelled")
+                  && Lifetime.findFirstPossibleEffect(job.streamRequests(Operation.CANCEL_JOB))
+                      <= status.endMicros();
+        };
+    violations.require(
+        justified,
+        Promise.TRUE_STATUS,
+        status,
+        "no cause for '" + outcome + "': " + status.response().findString("message"));
+  }
+
+  /** No level can be checked while the only copy of a shard is on a worker that does not run. */
+  private void checkShardsWereReachable(JobHistory job, Event status) {
+    SnapshotName snapshot = job.getSnapshot();
+    if (!status.showsState("complete") || status.response().hasValue("reused_job")) {
+      return;
+    }
+    Set<String> stoppedNodes =
+        faults.stream()
+            .filter(fault ->
+                fault.startMicros() < job.getSubmitStartMicros()
+                    && fault.endMicros() > status.endMicros())
+            .flatMap(fault -> fault.request().getStrings("stopped_nodes").stream())
+            .collect(Collectors.toSet());
+    for (int index = 0; index < catalog.getTable(snapshot.tableIndex()).getShardCount(); index++) {
+      violations.require(
+          catalog.listLocations(snapshot.tableIndex(), index, snapshot.replicated()).stream()
+              .anyMatch(location -> !stoppedNodes.contains(location.workerId())),
+          Promise.NO_SUBSET,
+          status,
+          "complete, although no worker with shard " + index + " ran at any time of the job");
+    }
+  }
+}

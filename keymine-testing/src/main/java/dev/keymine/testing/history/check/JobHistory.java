@@ -1,0 +1,46 @@
+package dev.keymine.testing.history.check;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.Operation;
+import dev.keymine.testing.history.table.SnapshotName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The events of one acknowledged job, in the order in which they ended.
+ *
+ * @param submits every attempt with the job's request id
+ * @param requests every attempt that names the job's id
+ */
+record JobHistory(String id, List<Event> submits, List<Event> requests) {
+  SnapshotName getSnapshot() {
+    return SnapshotName.parse(submits.getFirst().request().getString("snapshot"));
+  }
+
+  JsonObject getOptions() {
+    return submits.getFirst().request().getObject("options");
+  }
+
+  long getSubmitStartMicros() {
+    return submits.getFirst().startMicros();
+  }
+
+  Stream<Event> streamRequests(Operation operation) {
+    return requests.stream().filter(event -> event.operation() == operation);
+  }
+
+  /** Returns the responses that carry the job's status. */
+  List<Event> listStatuses() {
+    return Stream.concat(submits.stream(), requests.stream())
+        .filter(event -> id.equals(event.response().findString("id")))
+        .sorted(Comparator.comparingLong(Event::endMicros))
+        .toList();
+  }
+
+  Optional<Event> findFinalStatus() {
+    return listStatuses().stream().filter(Event::showsFinalState).findFirst();
+  }
+}

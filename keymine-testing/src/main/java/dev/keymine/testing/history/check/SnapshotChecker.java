@@ -1,0 +1,86 @@
+package dev.keymine.testing.history.check;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.Operation;
+import dev.keymine.testing.history.table.SeededTable;
+import dev.keymine.testing.history.table.SnapshotName;
+import dev.keymine.testing.history.table.TableCatalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Checks the events of one snapshot name. */
+record SnapshotChecker(TableCatalog catalog, Violations violations) {
+  /** {@code events} also has the submits that did not find the snapshot. */
+  void checkSnapshot(SnapshotName name, List<Event> events) {
+    List<Event> responses = events.stream().filter(event -> event.status() == Event.OK).toList();
+    if (responses.isEmpty()) {
+      return;
+    }
+    String id = responses.getFirst().response().getString("id");
+    List<Event> deletes =
+        events.stream().filter(event -> event.operation() == Operation.DELETE_SNAPSHOT).toList();
+    // A request id is forgotten with its snapshot, so a delayed attempt may create another one.
+    long recreatableMicros =
+        events.stream()
+                .anyMatch(event ->
+                    event.operation() == Operation.CREATE_SNAPSHOT && event.isIndeterminate())
+            ? Lifetime.findFirstPossibleEffect(deletes.stream())
+            : Long.MAX_VALUE;
+    List<Event> presences = new ArrayList<>();
+    for (Event event : responses) {
+      checkManifest(name, event);
+      if (event.response().getString("id").equals(id)) {
+        presences.add(event);
+      } else {
+        violations.require(
+            event.endMicros() >= recreatableMicros,
+            Promise.IDEMPOTENT,
+            event,
+            "the snapshot had id " + id);
+      }
+    }
+    new Lifetime(
+            presences,
+            events.stream().filter(event -> event.status() == Event.NOT_FOUND).toList(),
+            deletes)
+        .checkOrder(violations);
+  }
+
+  private void checkManifest(SnapshotName name, Event event) {
+    SeededTable table = catalog.getTable(name.tableIndex());
+    violations.requireEqual(
+        table.getRowCount(),
+        event.response().getLong("row_count"),
+        Promise.WHOLE_SNAPSHOT,
+        event,
+        "row_count");
+    violations.requireEqual(
+        (long) table.getShardCount(),
+        event.response().getLong("shard_count"),
+        Promise.WHOLE_SNAPSHOT,
+        event,
+        "shard_count");
+    violations.requireEqual(
+        IntStream.range(0, table.getShardCount())
+            .mapToObj(index ->
+                Set.copyOf(catalog.listLocations(name.tableIndex(), index, name.replicated())))
+            .collect(Collectors.toSet()),
+        event.response().getObjects("shards").stream()
+            .map(SnapshotChecker::parseLocations)
+            .collect(Collectors.toSet()),
+        Promise.WHOLE_SNAPSHOT,
+        event,
+        "shards");
+  }
+
+  private static Set<TableCatalog.Location> parseLocations(JsonObject shard) {
+    return shard.getObjects("locations").stream()
+        .map(location ->
+            new TableCatalog.Location(location.getString("worker"), location.getString("path")))
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,19 @@
+package dev.keymine.testing.history.client;
+
+import dev.keymine.testing.history.table.SnapshotName;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The snapshots and jobs that any client has had acknowledged. Thread-safe. */
+final class KnownObjects {
+  final List<SnapshotName> allSnapshots = new CopyOnWriteArrayList<>();
+  final List<SnapshotName> liveSnapshots = new CopyOnWriteArrayList<>();
+  final List<String> jobIds = new CopyOnWriteArrayList<>();
+
+  /** Selects among the last {@code count} elements of a list that is never empty. */
+  static <T> T selectRecent(List<T> list, int count, Random random) {
+    List<T> copy = List.copyOf(list);
+    return copy.get(copy.size() - 1 - random.nextInt(Math.min(count, copy.size())));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.keymine.testing.history.client;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.HistoryFile;
+import dev.keymine.testing.history.record.Operation;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * One client of the public API, which records every attempt. It stays with a coordinator until that
+ * one refuses or fails, so it keeps reading from a deposed leader that still answers.
+ */
+final class RecordingClient {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Set<String> UNRECORDED_FIELDS =
+      Set.of("progress", "options", "stats", "columns");
+
+  private final String name;
+  private final ApiEndpoints endpoints;
+  private final HistoryFile history;
+  private int coordinatorIndex;
+
+  RecordingClient(String name, ApiEndpoints endpoints, HistoryFile history) {
+    this.name = name;
+    this.endpoints = endpoints;
+    this.history = history;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  void selectCoordinator(Random random) {
+    coordinatorIndex = random.nextInt(endpoints.getUrls().size());
+  }
+
+  Event execute(Operation operation, String subject) throws InterruptedException {
+    return execute(operation, subject, new JsonObject());
+  }
+
+  /** Repeats the request until the answer is definite, or the thread is interrupted. */
+  Event execute(Operation operation, String subject, JsonObject request)
+      throws InterruptedException {
+    while (true) {
+      Event event = sendAttempt(operation, subject, request);
+      if (!event.isRetryable()) {
+        return event;
+      }
+      int leaderIndex =
+          event.status() == Event.NOT_LEADER
+              ? endpoints
+                  .getUrls()
+                  .indexOf(
+                      String.valueOf(event.response().getObject("error").findString("leader_url")))
+              : -1;
+      coordinatorIndex =
+          leaderIndex >= 0 ? leaderIndex : (coordinatorIndex + 1) % endpoints.getUrls().size();
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  private Event sendAttempt(Operation operation, String subject, JsonObject request)
+      throws InterruptedException {
+    String[] route =
+        switch (operation) {
+          case CREATE_SNAPSHOT -> new String[] {"POST", "snapshots"};
+          case GET_SNAPSHOT -> new String[] {"GET", "snapshots/" + subject};
+          case DELETE_SNAPSHOT ->
+              new String[] {"DELETE", "snapshots/" + subject + "?id=" + request.getString("id")};
+          case SUBMIT_JOB -> new String[] {"POST", "jobs"};
+          case GET_JOB ->
+              new String[] {
+                "GET", "jobs/" + subject + "?wait_millis=" + request.getInt("wait_millis", 0, 0)
+              };
+          case CANCEL_JOB -> new String[] {"POST", "jobs/" + subject + "/cancel"};
+          case DELETE_JOB -> new String[] {"DELETE", "jobs/" + subject};
+          case GET_RESULT -> new String[] {"GET", "jobs/" + subject + "/result?format=canonical"};
+          case LIST_JOBS -> new String[] {"GET", "jobs?limit=100000"};
+          default -> throw new IllegalArgumentException(operation + " is not a request");
+        };
+    long startMicros = history.getTimeMicros();
+    ApiEndpoints.Response response =
+        endpoints.sendRequest(
+            route[0],
+            endpoints.getUrls().get(coordinatorIndex) + "/api/v1/" + route[1],
+            route[0].equals("POST") ? request : new JsonObject(),
+            operation == Operation.CREATE_SNAPSHOT ? SCAN_TIMEOUT : REQUEST_TIMEOUT);
+    Event event =
+        new Event(
+            operation,
+            name,
+            subject,
+            startMicros,
+            history.getTimeMicros(),
+            response.status(),
+            request,
+            trimResponse(response.body()).set("coordinator_index", coordinatorIndex));
+    history.appendEvent(event);
+    return event;
+  }
+
+  /** Drops the large fields that no promise mentions. */
+  private static JsonObject trimResponse(JsonObject body) {
+    JsonObject trimmed = new JsonObject();
+    body.forEach((field, value) -> {
+      if (!UNRECORDED_FIELDS.contains(field)) {
+        trimmed.set(field, value);
+      }
+    });
+    if (body.hasValue("stats")) {
+      trimmed.set("row_count", body.getObject("stats").getLong("row_count"));
+    }
+    if (body.hasValue("jobs")) {
+      trimmed.set(
+          "jobs", body.getObjects("jobs").stream().map(RecordingClient::trimResponse).toList());
+    }
+    return trimmed;
+  }
+}

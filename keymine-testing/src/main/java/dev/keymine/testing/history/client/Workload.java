@@ -1,0 +1,153 @@
+package dev.keymine.testing.history.client;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.HistoryFile;
+import dev.keymine.testing.history.record.Operation;
+import dev.keymine.testing.history.table.SnapshotName;
+import dev.keymine.testing.history.table.TableCatalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** The concurrent clients of a run, and the audit that reads every object after the faults. */
+public final class Workload implements AutoCloseable {
+  private static final int JOB_CLIENT_COUNT = 6;
+
+  private final ApiEndpoints endpoints;
+  private final TableCatalog catalog;
+  private final HistoryFile history;
+  private final Duration recoveryTimeout;
+  private final String runId =
+      "history-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+  private final KnownObjects known = new KnownObjects();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<Future<?>> clients = new ArrayList<>();
+  private volatile boolean stopping;
+
+  private interface Step {
+    void run() throws InterruptedException;
+  }
+
+  /** {@code recoveryTimeout} bounds each wait for a cluster that has no fault any more. */
+  public Workload(
+      ApiEndpoints endpoints, TableCatalog catalog, HistoryFile history, Duration recoveryTimeout) {
+    this.endpoints = endpoints;
+    this.catalog = catalog;
+    this.history = history;
+    this.recoveryTimeout = recoveryTimeout;
+  }
+
+  /** Creates a snapshot of every table, and returns while the clients keep running. */
+  public void startClients() throws InterruptedException, ExecutionException {
+    history.appendInterval(Operation.START_RUN, runId, history.getTimeMicros(), catalog.toJson());
+    Random seeds = new Random(catalog.getSeed());
+    SnapshotClient snapshotClient =
+        new SnapshotClient(
+            createClient("snapshots"), catalog, known, runId, new Random(seeds.nextLong()));
+    waitForTask(
+        "The first snapshots",
+        startTask(() -> {
+          for (int index = 0; index < catalog.getTableCount(); index++) {
+            snapshotClient.createSnapshot();
+          }
+        }));
+    if (known.liveSnapshots.size() < catalog.getTableCount()) {
+      throw new IllegalStateException(
+          "Only %d of %d snapshots were created; the history has the responses"
+              .formatted(known.liveSnapshots.size(), catalog.getTableCount()));
+    }
+    startClient(snapshotClient::runStep);
+    for (int index = 0; index < JOB_CLIENT_COUNT; index++) {
+      startClient(
+          new JobClient(createClient("jobs-" + index), catalog, known, new Random(seeds.nextLong()))
+              ::runStep);
+    }
+  }
+
+  public int getJobCount() {
+    return known.jobIds.size();
+  }
+
+  /** Lets each client finish its request, and runs the audit. Returns false after a timeout. */
+  public boolean stopAndAudit() throws InterruptedException, ExecutionException {
+    stopping = true;
+    for (Future<?> client : clients) {
+      if (!waitForTask("A client's last request", client)) {
+        return false;
+      }
+    }
+    history.appendMarker(Operation.START_AUDIT, "");
+    return waitForTask("The audit", startTask(this::auditObjects));
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void auditObjects() throws InterruptedException {
+    RecordingClient client = createClient("audit");
+    Set<String> jobIds = new LinkedHashSet<>(known.jobIds);
+    for (JsonObject job : client.execute(Operation.LIST_JOBS, "").response().getObjects("jobs")) {
+      if (job.getString("snapshot").startsWith(runId)) {
+        jobIds.add(job.getString("id"));
+      }
+    }
+    for (SnapshotName name : known.allSnapshots) {
+      client.execute(Operation.GET_SNAPSHOT, name.toString());
+    }
+    for (String jobId : jobIds) {
+      Event status;
+      do {
+        status =
+            client.execute(Operation.GET_JOB, jobId, new JsonObject().set("wait_millis", 2000));
+      } while (status.status() == Event.OK && !status.showsFinalState());
+      if (status.showsResult()) {
+        client.execute(Operation.GET_RESULT, jobId);
+      }
+    }
+  }
+
+  private RecordingClient createClient(String name) {
+    return new RecordingClient(name, endpoints, history);
+  }
+
+  private void startClient(Step step) {
+    clients.add(
+        startTask(() -> {
+          while (!stopping) {
+            step.run();
+          }
+        }));
+  }
+
+  private Future<?> startTask(Step step) {
+    return executor.submit(() -> {
+      step.run();
+      return true;
+    });
+  }
+
+  private boolean waitForTask(String description, Future<?> task)
+      throws InterruptedException, ExecutionException {
+    try {
+      task.get(recoveryTimeout.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException timeout) {
+      history.appendMarker(
+          Operation.REPORT_FAILURE, description + " did not finish within " + recoveryTimeout);
+      return false;
+    }
+  }
+}

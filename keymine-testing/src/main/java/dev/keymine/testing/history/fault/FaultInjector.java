@@ -1,0 +1,149 @@
+package dev.keymine.testing.history.fault;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.HistoryFile;
+import dev.keymine.testing.history.record.Operation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Injects one fault at a call, holds it, records it and heals it. */
+record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
+  /** Long enough for the clients to have requests acknowledged. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(3);
+
+  /** Longer than the 5 s after which a rejoining coordinator relies on other rejoining ones. */
+  private static final Duration ELECTION_INTERVAL = Duration.ofSeconds(9);
+
+  void injectNodeFault(NodeFault fault, ClusterNode node, Duration duration, Random random)
+      throws IOException, InterruptedException {
+    String name =
+        JsonObject.formatEnum(fault)
+            + (cluster.getWorkers().contains(node) ? " of a worker" : " of a coordinator");
+    switch (fault) {
+      case PAUSE -> {
+        node.sendSignal("STOP");
+        holdFault(name, List.of(node.getId()), true, duration);
+        node.sendSignal("CONT");
+      }
+      case KILL, POWER_LOSS, EMPTY_DISK, OLD_DISK, CORRUPT_CACHE ->
+          restartNode(name, fault, node, duration, random);
+      case PARTITION, ISOLATE, ONE_WAY_PACKETS, ONE_WAY_CONNECTIONS ->
+          cutNetwork(name, fault, node, duration, random);
+    }
+  }
+
+  void cutPowerOfAllNodes(boolean keepNames) throws IOException, InterruptedException {
+    List<ClusterNode> nodes = cluster.listNodes();
+    nodes.forEach(ClusterNode::sendKill);
+    for (ClusterNode node : nodes) {
+      node.waitForExit();
+      node.getDisk().dropUnsyncedWrites(keepNames);
+    }
+    holdFault("power_loss of all nodes", listIds(nodes), true, Duration.ZERO);
+    cluster.startNodes();
+  }
+
+  /**
+   * Commits on a bare majority, makes one member of it forget, and lets it meet only the members
+   * that missed the commits. They are a majority too, and must not elect a leader.
+   */
+  void offerElectionToLostDisk(boolean empty, Random random)
+      throws IOException, InterruptedException {
+    List<ClusterNode> followers = new ArrayList<>(cluster.getCoordinators());
+    followers.remove(cluster.findLeader());
+    Collections.shuffle(followers, random);
+    ClusterNode victim = followers.getLast();
+    List<String> laggingIds = listIds(followers.subList(0, followers.size() / 2));
+    victim.sendSignal("STOP");
+    Thread.sleep(100); // A system call that is in progress still changes the directory.
+    victim.getDisk().saveBackup();
+    victim.sendSignal("CONT");
+    VirtualNetwork network = cluster.getNetwork();
+    VirtualNetwork.DropRules lagRules = network.isolateNodes(laggingIds);
+    holdFault("partition of a minority", laggingIds, false, COMMIT_INTERVAL);
+    victim.killProcess();
+    damageDisk(empty ? NodeFault.EMPTY_DISK : NodeFault.OLD_DISK, victim.getDisk(), random);
+    List<String> forgetfulIds =
+        Stream.concat(laggingIds.stream(), Stream.of(victim.getId())).toList();
+    VirtualNetwork.DropRules electionRules = network.isolateNodes(forgetfulIds);
+    lagRules.removeRules();
+    victim.startProcess();
+    holdFault(
+        "election with an " + (empty ? "empty" : "old") + " disk",
+        forgetfulIds,
+        false,
+        ELECTION_INTERVAL);
+    electionRules.removeRules();
+  }
+
+  private void restartNode(
+      String name, NodeFault fault, ClusterNode node, Duration duration, Random random)
+      throws IOException, InterruptedException {
+    VirtualNetwork.DropRules rules =
+        cluster
+            .getNetwork()
+            .isolateNodes(fault == NodeFault.POWER_LOSS ? List.of(node.getId()) : List.of());
+    node.killProcess();
+    damageDisk(fault, node.getDisk(), random);
+    holdFault(name, List.of(node.getId()), true, duration);
+    rules.removeRules();
+    node.startProcess();
+  }
+
+  private static void damageDisk(NodeFault fault, SimulatedDisk disk, Random random)
+      throws IOException, InterruptedException {
+    switch (fault) {
+      case POWER_LOSS -> disk.dropUnsyncedWrites(random.nextBoolean());
+      case EMPTY_DISK -> disk.eraseAll();
+      case OLD_DISK -> disk.restoreBackup();
+      case CORRUPT_CACHE -> disk.corruptFiles(random);
+      default -> disk.saveBackup();
+    }
+  }
+
+  private void cutNetwork(
+      String name, NodeFault fault, ClusterNode node, Duration duration, Random random)
+      throws IOException, InterruptedException {
+    VirtualNetwork network = cluster.getNetwork();
+    List<String> side =
+        listIds(
+            cluster.listNodes().stream()
+                .filter(other ->
+                    other.equals(node) || (fault == NodeFault.PARTITION && random.nextInt(3) == 0))
+                .toList());
+    // A one-way cut spares some nodes, so that they disagree about who is reachable.
+    List<String> peers =
+        network.listOtherNodes(side).stream().filter(_ -> random.nextInt(4) > 0).toList();
+    boolean outbound = random.nextBoolean();
+    List<String> sources = outbound ? side : peers;
+    List<String> targets = outbound ? peers : side;
+    VirtualNetwork.DropRules rules =
+        switch (fault) {
+          case ONE_WAY_PACKETS -> network.dropPackets(sources, targets);
+          case ONE_WAY_CONNECTIONS -> network.dropConnections(sources, targets);
+          default -> network.isolateNodes(side);
+        };
+    holdFault(name, side, false, duration);
+    rules.removeRules();
+  }
+
+  private void holdFault(String name, List<String> nodeIds, boolean stopped, Duration duration)
+      throws InterruptedException {
+    long startMicros = history.getTimeMicros();
+    Thread.sleep(duration);
+    history.appendInterval(
+        Operation.INJECT_FAULT,
+        name,
+        startMicros,
+        new JsonObject().set(stopped ? "stopped_nodes" : "cut_nodes", nodeIds));
+  }
+
+  private static List<String> listIds(List<ClusterNode> nodes) {
+    return nodes.stream().map(ClusterNode::getId).toList();
+  }
+}

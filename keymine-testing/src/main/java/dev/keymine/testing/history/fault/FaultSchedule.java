@@ -1,0 +1,118 @@
+package dev.keymine.testing.history.fault;
+
+import dev.keymine.testing.history.record.HistoryFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Draws rounds of overlapping faults from a seed. A round loses at most one coordinator's disk, and
+ * the cluster must recover before the next one, so every round is within docs/guarantees.md.
+ */
+public final class FaultSchedule {
+  private static final int MAX_START_DELAY_MILLIS = 2000;
+
+  /** Rounds 2 and 4 are the directed ones, so that even a short run has both. */
+  private static final int ROUNDS_PER_CYCLE = 14;
+
+  private final NamespaceCluster cluster;
+  private final FaultInjector injector;
+  private final Random random;
+  private final Deque<NodeFault> coordinatorFaults = new ArrayDeque<>();
+  private final Deque<NodeFault> workerFaults = new ArrayDeque<>();
+  private int roundIndex;
+  private int faultCount;
+
+  public FaultSchedule(NamespaceCluster cluster, HistoryFile history, long seed) {
+    this.cluster = cluster;
+    injector = new FaultInjector(cluster, history);
+    random = new Random(seed);
+  }
+
+  public int getFaultCount() {
+    return faultCount;
+  }
+
+  /** Returns once every fault of the round is healed. */
+  public void runRound() throws IOException, InterruptedException, ExecutionException {
+    Thread.sleep(random.nextInt(1500));
+    boolean oddCycle = roundIndex / ROUNDS_PER_CYCLE % 2 == 1;
+    switch (roundIndex % ROUNDS_PER_CYCLE) {
+      case 2 -> {
+        injector.cutPowerOfAllNodes(oddCycle);
+        faultCount++;
+      }
+      case 4 -> {
+        injector.offerElectionToLostDisk(oddCycle, random);
+        faultCount += 2;
+      }
+      default -> injectOverlappingFaults();
+    }
+    roundIndex++;
+  }
+
+  private void injectOverlappingFaults() throws InterruptedException, ExecutionException {
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    List<ClusterNode> coordinators = shuffleCopy(cluster.getCoordinators());
+    if (random.nextInt(3) > 0) {
+      Collections.swap(coordinators, 0, coordinators.indexOf(cluster.findLeader()));
+    }
+    boolean diskLost = false;
+    for (ClusterNode node :
+        coordinators.subList(0, random.nextInt(1, coordinators.size() / 2 + 2))) {
+      NodeFault fault = drawFault(coordinatorFaults);
+      if (fault == NodeFault.CORRUPT_CACHE || (fault.losesDisk() && diskLost)) {
+        fault = NodeFault.KILL;
+      }
+      diskLost |= fault.losesDisk();
+      tasks.add(createTask(fault, node));
+    }
+    for (ClusterNode node : shuffleCopy(cluster.getWorkers()).subList(0, random.nextInt(1, 4))) {
+      tasks.add(createTask(drawFault(workerFaults), node));
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<Boolean> task : executor.invokeAll(tasks)) {
+        task.get();
+      }
+    }
+    faultCount += tasks.size();
+  }
+
+  /** Draws without replacement, so that every kind occurs equally often. */
+  private NodeFault drawFault(Deque<NodeFault> remaining) {
+    if (remaining.isEmpty()) {
+      remaining.addAll(shuffleCopy(List.of(NodeFault.values())));
+    }
+    return remaining.removeFirst();
+  }
+
+  private Callable<Boolean> createTask(NodeFault fault, ClusterNode node) {
+    Random taskRandom = new Random(random.nextLong());
+    int delayMillis = random.nextInt(MAX_START_DELAY_MILLIS);
+    // The long ones outlast the 5 s after which a silent worker counts as dead.
+    Duration duration =
+        Duration.ofMillis(
+            random.nextInt(7) == 0 ? random.nextInt(6000, 8000) : random.nextInt(100, 2500));
+    return () -> {
+      Thread.sleep(delayMillis);
+      injector.injectNodeFault(fault, node, duration, taskRandom);
+      return true;
+    };
+  }
+
+  private <T> List<T> shuffleCopy(List<T> list) {
+    List<T> copy = new ArrayList<>(list);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.keymine.testing.history.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.server.json.JsonObject;
+import dev.keymine.testing.history.record.Event;
+import dev.keymine.testing.history.record.Operation;
+import dev.keymine.testing.history.table.SeededTable;
+import dev.keymine.testing.history.table.SnapshotName;
+import dev.keymine.testing.history.table.TableCatalog;
+import dev.keymine.testing.reference.Item;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Each test changes a valid history of one job so that it breaks a promise. */
+class HistoryCheckerTest {
+  private static final TableCatalog CATALOG = new TableCatalog(1, List.of("a", "b"));
+  private static final SeededTable TABLE = CATALOG.getTable(0);
+  private static final String SNAPSHOT = new SnapshotName("run", 0, 0, false).toString();
+  private static final JsonObject EMPTY = new JsonObject();
+
+  private final List<Event> events = new ArrayList<>();
+  private final List<Item> items = new ArrayList<>(TABLE.computeResult(false));
+  private final JsonObject options = new JsonObject();
+  private final JsonObject submit =
+      new JsonObject().set("snapshot", SNAPSHOT).set("options", options);
+
+  HistoryCheckerTest() {
+    addEvent(Operation.START_RUN, "run", Event.OK, CATALOG.toJson(), EMPTY);
+    addEvent(Operation.SUBMIT_JOB, "request", Event.OK, submit, createStatus("queued"));
+  }
+
+  @Test
+  void acceptsAValidHistory() {
+    assertThat(auditJob(createStatus("complete"))).isEmpty();
+  }
+
+  @Test
+  void findsAFalseItem() {
+    items.add(new Item(List.of(9, 99), Item.ROW_IDENTITY));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.TRUE_ITEMS);
+  }
+
+  @Test
+  void findsAMissingItem() {
+    items.removeLast();
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.EXACT_RESULT);
+  }
+
+  @Test
+  void findsAnIncompleteLevel() {
+    options.set("max_lhs", 3);
+    items.removeIf(item -> item.lhs().size() > 2);
+    assertThat(
+            auditJob(
+                createStatus("partial")
+                    .set("reason", "max_lhs")
+                    .set("levels_checked", List.of(0, 1, 2, 3))))
+        .containsExactly(Promise.WHOLE_LEVELS);
+  }
+
+  @Test
+  void findsAnEarlyTimeout() {
+    options.set("timeout_millis", 1000);
+    assertThat(auditJob(createStatus("partial").set("reason", "timeout")))
+        .containsExactly(Promise.TRUE_STATUS);
+  }
+
+  @Test
+  void findsACancellationThatNobodyRequested() {
+    assertThat(auditJob(createStatus("cancelled"))).containsExactly(Promise.TRUE_STATUS);
+  }
+
+  @Test
+  void findsALostJob() {
+    addRequest(Operation.GET_JOB, Event.NOT_FOUND, EMPTY);
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void acceptsALateEffectOfAnUnansweredDelete() {
+    addRequest(Operation.DELETE_JOB, Event.NO_RESPONSE, EMPTY);
+    addRequest(Operation.GET_JOB, Event.OK, createStatus("complete"));
+    addRequest(Operation.GET_JOB, Event.NOT_FOUND, EMPTY);
+    addEvent(Operation.START_AUDIT, "", Event.OK, EMPTY, EMPTY);
+    assertThat(listBrokenPromises()).isEmpty();
+  }
+
+  @Test
+  void findsADeletedJobThatReturns() {
+    addRequest(Operation.DELETE_JOB, Event.NO_CONTENT, EMPTY);
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.STAYS_DELETED);
+  }
+
+  @Test
+  void findsAStaleStatus() {
+    addRequest(Operation.GET_JOB, Event.OK, createStatus("complete"));
+    addRequest(Operation.GET_JOB, Event.OK, createStatus("running"));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.FINAL_STATE);
+  }
+
+  @Test
+  void findsASecondJobForOneRequestId() {
+    addEvent(
+        Operation.SUBMIT_JOB,
+        "request",
+        Event.OK,
+        submit,
+        createStatus("queued").set("id", "other"));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.IDEMPOTENT);
+  }
+
+  @Test
+  void findsAListedJobThatNoClientKnows() {
+    addEvent(
+        Operation.LIST_JOBS,
+        "",
+        Event.OK,
+        EMPTY,
+        new JsonObject()
+            .set(
+                "jobs",
+                List.of(createStatus("queued"), createStatus("queued").set("id", "other"))));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.IDEMPOTENT);
+  }
+
+  @Test
+  void findsAJobThatCompletedWithoutAShard() {
+    events.add(
+        new Event(
+            Operation.INJECT_FAULT,
+            "test",
+            "kill",
+            -1,
+            1000,
+            Event.OK,
+            new JsonObject().set("stopped_nodes", List.of("a")),
+            EMPTY));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.NO_SUBSET);
+  }
+
+  @Test
+  void findsASnapshotThatIsASubset() {
+    addEvent(
+        Operation.CREATE_SNAPSHOT,
+        SNAPSHOT,
+        Event.OK,
+        EMPTY,
+        new JsonObject().set("id", "s").set("row_count", 1).set("shard_count", 1));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.WHOLE_SNAPSHOT);
+  }
+
+  @Test
+  void findsAnInternalError() {
+    addRequest(Operation.GET_JOB, 500, EMPTY);
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.DOCUMENTED_ERRORS);
+  }
+
+  @Test
+  void findsAJobThatNeverEnds() {
+    assertThat(auditJob(createStatus("running"))).containsExactly(Promise.RECOVERY);
+  }
+
+  private JsonObject createStatus(String state) {
+    long keyCount = items.stream().filter(Item::isKey).count();
+    return new JsonObject()
+        .set("id", "job")
+        .set("snapshot", SNAPSHOT)
+        .set("state", state)
+        .set("key_count", keyCount)
+        .set("dependency_count", items.size() - keyCount)
+        .set("row_count", TABLE.getRowCount());
+  }
+
+  private List<Promise> auditJob(JsonObject status) {
+    addEvent(Operation.START_AUDIT, "", Event.OK, EMPTY, EMPTY);
+    addRequest(Operation.GET_JOB, Event.OK, status);
+    addRequest(
+        Operation.GET_RESULT,
+        Event.OK,
+        new JsonObject()
+            .set("text", items.stream().map(item -> item + "\n").collect(Collectors.joining())));
+    return listBrokenPromises();
+  }
+
+  private List<Promise> listBrokenPromises() {
+    return new HistoryChecker(events)
+        .findViolations().stream().map(Violation::promise).distinct().toList();
+  }
+
+  private void addRequest(Operation operation, int status, JsonObject response) {
+    addEvent(operation, "job", status, EMPTY, response);
+  }
+
+  private void addEvent(
+      Operation operation, String subject, int status, JsonObject request, JsonObject response) {
+    events.add(
+        new Event(
+            operation,
+            "client",
+            subject,
+            10L * events.size(),
+            10L * events.size() + 5,
+            status,
+            request,
+            response));
+  }
+}
