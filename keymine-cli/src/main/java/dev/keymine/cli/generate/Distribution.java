@@ -4,10 +4,11 @@ package dev.keymine.cli.generate;
  * A distribution of value ids below {@code size}, in which {@code specialShare} of the samples are
  * replaced with {@code specialId}.
  */
-record Distribution(Shape shape, long size, double logSize, long specialId, double specialShare) {
-  static final long NULL_ID = -1;
+public record Distribution(
+    Shape shape, long size, double logSize, long specialId, double specialShare) {
+  public static final long NULL_ID = -1;
 
-  enum Shape {
+  public enum Shape {
     UNIFORM,
     /** Low ids are more frequent: the first quarter of the ids has half of the rows. */
     SKEWED,
@@ -15,28 +16,28 @@ record Distribution(Shape shape, long size, double logSize, long specialId, doub
     ZIPF
   }
 
-  static Distribution uniform(long size) {
+  public static Distribution uniform(long size) {
     return new Distribution(Shape.UNIFORM, size, 0, 0, 0);
   }
 
-  static Distribution skewed(long size) {
+  public static Distribution skewed(long size) {
     return new Distribution(Shape.SKEWED, size, 0, 0, 0);
   }
 
-  static Distribution zipf(long size) {
+  public static Distribution zipf(long size) {
     return new Distribution(Shape.ZIPF, size, StrictMath.log((double) size + 1), 0, 0);
   }
 
-  Distribution withNulls(double share) {
+  public Distribution withNulls(double share) {
     return withValue(NULL_ID, share);
   }
 
-  Distribution withValue(long id, double share) {
+  public Distribution withValue(long id, double share) {
     return new Distribution(shape, size, logSize, id, share);
   }
 
   /** Maps 64 uniform bits to an id or {@link #NULL_ID}, identically on every JVM. */
-  long sampleId(long bits) {
+  public long sampleId(long bits) {
     if (specialShare > 0 && toFraction(Mixing.hash(specialId, bits)) < specialShare) {
       return specialId;
     }

@@ -1,7 +1,7 @@
 package dev.keymine.cli.generate;
 
 /** Stateless pseudorandom functions, so that a row depends on its index alone. */
-final class Mixing {
+public final class Mixing {
   private static final long FIRST_MULTIPLIER = 0xbf58476d1ce4e5b9L;
   private static final long SECOND_MULTIPLIER = 0x94d049bb133111ebL;
   private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
@@ -9,7 +9,7 @@ final class Mixing {
   private Mixing() {}
 
   /** Hashes {@code value}; for a fixed {@code seed} it is a bijection (SplitMix64's finalizer). */
-  static long hash(long seed, long value) {
+  public static long hash(long seed, long value) {
     long bits = seed + value * GOLDEN_GAMMA;
     bits = (bits ^ (bits >>> 30)) * FIRST_MULTIPLIER;
     bits = (bits ^ (bits >>> 27)) * SECOND_MULTIPLIER;

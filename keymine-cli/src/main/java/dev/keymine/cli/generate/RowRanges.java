@@ -1,13 +1,13 @@
 package dev.keymine.cli.generate;
 
 /** Splits the row indexes below {@code rowCount} into one contiguous range per shard. */
-record RowRanges(long rowCount, int shardCount) {
+public record RowRanges(long rowCount, int shardCount) {
   /** Returns the first row index of a shard, or {@code rowCount} for {@code shardCount}. */
-  long getStartRow(int shardIndex) {
+  public long getStartRow(int shardIndex) {
     return Math.multiplyExact(rowCount, shardIndex) / shardCount;
   }
 
-  long getRowCount(int shardIndex) {
+  public long getRowCount(int shardIndex) {
     return getStartRow(shardIndex + 1) - getStartRow(shardIndex);
   }
 }

@@ -29,7 +29,7 @@ public final class ReferenceProfiler {
         .parallel()
         .boxed()
         .flatMap(target ->
-            findMinimalHittingSets(differenceSets, target).stream()
+            extendHittingSets(List.of(new BitSet()), differenceSets, target).stream()
                 .map(lhs ->
                     new Item(
                         lhs.stream().mapToObj(columns::get).toList(),
@@ -69,7 +69,7 @@ public final class ReferenceProfiler {
     return differenceSets.stream().sorted(Comparator.comparingInt(BitSet::cardinality)).toList();
   }
 
-  private static BitSet compareRows(int[] first, int[] second) {
+  static BitSet compareRows(int[] first, int[] second) {
     long[] words = new long[Math.ceilDiv(first.length, Long.SIZE)];
     for (int column = 0; column < first.length; column++) {
       words[column / Long.SIZE] |= (first[column] != second[column] ? 1L : 0L) << column;
@@ -81,10 +81,12 @@ public final class ReferenceProfiler {
    * Berge's algorithm: adds one difference set at a time, extends each hitting set that misses it
    * by one of its columns other than {@code target}, and keeps the extensions that are minimal.
    */
-  private static List<BitSet> findMinimalHittingSets(List<BitSet> differenceSets, int target) {
-    List<BitSet> hittingSets = List.of(new BitSet());
+  static List<BitSet> extendHittingSets(
+      List<BitSet> initialSets, List<BitSet> differenceSets, int target) {
+    List<BitSet> hittingSets = initialSets;
     for (BitSet differenceSet : differenceSets) {
-      if (target != Item.ROW_IDENTITY && !differenceSet.get(target)) {
+      if ((target != Item.ROW_IDENTITY && !differenceSet.get(target))
+          || intersectsAll(differenceSet, hittingSets)) {
         continue;
       }
       List<BitSet> hitting = new ArrayList<>();
@@ -104,6 +106,15 @@ public final class ReferenceProfiler {
       }
     }
     return hittingSets;
+  }
+
+  private static boolean intersectsAll(BitSet differenceSet, List<BitSet> sets) {
+    for (BitSet set : sets) {
+      if (!set.intersects(differenceSet)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isSubset(BitSet subset, BitSet superset) {
