@@ -29,9 +29,9 @@ public record ClusterSettings(
   private static final int MACHINE_MEMORY_PERCENT = 80;
 
   /** What a worker's JVM uses beside its heap. */
-  private static final long NATIVE_BYTES = 64L << 20;
+  private static final long NATIVE_BYTES = 72L << 20;
 
-  private static final long MIN_HEAP_BYTES = 40L << 20;
+  private static final long MIN_HEAP_BYTES = 36L << 20;
 
   public ClusterSettings {
     OptionChecks.require(

@@ -11,6 +11,9 @@ final class NodeJavaOptions {
   /** Below this, the JVM's own memory matters more than the last percent of speed. */
   private static final long SMALL_HEAP_BYTES = 256L << 20;
 
+  /** Below this, C2 would use more memory than the heap, and more CPU time than it saves. */
+  private static final long TINY_HEAP_BYTES = 96L << 20;
+
   private static final int MAX_COORDINATOR_CORES = 4;
 
   private NodeJavaOptions() {}
@@ -20,6 +23,9 @@ final class NodeJavaOptions {
     List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
     if (heapBytes < SMALL_HEAP_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
+    }
+    if (heapBytes < TINY_HEAP_BYTES) {
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-AOTReplayTraining"));
     }
     return options;
   }

@@ -70,6 +70,8 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
             "KEYMINE_JAVA_OPTIONS",
             String.join(" ", javaOptions),
             (inherited, own) -> inherited + " " + own);
+    // By default, glibc keeps freed memory in one arena for each thread.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "1");
     Process process = builder.start();
     Files.writeString(getPidFile(), Long.toString(process.pid()));
     return process;
