@@ -21,7 +21,20 @@ final class BitPacking {
       minimum = Math.min(minimum, values[i]);
       maximum = Math.max(maximum, values[i]);
     }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    return pack(values, count, minimum, maximum - minimum);
+  }
+
+  /** Packs values that start near 0, without the cost of finding their minimum and maximum. */
+  static byte[] packIndexes(long[] values, int count) {
+    long usedBits = 0;
+    for (int i = 0; i < count; i++) {
+      usedBits |= values[i];
+    }
+    return pack(values, count, 0, usedBits);
+  }
+
+  private static byte[] pack(long[] values, int count, long minimum, long range) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(range);
     if (width > MAX_PACKED_BITS) {
       width = Long.SIZE;
     }

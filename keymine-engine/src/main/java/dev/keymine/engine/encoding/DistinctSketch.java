@@ -20,21 +20,20 @@ public record DistinctSketch(long valueCount, long valueBytes, int maxLength, by
   private static final double SAFETY_FACTOR = 1.3;
 
   static DistinctSketch create(
-      ColumnValues.Bytes values, int count, int nullCount, ValueHasher hasher) {
+      ColumnValues.Bytes values, int count, LengthStatistics lengths, ValueHasher hasher) {
     byte[] registers = new byte[REGISTER_COUNT];
-    long lengthSum = 0;
-    int maxLength = 0;
+
     for (int i = 0; i < count; i++) {
       int length = values.lengths()[i];
-      lengthSum += length;
-      maxLength = Math.max(maxLength, length);
+
       long hash =
           hasher.hash(values.data(), Words.getReadableStart(values.starts()[i], length), length);
       int index = (int) (hash >>> -INDEX_BITS);
       registers[index] =
           (byte) Math.max(registers[index], Long.numberOfLeadingZeros(hash << INDEX_BITS) + 1);
     }
-    return new DistinctSketch(count - nullCount, lengthSum + nullCount, maxLength, registers);
+    return new DistinctSketch(
+        count - lengths.nullCount(), lengths.valueBytes(), lengths.maxLength(), registers);
   }
 
   DistinctSketch merge(DistinctSketch other) {

@@ -89,14 +89,9 @@ final class StagedColumn {
 
   private StagedBlock stageText(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
     int[] lengths = text.lengths();
-    int nullCount = 0;
-    int lengthSum = 0;
-    int maxLength = 0;
-    for (int i = 0; i < count; i++) {
-      nullCount += lengths[i] >>> 31;
-      lengthSum += lengths[i];
-      maxLength = Math.max(maxLength, lengths[i]);
-    }
+    LengthStatistics statistics = LengthStatistics.compute(lengths, count);
+    int nullCount = statistics.nullCount();
+    int maxLength = statistics.maxLength();
     Form form = textForm;
     if (form == Form.VALUES && !lookUpValues(text, count, maxLength, buffers)) {
       form = advanceTo(Form.TEMPLATES);
@@ -106,10 +101,10 @@ final class StagedColumn {
             && addRanges(count, count - nullCount, buffers))) {
       form = advanceTo(Form.RAW);
     }
-    int valueBytes = lengthSum + nullCount;
+    int valueBytes = statistics.valueBytes();
     DistinctSketch sketch =
         form == Form.RAW && getSummary().valueBytes() > unsketchedBytes
-            ? DistinctSketch.create(text, count, nullCount, hasher)
+            ? DistinctSketch.create(text, count, statistics, hasher)
             : DistinctSketch.EMPTY;
     addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE, sketch);
     if (form == Form.RAW) {
@@ -162,7 +157,7 @@ final class StagedColumn {
     int nullCount = 0;
     for (int i = 0; i < count; i++) {
       int isNull = nulls[i] ? 1 : 0;
-      buffers.indexes[i] = 1 - isNull;
+      buffers.indexes[i] = 1L - isNull;
       buffers.numbers[i] ^= (buffers.numbers[i] ^ replacement) & -isNull;
       nullCount += isNull;
     }
@@ -175,7 +170,7 @@ final class StagedColumn {
         form,
         count,
         valueBytes,
-        BitPacking.pack(buffers.indexes, count),
+        BitPacking.packIndexes(buffers.indexes, count),
         form == Form.VALUES ? NO_BODY : BitPacking.pack(buffers.numbers, count));
   }
 
@@ -256,7 +251,7 @@ final class StagedColumn {
                 form,
                 nullCount,
                 valueBytes,
-                (long) count - nullCount,
+                count - nullCount,
                 valueBytes,
                 shardBytes,
                 minimum,

@@ -106,7 +106,11 @@ class EncodingPrimitivesTest {
         }
         sketch =
             sketch.merge(
-                DistinctSketch.create(values.getValues(), 60_000, 0, ValueHasher.withBits(64)));
+                DistinctSketch.create(
+                    values.getValues(),
+                    60_000,
+                    new LengthStatistics(0, 480_000, 8),
+                    ValueHasher.withBits(64)));
       }
       assertThat(sketch.estimateUpperBound())
           .isBetween((long) distinctCount, 300 + distinctCount * 16L / 10);
