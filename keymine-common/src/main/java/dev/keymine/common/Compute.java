@@ -16,6 +16,9 @@ public interface Compute {
     /** Adds a task that runs before the queued ones, so that a recursion proceeds depth first. */
     void fork(Runnable task);
 
+    /** Returns whether a task has failed or the caller was interrupted, so that long tasks stop. */
+    boolean hasFailed();
+
     /** Waits for all tasks. After a failure or an interrupt, drops queued tasks and throws. */
     void await();
   }

@@ -138,7 +138,7 @@ public final class ComputePool implements AutoCloseable {
     final Deque<Runnable> queuedTasks = new ArrayDeque<>();
     final Condition finished = lock.newCondition();
     int pendingCount;
-    @Nullable Throwable failure;
+    volatile @Nullable Throwable failure;
 
     Group(String accountName, int weight) {
       this.accountName = accountName;
@@ -153,6 +153,11 @@ public final class ComputePool implements AutoCloseable {
     @Override
     public void fork(Runnable task) {
       enqueue(task, true);
+    }
+
+    @Override
+    public boolean hasFailed() {
+      return failure != null;
     }
 
     private void enqueue(Runnable task, boolean first) {

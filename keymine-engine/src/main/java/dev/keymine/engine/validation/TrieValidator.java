@@ -187,7 +187,7 @@ final class TrieValidator {
 
   private void compareAllPairs(
       CandidateTrie node, int weighedWordCount, long[] records, int[] rows, int start, int end) {
-    for (int i = start + 1; i < end; i++) {
+    for (int i = start + 1; i < end && !round.abandonIfBudgetSpent(partition); i++) {
       for (int j = start; j < i; j++) {
         checkPair(node, weighedWordCount, records, rows[j], rows[i]);
       }

@@ -66,7 +66,7 @@ final class ValidationRound {
 
   /** Returns whether to stop. The caller then skips work, so its partition is not finished. */
   boolean abandonIfBudgetSpent(int partition) {
-    if (budgetSpent) {
+    if (budgetSpent || tasks.hasFailed()) {
       markUnfinished(partition);
       return true;
     }
