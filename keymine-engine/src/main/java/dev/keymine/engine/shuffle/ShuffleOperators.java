@@ -38,6 +38,12 @@ public final class ShuffleOperators {
   private Acknowledgement openExchange(OpenExchange request) {
     context
         .jobs()
+        .releaseIf(
+            request.tag(),
+            key ->
+                key instanceof Exchange.Key earlier && earlier.exchangeId() < request.exchangeId());
+    context
+        .jobs()
         .getOrCreate(
             request.tag(),
             new Exchange.Key(request.exchangeId()),
