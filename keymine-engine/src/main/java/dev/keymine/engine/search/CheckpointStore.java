@@ -4,8 +4,8 @@ import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Other workers' checkpoints, in memory. Losing one costs only time. */
 public final class CheckpointStore {
@@ -13,13 +13,14 @@ public final class CheckpointStore {
 
   private final WorkerContext context;
 
-  // Guarded by this.
-  private final Map<String, Entry> entries = new HashMap<>();
+  /** Removal takes no lock, because the pool reclaims memory under the locks of its callers. */
+  private final Map<String, Entry> entries = new ConcurrentHashMap<>();
 
   private record Entry(Checkpoint checkpoint, long saveNanos) {}
 
   public CheckpointStore(WorkerContext context) {
     this.context = context;
+    context.memory().addReclaimer(this::reclaim);
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -27,7 +28,21 @@ public final class CheckpointStore {
     router.register(Checkpoint.Load.class, this::load);
   }
 
+  /** Removes a finished job's checkpoint, after any concurrent save of it. */
   public synchronized void remove(String jobId) {
+    discard(jobId);
+  }
+
+  private void reclaim(long bytes) {
+    long targetBytes = context.memory().getReservedBytes() - bytes;
+    for (String jobId : entries.keySet()) {
+      if (context.memory().getReservedBytes() > targetBytes) {
+        discard(jobId);
+      }
+    }
+  }
+
+  private void discard(String jobId) {
     Entry entry = entries.remove(jobId);
     if (entry != null) {
       context.memory().release(entry.checkpoint.getSizeBytes());
