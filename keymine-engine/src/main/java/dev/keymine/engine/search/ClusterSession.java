@@ -15,6 +15,7 @@ import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.engine.worker.FinishJob;
 import dev.keymine.engine.worker.ReadUsage;
+import dev.keymine.engine.worker.RenewLease;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Snapshot;
 import java.time.Duration;
@@ -41,6 +42,10 @@ final class ClusterSession {
   /** Memory and lost state come back within seconds, unless the job can never get them. */
   private static final Duration MAX_FAILING_TIME = Duration.ofMinutes(2);
 
+  /** Long waves reach that time in few attempts, which proves nothing. */
+  private static final int MIN_FAILURE_COUNT = 8;
+
+  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REDUCER_EXCLUSION = Duration.ofSeconds(30);
 
   final WorkerContext context;
@@ -91,6 +96,7 @@ final class ClusterSession {
   <T> T retry(Supplier<T> attempt) {
     Duration backoff = MIN_BACKOFF;
     long failingNanos = 0;
+    int failureCount = 0;
     while (true) {
       long startNanos = System.nanoTime();
       boolean waitingForWorkers = true;
@@ -112,7 +118,7 @@ final class ClusterSession {
               case STATE_LOST, MEMORY_EXHAUSTED -> false;
               default -> throw e;
             };
-        if (failingNanos > MAX_FAILING_TIME.toNanos()) {
+        if (failingNanos > MAX_FAILING_TIME.toNanos() && failureCount >= MIN_FAILURE_COUNT) {
           throw e;
         }
         meter.count("retries", 1);
@@ -128,6 +134,7 @@ final class ClusterSession {
       Futures.sleep(
           backoff.dividedBy(2).plusNanos(ThreadLocalRandom.current().nextLong(backoff.toNanos())));
       failingNanos = waitingForWorkers ? 0 : failingNanos + System.nanoTime() - startNanos;
+      failureCount = waitingForWorkers ? 0 : failureCount + 1;
       backoff = backoff.compareTo(MAX_BACKOFF) < 0 ? backoff.multipliedBy(2) : backoff;
     }
   }
@@ -244,8 +251,23 @@ final class ClusterSession {
 
   /** Sends a request whose loss costs only time or, until a lease ends, memory. */
   void notifyWorker(String workerId, Request<?> request) {
+    transport.recordContact(workerId);
     Thread.startVirtualThread(() -> {
       var _ = context.transport().send(workerId, request);
+    });
+  }
+
+  /** Renews the job's lease on {@code workerIds} until the returned thread is interrupted. */
+  Thread startRenewingLeases(List<String> workerIds) {
+    return Thread.startVirtualThread(() -> {
+      try {
+        while (true) {
+          Thread.sleep(LEASE_RENEWAL_INTERVAL);
+          workerIds.forEach(workerId -> notifyWorker(workerId, new RenewLease(tag)));
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
     });
   }
 

@@ -127,6 +127,7 @@ final class Shuffler {
     long exchangeId = nextExchangeId.incrementAndGet();
     CloseExchange close = new CloseExchange(session.tag, exchangeId);
     boolean reduced = false;
+    Thread leaseRenewal = session.startRenewingLeases(reducerIds);
     try {
       Wave wave =
           session.meter.time(
@@ -134,6 +135,7 @@ final class Shuffler {
       reduce.accept(wave);
       reduced = true;
     } finally {
+      leaseRenewal.interrupt();
       if (reduced && reducerIds.equals(List.of(session.context.config().workerId()))) {
         session.getTransport().call(reducerIds.getFirst(), close);
       } else {

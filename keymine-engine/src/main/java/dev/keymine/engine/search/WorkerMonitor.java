@@ -42,6 +42,10 @@ final class WorkerMonitor implements Transport {
     }
   }
 
+  void recordContact(String workerId) {
+    contactedIds.add(workerId);
+  }
+
   List<String> listContactedIds() {
     return List.copyOf(contactedIds);
   }

@@ -17,10 +17,13 @@ import java.util.concurrent.locks.LockSupport;
 
 /** All operators of one worker, independent of the transport. */
 public final class WorkerEngine implements AutoCloseable {
-  /** A job's state is released after this long without a request, since its driver is then gone. */
-  private static final Duration JOB_LEASE = Duration.ofMinutes(3);
+  /**
+   * A job's state is released after this long without a request, since its driver is then gone.
+   * Waves and encoding runs renew it, and a successor may need the memory.
+   */
+  private static final Duration JOB_LEASE = Duration.ofSeconds(30);
 
-  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
   private static final long PROCESS_ID = ThreadLocalRandom.current().nextLong();
 
   private final WorkerContext context;
@@ -49,6 +52,7 @@ public final class WorkerEngine implements AutoCloseable {
     new ValidationOperators(context).registerHandlers(router);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);
+    router.register(RenewLease.class, this::renewLease);
     router.register(FinishJob.class, this::finishJob);
   }
 
@@ -75,6 +79,11 @@ public final class WorkerEngine implements AutoCloseable {
     long cpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
+  }
+
+  private Acknowledgement renewLease(RenewLease request) {
+    context.jobs().admit(request.tag());
+    return Acknowledgement.INSTANCE;
   }
 
   private Acknowledgement finishJob(FinishJob request) {
