@@ -155,14 +155,21 @@ final class LatticeSearch {
 
   private void searchLevels(RowSample sample) {
     try {
-      if (!allLevelsTooLarge && searchAllLevels(sample)) {
-        return;
+      if (!allLevelsTooLarge && !searchAllLevels(sample)) {
+        searchSingleLevels(sample);
       }
     } catch (ResultTooLargeException e) {
+      // The agree sets and the items of deeper levels give way to the next whole level.
+      PivotResults previous = Objects.requireNonNull(results);
+      restore(Objects.requireNonNull(levelOneState));
+      Objects.requireNonNull(results).adoptWholeLevels(previous);
       allLevelsTooLarge = true;
       probed = false;
-      restore(Objects.requireNonNull(levelOneState));
     }
+    searchSingleLevels(sample);
+  }
+
+  private void searchSingleLevels(RowSample sample) {
     while (!hasReachedTarget()) {
       searchBand(getCheckedLevel() + 1, sample);
     }
@@ -184,13 +191,7 @@ final class LatticeSearch {
     if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
       return false;
     }
-    runUntil(
-        SINGLE_LEVEL_TIME_SHARE,
-        () -> {
-          while (!hasReachedTarget()) {
-            searchBand(getCheckedLevel() + 1, sample);
-          }
-        });
+    runUntil(SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(sample));
     searchBand(targetLevel, sample);
     return true;
   }

@@ -7,6 +7,7 @@ import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -90,6 +91,28 @@ final class PivotResults {
       total = total.add(pivotCounts);
     }
     return total;
+  }
+
+  /**
+   * Takes over the fully checked levels of {@code other}, whose agree sets are not in the cover.
+   */
+  void adoptWholeLevels(PivotResults other) {
+    int level = other.getCheckedLevel();
+    for (int pivot = 1; pivot < items.length; pivot++) {
+      ItemBlock block = other.items[pivot];
+      SetList lhs = new SetList(block.wordCount());
+      SetList rhs = new SetList(block.wordCount());
+      for (int i = 0; i < block.size(); i++) {
+        Item item = Item.read(block, i);
+        if (item.lhs().size() <= level) {
+          lhs.add(item.lhs().words());
+          rhs.add(item.rhs().words());
+        }
+      }
+      items[pivot] = new ItemBlock(lhs.toArrays(), rhs.toArrays());
+      counts[pivot] = counter.count(items[pivot]);
+      storedLevels[pivot] = level;
+    }
   }
 
   /**
