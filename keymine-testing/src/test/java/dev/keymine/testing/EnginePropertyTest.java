@@ -15,7 +15,6 @@ import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -301,13 +300,7 @@ class EnginePropertyTest {
         .isZero();
     for (LhsStatistics statistics : result.lhsStatistics()) {
       if (statistics.exact()) {
-        List<Integer> lhs =
-            Arrays.stream(statistics.classIndexes())
-                .mapToObj(index -> result.columnClasses().get(index)[0])
-                .toList();
-        assertThat(statistics.distinctCount())
-            .as("distinct values of " + lhs + ": " + description)
-            .isEqualTo(RandomTable.groupRows(table.rows(), lhs, job.nullsDistinct()).size());
+        EngineScenario.assertDistinctCount(statistics, result, table, description);
       }
     }
   }

@@ -1,10 +1,13 @@
 package dev.keymine.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.search.SearchConfig.ShuffleMode;
 import dev.keymine.engine.validation.ValidationLimits;
 import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.FormatOptions;
 import dev.keymine.report.ResultFormat;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -115,5 +119,16 @@ record EngineScenario(
       ResultFormat.CANONICAL.write(reader, FormatOptions.DEFAULT, output);
     }
     return output.toString(StandardCharsets.UTF_8).lines().toList();
+  }
+
+  static void assertDistinctCount(
+      LhsStatistics statistics, ProfileResult result, RandomTable table, String description) {
+    List<Integer> lhs =
+        Arrays.stream(statistics.classIndexes())
+            .mapToObj(index -> result.columnClasses().get(index)[0])
+            .toList();
+    assertThat(statistics.distinctCount())
+        .as("distinct values of " + lhs + ": " + description)
+        .isEqualTo(RandomTable.groupRows(table.rows(), lhs, result.nullsDistinct()).size());
   }
 }

@@ -29,6 +29,11 @@ final class SeedRunner {
     void check(SplittableRandom random, Path directory) throws Exception;
   }
 
+  interface IndexedProperty {
+    /** Checks the case of {@code seed}; {@code directory} is empty. */
+    void check(int seed, Path directory) throws Exception;
+  }
+
   private SeedRunner() {}
 
   /** Returns whether the seeds are the default ones, whose coverage a test may assert. */
@@ -38,6 +43,14 @@ final class SeedRunner {
 
   /** Fails with the failing seeds, and the failure that has the shortest message. */
   static void checkSeeds(int defaultSeedCount, Path root, Property property) {
+    checkIndexedSeeds(
+        defaultSeedCount,
+        root,
+        (seed, directory) -> property.check(new SplittableRandom(seed), directory));
+  }
+
+  /** Like {@link #checkSeeds}, for a property that derives its case from the seed itself. */
+  static void checkIndexedSeeds(int defaultSeedCount, Path root, IndexedProperty property) {
     int firstSeed = Integer.getInteger("keymine.firstSeed", 0);
     List<Integer> seeds =
         IntStream.range(
@@ -53,8 +66,7 @@ final class SeedRunner {
           try {
             if (failures.size() < MAXIMUM_FAILURE_COUNT) {
               Path directory = Files.createTempDirectory(root, "seed-" + seed + "-");
-              assertTimeoutPreemptively(
-                  SEED_TIMEOUT, () -> property.check(new SplittableRandom(seed), directory));
+              assertTimeoutPreemptively(SEED_TIMEOUT, () -> property.check(seed, directory));
             }
           } catch (Throwable failure) {
             failures.put(seed, failure);

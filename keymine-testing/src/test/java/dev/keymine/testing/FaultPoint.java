@@ -1,0 +1,82 @@
+package dev.keymine.testing;
+
+import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.shuffle.CloseExchange;
+import dev.keymine.engine.shuffle.FindRows;
+import dev.keymine.engine.shuffle.OpenExchange;
+import dev.keymine.engine.shuffle.PushBlock;
+import dev.keymine.engine.shuffle.SampleRows;
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.validation.CheckFingerprints;
+import dev.keymine.engine.validation.ValidateRows;
+import org.jspecify.annotations.Nullable;
+
+/** The named points at which a fault is injected: a request type, in a stage of the work. */
+enum FaultPoint {
+  SCAN(ScanShard.class, ""),
+  OPEN_ENCODING(OpenRun.class, "encode"),
+  ENCODE_PLAN(PrepareShard.class, "encode"),
+  TEMPLATES(RegisterTemplates.class, "encode"),
+  DICTIONARY(AddValues.class, "encode"),
+  COMMIT(CommitShard.class, "encode"),
+  SAMPLE(SampleRows.class, "seed"),
+  OPEN_EXCHANGE(OpenExchange.class, "seed"),
+  NARROW_SEND(SendRows.class, "seed/narrow"),
+  NARROW_BLOCK(PushBlock.class, "seed/narrow"),
+  NARROW_CHECK(CheckFingerprints.class, "seed/narrow"),
+  SUSPECT_SEND(SendRows.class, "seed/suspects"),
+  SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
+  WIDE_SEND(SendRows.class, "search/wide"),
+  WIDE_BLOCK(PushBlock.class, "search/wide"),
+  VALIDATION_TREE(ValidateRows.class, "search/wide"),
+  CLOSE_EXCHANGE(CloseExchange.class, "search"),
+  CHECKPOINT(Checkpoint.Save.class, "search"),
+  RANK(SendRows.class, "rank"),
+  EXPLAIN_SEND(SendRows.class, "explain"),
+  EXPLAIN_FIND_ROWS(FindRows.class, "explain"),
+  EXPLAIN_READ_ROW(ReadRow.class, "explain");
+
+  private final Class<?> requestType;
+  private final String stagePrefix;
+
+  FaultPoint(Class<?> requestType, String stagePrefix) {
+    this.requestType = requestType;
+    this.stagePrefix = stagePrefix;
+  }
+
+  /** Returns the job's {@code phase}, followed by the kind of the most recent shuffle. */
+  static String describeStage(String phase, @Nullable StreamPlan stream) {
+    if (stream == null) {
+      return phase;
+    }
+    if (stream.layout().hasRowCount()) {
+      return "explain";
+    }
+    return phase
+        + (stream.suspects() != null
+            ? "/suspects"
+            : stream.layout().getKeyBits() > 0 ? "/narrow" : "/wide");
+  }
+
+  boolean matches(Request<?> request, String stage) {
+    return requestType.isInstance(request) && stage.startsWith(stagePrefix);
+  }
+
+  boolean needsWideShuffles() {
+    return stagePrefix.endsWith("wide");
+  }
+
+  /** Returns whether every job passes this point several times. */
+  boolean isRepeated() {
+    return stagePrefix.startsWith("search");
+  }
+}

@@ -1,0 +1,426 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
+import static dev.keymine.testing.FaultyCluster.createTag;
+import static dev.keymine.testing.FaultyCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.Checkpoint;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.shuffle.CloseExchange;
+import dev.keymine.engine.shuffle.OpenExchange;
+import dev.keymine.engine.shuffle.PushBlock;
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.shuffle.ShuffleOperators;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.validation.CheckFingerprints;
+import dev.keymine.engine.worker.RenewLease;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.FaultyCluster.Resources;
+import dev.keymine.testing.FaultyNetwork.Message;
+import dev.keymine.testing.reference.Item;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that last, that end a job early, or that replace its driver. */
+@ChecksThreadLeaks
+@Timeout(60)
+class FaultScenarioTest {
+  private static final int WORKER_COUNT = 3;
+  private static final int VICTIM_INDEX = 2;
+  private static final String VICTIM_ID = FaultyCluster.getWorkerId(VICTIM_INDEX);
+  private static final String PEER_ID = FaultyCluster.getWorkerId(1);
+  private static final List<String> VICTIM_SHARDS = List.of(FaultyCluster.getShardId(VICTIM_INDEX));
+  private static final SearchConfig CONFIG =
+      NearMissTable.createSearchConfig(SearchConfig.ShuffleMode.CHEAPEST);
+  private static final JobTag TAG = createTag("job", 1);
+
+  @TempDir Path directory;
+  private RandomTable table = NearMissTable.create(new SplittableRandom(1), VICTIM_INDEX, "id-");
+  private FaultyCluster cluster;
+  private Snapshot snapshot;
+
+  @AfterEach
+  void assertNothingLeaked() {
+    try (FaultyCluster closed = cluster) {
+      closed.network.heal();
+      closed.assertNothingLeaked(snapshot);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DICTIONARY", "SUSPECT_SEND", "VALIDATION_TREE"})
+  void endsPartialAndNamesTheShardIfItStaysUnreachableUntilTheTimeout(FaultPoint point)
+      throws IOException {
+    startCluster(Resources.DEFAULT);
+    FaultTrigger trigger =
+        FaultTrigger.install(
+            cluster,
+            point,
+            VICTIM_ID,
+            0,
+            message -> {
+              cluster.network.pause(VICTIM_ID);
+              return cluster.network.deliver(message);
+            });
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 2000, CONFIG);
+
+    assertThat(trigger.hasFired()).isTrue();
+    assertThat(outcome.partialReason()).isEqualTo("timeout");
+    assertThat(outcome.unreachableShards()).isEqualTo(VICTIM_SHARDS);
+    assertThat(outcome.result().checkedLevel())
+        .isEqualTo(point == FaultPoint.DICTIONARY ? -1 : point == FaultPoint.SUSPECT_SEND ? 0 : 1);
+    assertWholeLevels(outcome);
+  }
+
+  @Test
+  void holdsTheJobWhileTheOnlyCopyOfAShardIsChanged() throws IOException {
+    startCluster(Resources.DEFAULT);
+    Path file = cluster.getShardFile(VICTIM_ID, VICTIM_INDEX);
+    String original = Files.readString(file);
+    cluster.killWorker(VICTIM_ID);
+    Files.writeString(file, original.replace("another", "ANOTHER"));
+    cluster.startWorker(VICTIM_ID);
+
+    CompletableFuture<JobOutcome> job = startJob(DRIVER_ID, TAG);
+    waitUntil("the job is held", () -> cluster.getUnreachableShards().equals(VICTIM_SHARDS));
+    Files.writeString(file, original);
+
+    assertComplete(job.join());
+    assertThat(cluster.getUnreachableShards()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NARROW_SEND", "SUSPECT_SEND", "WIDE_SEND"})
+  void completesWhileTwoWorkersStayCutOffFromEachOther(FaultPoint point) throws IOException {
+    startCluster(Resources.DEFAULT);
+    FaultTrigger.install(
+        cluster,
+        point,
+        VICTIM_ID,
+        0,
+        message -> {
+          cluster.network.cut(VICTIM_ID, PEER_ID);
+          return cluster.network.deliver(message);
+        });
+
+    assertComplete(runJob());
+    assertThat(cluster.network.listDroppedMessages()).isNotEmpty();
+  }
+
+  @Test
+  void countsOneAttemptWhenEverySenderDeliversItsRowsTwice() throws IOException {
+    startCluster(Resources.DEFAULT);
+    AtomicInteger repeatCount = new AtomicInteger();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof SendRows || message.request() instanceof PushBlock) {
+        var _ = cluster.network.deliver(message);
+        repeatCount.incrementAndGet();
+      }
+      return cluster.network.deliver(message);
+    });
+
+    JobOutcome outcome = runJob();
+
+    assertComplete(outcome);
+    assertThat(repeatCount).hasPositiveValue();
+    assertThat(outcome.statistics().counters()).doesNotContainKey("retries");
+  }
+
+  @Test
+  void repeatsAWaveWhoseBlockWasAcknowledgedButLost() throws IOException {
+    startCluster(Resources.DEFAULT);
+    FaultTrigger.install(
+        cluster, FaultPoint.NARROW_BLOCK, VICTIM_ID, 0, _ -> Acknowledgement.INSTANCE);
+
+    JobOutcome outcome = runJob();
+
+    assertComplete(outcome);
+    assertThat(outcome.statistics().counters()).containsEntry("retries", 1L);
+  }
+
+  @Test
+  void releasesAWaveWhoseCloseRequestWasLostWhenTheNextOneOpens() throws IOException {
+    startCluster(Resources.DEFAULT);
+    Set<Long> unclosedIds = ConcurrentHashMap.newKeySet();
+    Set<Long> leakedIds = ConcurrentHashMap.newKeySet();
+    cluster.network.setInterceptor(message -> {
+      if (message.targetId().equals(VICTIM_ID)
+          && message.request() instanceof CloseExchange close) {
+        unclosedIds.add(close.exchangeId());
+        return Acknowledgement.INSTANCE;
+      }
+      List<Long> earlierIds = List.copyOf(unclosedIds);
+      Object reply = cluster.network.deliver(message);
+      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange) {
+        earlierIds.stream().filter(this::isExchangeOpen).forEach(leakedIds::add);
+      }
+      return reply;
+    });
+
+    assertComplete(runJob());
+    assertThat(unclosedIds).hasSizeGreaterThan(2);
+    assertThat(leakedIds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesFromTheCheckpointAndFencesTheOldDriver(boolean replayOldRequests) throws IOException {
+    startCluster(Resources.DEFAULT);
+    Queue<Message> oldMessages = new ConcurrentLinkedQueue<>();
+    AtomicInteger saveCount = new AtomicInteger();
+    CompletableFuture<Void> fenced = new CompletableFuture<>();
+    Queue<CompletableFuture<?>> replays = new ConcurrentLinkedQueue<>();
+    cluster.network.setInterceptor(message -> {
+      JobTag tag = findShuffleTag(message.request());
+      if (TAG.equals(tag)) {
+        oldMessages.add(message);
+        if (saveCount.get() >= 8) {
+          fenced.join();
+        }
+      } else if (tag != null) {
+        fenced.complete(null);
+        if (replayOldRequests && oldMessages.poll() instanceof Message old) {
+          replays.add(cluster.network.deliverAfter(old, () -> {}));
+        }
+      }
+      Object reply = cluster.network.deliver(message);
+      saveCount.addAndGet(message.request() instanceof Checkpoint.Save ? 1 : 0);
+      return reply;
+    });
+    CompletableFuture<JobOutcome> oldDriver = startJob(DRIVER_ID, TAG);
+    waitUntil("some pivots are checkpointed", () -> saveCount.get() >= 8);
+
+    JobOutcome outcome = startJob(PEER_ID, createTag("job", 2)).join();
+
+    assertComplete(outcome);
+    assertThat(outcome.statistics().counters())
+        .containsEntry("checkpoints_restored", 1L)
+        .doesNotContainKey("retries");
+    assertThat(replays.isEmpty()).isEqualTo(!replayOldRequests);
+    replays.forEach(replay -> assertFailsWith(replay, ErrorCode.STALE_EPOCH));
+    assertFailsWith(oldDriver, ErrorCode.STALE_EPOCH);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "ENCODE_PLAN",
+        "DICTIONARY",
+        "COMMIT",
+        "SAMPLE",
+        "NARROW_BLOCK",
+        "SUSPECT_SEND",
+        "VALIDATION_TREE",
+        "CHECKPOINT",
+        "RANK"
+      })
+  void releasesEverythingWhenItIsCancelled(FaultPoint point) throws IOException {
+    startCluster(Resources.DEFAULT);
+    Thread driver = Thread.currentThread();
+    FaultTrigger.install(
+        cluster,
+        point,
+        VICTIM_ID,
+        0,
+        message -> {
+          driver.interrupt();
+          return cluster.network.deliver(message);
+        });
+
+    assertThatThrownBy(this::runJob)
+        .isInstanceOfSatisfying(
+            KeymineException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CANCELLED));
+    assertThat(Thread.interrupted()).isTrue();
+
+    assertComplete(cluster.runJob(DRIVER_ID, createTag("next", 1), snapshot, 0, CONFIG));
+    // A cancelled driver cannot tell that it has no successor, so its checkpoints stay until memory
+    // is needed.
+    IntStream.range(0, WORKER_COUNT)
+        .mapToObj(FaultyCluster::getWorkerId)
+        .forEach(cluster::reclaimMemory);
+  }
+
+  @Test
+  void renewsTheLeaseOfAReducerThatWaitsForAnother() throws IOException {
+    startCluster(Resources.DEFAULT);
+    CompletableFuture<Void> renewal = new CompletableFuture<>();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof RenewLease && message.targetId().equals(PEER_ID)) {
+        renewal.complete(null);
+      } else if (message.request() instanceof CheckFingerprints
+          && message.targetId().equals(VICTIM_ID)) {
+        var _ = Futures.await(renewal.copy());
+      }
+      return cluster.network.deliver(message);
+    });
+
+    assertComplete(runJob());
+    assertThat(renewal).isDone();
+  }
+
+  @Test
+  void endsPartialWhenADiskIsFull() throws IOException {
+    startCluster(
+        new Resources(Resources.DEFAULT.memoryBytes(), 100, Resources.DEFAULT.driverMemoryBytes()));
+
+    JobOutcome outcome = runJob();
+
+    assertThat(outcome.partialReason()).isEqualTo("disk_full");
+    assertThat(outcome.result().checkedLevel()).isEqualTo(-1);
+    assertWholeLevels(outcome);
+  }
+
+  /** A timeout makes the search secure single levels first, which must not cost a level. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversWholeLevelsOfAResultThatIsTooLargeForTheDriver(boolean limitsTime)
+      throws IOException {
+    table = createRandomTable(21, 40, 3);
+    startCluster(new Resources(Resources.DEFAULT.memoryBytes(), Long.MAX_VALUE, 100_000));
+    // The first shuffle after 12 pivots blocks until the search of all levels has used up its time.
+    AtomicBoolean blocking = new AtomicBoolean(limitsTime);
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof SendRows
+          && cluster.getFinishedPivotCount() == 12
+          && blocking.getAndSet(false)) {
+        Futures.sleep(Duration.ofDays(1));
+      }
+      return cluster.network.deliver(message);
+    });
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, limitsTime ? 10_000 : 0, CONFIG);
+
+    assertThat(blocking).isFalse();
+    assertThat(outcome.partialReason()).isEqualTo("result_too_large");
+    int nextLevel = outcome.result().checkedLevel() + 1;
+    assertThat(nextLevel).isGreaterThan(2);
+    assertThat(
+            cluster
+                .runJob(DRIVER_ID, createTag("next", 1), snapshot, 0, nextLevel, CONFIG)
+                .partialReason())
+        .as("a job that asks for just one more level")
+        .isEqualTo("result_too_large");
+    assertWholeLevels(outcome);
+  }
+
+  @Test
+  void endsAHopelessSearchAtItsTimeoutWithWholeLevels() throws IOException {
+    // Columns that are nearly constant keep the groups large, so that one task has minutes of work.
+    SplittableRandom random = new SplittableRandom(1);
+    table =
+        new RandomTable(
+            120,
+            Stream.generate(() ->
+                    random
+                        .ints(120, 0, 8)
+                        .mapToObj(value -> value < 6 ? "0" : Integer.toString(random.nextInt(9)))
+                        .toList())
+                .limit(1500)
+                .toList());
+    startCluster(new Resources(1 << 30, Long.MAX_VALUE, 1 << 29));
+    long startNanos = System.nanoTime();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 6000, SearchConfig.DEFAULT);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
+    assertThat(outcome.partialReason()).isEqualTo("timeout");
+    assertThat(outcome.result().checkedLevel()).isGreaterThanOrEqualTo(2);
+  }
+
+  private static RandomTable createRandomTable(int columnCount, int rowCount, int valueCount) {
+    SplittableRandom random = new SplittableRandom(1);
+    return new RandomTable(
+        columnCount,
+        Stream.generate(
+                () -> random.ints(columnCount, 0, valueCount).mapToObj(Integer::toString).toList())
+            .limit(rowCount)
+            .toList());
+  }
+
+  private void startCluster(Resources resources) throws IOException {
+    cluster = new FaultyCluster(directory, WORKER_COUNT, resources);
+    cluster.writeShards(table, 1);
+    snapshot = cluster.createSnapshot("snapshot");
+  }
+
+  private JobOutcome runJob() {
+    return cluster.runJob(DRIVER_ID, TAG, snapshot, 0, CONFIG);
+  }
+
+  private CompletableFuture<JobOutcome> startJob(String driverId, JobTag tag) {
+    return CompletableFuture.supplyAsync(
+        () -> cluster.runJob(driverId, tag, snapshot, 0, CONFIG), Thread::startVirtualThread);
+  }
+
+  private boolean isExchangeOpen(long exchangeId) {
+    try {
+      var _ = ShuffleOperators.getExchange(cluster.getContext(VICTIM_ID), TAG, exchangeId);
+      return true;
+    } catch (KeymineException e) {
+      return false;
+    }
+  }
+
+  private static @Nullable JobTag findShuffleTag(Request<?> request) {
+    return switch (request) {
+      case OpenExchange open -> open.tag();
+      case SendRows send -> send.tag();
+      case PushBlock block -> block.tag();
+      case CloseExchange close -> close.tag();
+      default -> null;
+    };
+  }
+
+  private static void assertFailsWith(CompletableFuture<?> future, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> Futures.await(future))
+        .isInstanceOfSatisfying(
+            KeymineException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  private void assertComplete(JobOutcome outcome) throws IOException {
+    assertThat(outcome.partialReason()).isNull();
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .isEqualTo(NearMissTable.listExpectedItems(table));
+  }
+
+  private void assertWholeLevels(JobOutcome outcome) throws IOException {
+    Set<String> missing = new HashSet<>(NearMissTable.listExpectedItems(table));
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .as("every item is true")
+        .allMatch(missing::remove);
+    assertThat(missing)
+        .isNotEmpty()
+        .allMatch(line -> Item.parse(line).lhs().size() > outcome.result().checkedLevel());
+  }
+}

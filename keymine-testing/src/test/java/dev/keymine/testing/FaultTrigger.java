@@ -1,0 +1,56 @@
+package dev.keymine.testing;
+
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.testing.FaultyNetwork.Interceptor;
+import dev.keymine.testing.FaultyNetwork.Message;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Passes one message between a worker and its peers to a fault, and delivers all others. */
+final class FaultTrigger implements Interceptor {
+  private final FaultyCluster cluster;
+  private final FaultPoint point;
+  private final String workerId;
+  private final Interceptor fault;
+  private final AtomicInteger remainingCount;
+  private volatile @Nullable StreamPlan lastStream;
+
+  private FaultTrigger(
+      FaultyCluster cluster, FaultPoint point, String workerId, int skipCount, Interceptor fault) {
+    this.cluster = cluster;
+    this.point = point;
+    this.workerId = workerId;
+    this.fault = fault;
+    remainingCount = new AtomicInteger(skipCount + 1);
+  }
+
+  /**
+   * Injects {@code fault} when {@code workerId} has passed {@code point} {@code skipCount} times.
+   */
+  static FaultTrigger install(
+      FaultyCluster cluster, FaultPoint point, String workerId, int skipCount, Interceptor fault) {
+    FaultTrigger trigger = new FaultTrigger(cluster, point, workerId, skipCount, fault);
+    cluster.network.setInterceptor(trigger);
+    return trigger;
+  }
+
+  boolean hasFired() {
+    return remainingCount.get() <= 0;
+  }
+
+  @Override
+  public Object intercept(Message message) {
+    if (message.request() instanceof SendRows send) {
+      lastStream = send.streams().getFirst();
+    }
+    boolean matches =
+        message.isRemote()
+            && message.involves(workerId)
+            && point.matches(
+                message.request(), FaultPoint.describeStage(cluster.getPhase(), lastStream));
+    return matches && remainingCount.decrementAndGet() == 0
+        ? fault.intercept(message)
+        : cluster.network.deliver(message);
+  }
+}

@@ -1,0 +1,305 @@
+package dev.keymine.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.DropSnapshot;
+import dev.keymine.engine.encoding.EncodingProtocol;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.FinishJob;
+import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.engine.worker.WorkerEngine;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.FaultyNetwork.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Workers in this process that can crash and restart, on a {@link FaultyNetwork}. */
+final class FaultyCluster implements AutoCloseable {
+  static final String DRIVER_ID = getWorkerId(0);
+
+  final FaultyNetwork network = new FaultyNetwork();
+  private final Path directory;
+  private final Resources resources;
+  private final List<String> workerIds;
+  private final Map<String, Worker> workers = new ConcurrentHashMap<>();
+  private volatile @Nullable JobProgress progress;
+
+  /** The budgets of each worker. */
+  record Resources(long memoryBytes, long cacheBytes, long driverMemoryBytes) {
+    static final Resources DEFAULT = new Resources(64 << 20, Long.MAX_VALUE, 64 << 20);
+  }
+
+  private record Worker(WorkerEngine engine, AtomicBoolean alive) {}
+
+  FaultyCluster(Path directory, int workerCount, Resources resources) {
+    this.directory = directory;
+    this.resources = resources;
+    workerIds = IntStream.range(0, workerCount).mapToObj(FaultyCluster::getWorkerId).toList();
+    workerIds.forEach(this::startWorker);
+  }
+
+  static String getWorkerId(int workerIndex) {
+    return "worker-" + workerIndex;
+  }
+
+  static String getShardId(int shardIndex) {
+    return "shard-" + shardIndex;
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("nanoseconds left to wait until " + description)
+          .isPositive();
+      Futures.sleep(Duration.ofMillis(2));
+    }
+  }
+
+  WorkerContext getContext(String workerId) {
+    return workers.get(workerId).engine.getContext();
+  }
+
+  Path getShardFile(String workerId, int shardIndex) {
+    return directory.resolve(workerId + "-" + getShardId(shardIndex) + ".csv");
+  }
+
+  void startWorker(String workerId) {
+    waitUntil(
+        "the previous process has stopped",
+        () ->
+            network.listActiveMessages().stream()
+                .noneMatch(message -> message.targetId().equals(workerId)));
+    AtomicBoolean alive = new AtomicBoolean(true);
+    EngineConfig config =
+        new EngineConfig(
+            workerId,
+            2,
+            resources.memoryBytes,
+            directory.resolve(workerId),
+            resources.cacheBytes,
+            true,
+            Long.SIZE);
+    WorkerEngine engine =
+        new WorkerEngine(
+            config,
+            network.createTransport(workerId, alive::get),
+            DirectoryDataRoot.createUnconfined());
+    RequestRouter router = new RequestRouter();
+    engine.registerHandlers(router);
+    workers.put(workerId, new Worker(engine, alive));
+    network.addNode(workerId, router);
+  }
+
+  /** Disconnects a worker at once, and returns when its handlers no longer use its files. */
+  void killWorker(String workerId) {
+    Worker worker = workers.get(workerId);
+    worker.alive.set(false);
+    network.disconnect(workerId);
+    waitUntil(
+        "the handlers have stopped",
+        () ->
+            network.listActiveMessages().stream()
+                .noneMatch(message -> message.targetId().equals(workerId)));
+    worker.engine.close();
+  }
+
+  List<Path> listCacheFiles(String workerId) {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(directory.resolve(workerId)))) {
+      return files.filter(Files::isRegularFile).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Writes the rows at index {@code i} modulo the worker count to worker {@code i} and its
+   * successors.
+   */
+  void writeShards(RandomTable table, int copyCount) throws IOException {
+    ShardTexts texts =
+        new ShardTexts(
+            table.listColumns().stream().map(RandomTable::getColumnName).toList(),
+            workerIds.size());
+    for (int i = 0; i < table.rows().size(); i++) {
+      texts.addRow(i % workerIds.size(), table.rows().get(i));
+    }
+    List<Path> files = texts.writeFiles(directory, StandardCharsets.UTF_8);
+    for (int i = 0; i < files.size(); i++) {
+      for (int copy = 0; copy < copyCount; copy++) {
+        Files.copy(files.get(i), getShardFile(workerIds.get((i + copy) % workerIds.size()), i));
+      }
+    }
+  }
+
+  /**
+   * Creates a snapshot of the written shards. Its {@code id} decides which worker leads the
+   * encoding.
+   */
+  Snapshot createSnapshot(String id) {
+    List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
+    for (int i = 0; i < workerIds.size(); i++) {
+      List<ShardLocation> locations = new ArrayList<>();
+      for (int copy = 0; copy < workerIds.size(); copy++) {
+        String workerId = workerIds.get((i + copy) % workerIds.size());
+        if (Files.exists(getShardFile(workerId, i))) {
+          locations.add(new ShardLocation(workerId, getShardFile(workerId, i).toString()));
+        }
+      }
+      shards.add(new SnapshotDefinition.ManifestShard(getShardId(i), locations));
+    }
+    Snapshot snapshot =
+        SnapshotBuilder.build(
+            getContext(DRIVER_ID).transport(),
+            workerIds,
+            createTag("snapshot", 1),
+            SnapshotDefinition.ofManifest("table", shards, new InputOptions(",", true, 0, null)));
+    return new Snapshot(id, snapshot.name(), snapshot.schema(), snapshot.shards());
+  }
+
+  static JobTag createTag(String jobId, long epoch) {
+    return new JobTag(jobId, epoch, "test", JobOptions.Priority.NORMAL);
+  }
+
+  /** Runs a job on all workers as reducers. */
+  JobOutcome runJob(
+      String driverId, JobTag tag, Snapshot snapshot, long timeoutMillis, SearchConfig config) {
+    return runJob(driverId, tag, snapshot, timeoutMillis, -1, config);
+  }
+
+  JobOutcome runJob(
+      String driverId,
+      JobTag tag,
+      Snapshot snapshot,
+      long timeoutMillis,
+      int maxLhs,
+      SearchConfig config) {
+    JobOptions options =
+        new JobOptions(
+            maxLhs,
+            timeoutMillis,
+            List.of(),
+            List.of(),
+            false,
+            false,
+            JobOptions.Priority.NORMAL,
+            workerIds.size());
+    JobSpecification specification =
+        new JobSpecification(tag, snapshot, options, timeoutMillis, resources.driverMemoryBytes);
+    return JobDriver.runJob(getContext(driverId), specification, createListener(), config);
+  }
+
+  /**
+   * Returns a listener that lists dead workers as live, like a coordinator that has not noticed.
+   */
+  JobListener createListener() {
+    return new JobListener() {
+      @Override
+      public List<WorkerCapacity> listLiveWorkers() {
+        return workerIds.stream().map(id -> workers.get(id).engine.getCapacity()).toList();
+      }
+
+      @Override
+      public void reportProgress(JobProgress update) {
+        progress = update;
+      }
+    };
+  }
+
+  String getPhase() {
+    return progress instanceof JobProgress last ? last.phase() : "";
+  }
+
+  int getFinishedPivotCount() {
+    return progress instanceof JobProgress last ? last.finishedPivotCount() : 0;
+  }
+
+  List<String> getUnreachableShards() {
+    return progress instanceof JobProgress last ? last.unreachableShards() : List.of();
+  }
+
+  /**
+   * Asserts that the finished jobs have left no handler, memory or file on a live worker, once the
+   * snapshot is dropped. A worker that missed a finishing request may need its lease to expire.
+   */
+  void assertNothingLeaked(Snapshot snapshot) {
+    for (String workerId : workerIds) {
+      Worker worker = workers.get(workerId);
+      if (worker.alive.get()) {
+        waitUntil("no request is active", () -> network.listActiveMessages().isEmpty());
+        var _ = network.deliver(new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
+        // Closing releases the staged and the encoded shards, but no state of a job.
+        worker.engine.close();
+        WorkerContext context = worker.engine.getContext();
+        waitUntil(
+            workerId + " has no reserved memory and no file",
+            () -> {
+              if (network.listDroppedMessages().stream()
+                  .anyMatch(message -> isFinishRequest(message, workerId))) {
+                context.jobs().expire(Duration.ZERO);
+                reclaimMemory(workerId);
+              }
+              // A replica's background copy can end after the first drop.
+              var _ =
+                  network.deliver(new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
+              return context.memory().getReservedBytes() == 0 && listCacheFiles(workerId).isEmpty();
+            });
+      }
+    }
+  }
+
+  /** Makes a worker release all memory that it would give up to another job. */
+  void reclaimMemory(String workerId) {
+    MemoryPool memory = getContext(workerId).memory();
+    try {
+      memory.reserve(memory.getCapacityBytes());
+      memory.release(memory.getCapacityBytes());
+    } catch (KeymineException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);
+    }
+  }
+
+  @Override
+  public void close() {
+    network.heal();
+    workers.values().forEach(worker -> worker.engine.close());
+  }
+
+  private static boolean isFinishRequest(Message message, String workerId) {
+    return message.targetId().equals(workerId)
+        && (message.request() instanceof FinishJob
+            || message.request() instanceof EncodingProtocol.FinishRun);
+  }
+}
