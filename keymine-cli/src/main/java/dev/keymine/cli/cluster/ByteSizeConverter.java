@@ -7,7 +7,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses a size such as {@code 512m} or {@code 12g}, in the binary units of the JVM's options. */
-final class ByteSizeConverter implements ITypeConverter<Long> {
+public final class ByteSizeConverter implements ITypeConverter<Long> {
   private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,11})([kmgt])(?:i?b)?");
 
   @Override

@@ -21,9 +21,14 @@ public final class TemporaryCluster implements AutoCloseable {
     this.directory = directory;
   }
 
-  /** Starts workers that all read {@code dataRoot}, and returns when they are ready. */
-  public static TemporaryCluster start(int workerCount, Path dataRoot) throws IOException {
-    ClusterSettings settings = new ClusterSettings(workerCount, 1, dataRoot, true, 0, 0, 0, false);
+  /**
+   * Starts workers that all read {@code dataRoot}, and returns when they are ready. With a {@code
+   * workerHeapBytes} of 0 they share the machine.
+   */
+  public static TemporaryCluster start(int workerCount, long workerHeapBytes, Path dataRoot)
+      throws IOException {
+    ClusterSettings settings =
+        new ClusterSettings(workerCount, 1, dataRoot, true, workerHeapBytes, 0, 0, false);
     TemporaryCluster temporary =
         new TemporaryCluster(Files.createTempDirectory("keymine-cluster-"));
     Runtime.getRuntime().addShutdownHook(new Thread(temporary::abortCluster));

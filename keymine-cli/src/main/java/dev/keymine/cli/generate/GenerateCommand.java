@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       GenerateCommand.Planted.class,
       GenerateCommand.Dense.class,
-      GenerateCommand.Lineitem.class
+      GenerateCommand.Lineitem.class,
+      GenerateCommand.RandomColumns.class
     },
     footer = {
       "%nExamples:",
@@ -63,6 +65,68 @@ public final class GenerateCommand {
       List<String> expected = table.getModel().getRules().listImpliedItems();
       Files.writeString(
           output.directory.resolve(EXPECTED_FILE_NAME), String.join("\n", expected) + "\n");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "random",
+      description = "Independent integer columns, uniform or skewed.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine generate random --rows 1000000 --zipf --output-directory data")
+  static final class RandomColumns implements Callable<Integer> {
+    private static final int MAXIMUM_COLUMN_COUNT = 1000;
+
+    @Mixin ShardOptions output = new ShardOptions();
+
+    @Option(
+        names = "--rows",
+        required = true,
+        paramLabel = "N",
+        description = "Rows in all shards.")
+    long rowCount;
+
+    @Option(names = "--columns", paramLabel = "N", description = "Default: 14.")
+    int columnCount = 14;
+
+    @Option(
+        names = "--values",
+        paramLabel = "N",
+        description = "Distinct values of a column (default: 1000).")
+    long valueCount = 1000;
+
+    @Option(names = "--zipf", description = "Draw the values by Zipf's law.")
+    boolean zipf;
+
+    @Option(
+        names = "--heavy-share",
+        paramLabel = "SHARE",
+        description = "Share of the rows on which a heavy column is 0 (default: 0).")
+    double heavyShare;
+
+    @Option(
+        names = "--heavy-columns",
+        paramLabel = "N",
+        description = "How many columns are heavy (default: 1).")
+    int heavyColumnCount = 1;
+
+    @Override
+    public Integer call() throws IOException {
+      output.validate();
+      ShardOptions.checkRange("--rows", rowCount, 0, PlantedTable.MAXIMUM_ROW_COUNT);
+      ShardOptions.checkRange("--columns", columnCount, 1, MAXIMUM_COLUMN_COUNT);
+      ShardOptions.checkRange("--values", valueCount, 1, 1L << 62);
+      ShardOptions.checkRange("--heavy-share", heavyShare, 0, 1);
+      ShardOptions.checkRange("--heavy-columns", heavyColumnCount, 0, columnCount);
+      Distribution base = zipf ? Distribution.zipf(valueCount) : Distribution.uniform(valueCount);
+      List<Distribution> distributions =
+          IntStream.range(0, columnCount)
+              .mapToObj(index -> index < heavyColumnCount ? base.withValue(0, heavyShare) : base)
+              .toList();
+      output.writeShards(
+          "random",
+          new RandomColumnsTable(
+              new RowRanges(rowCount, output.shardCount), output.seed, distributions));
       return 0;
     }
   }

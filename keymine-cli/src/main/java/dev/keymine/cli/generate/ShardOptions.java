@@ -39,7 +39,7 @@ final class ShardOptions {
   @Option(
       names = "--seed",
       paramLabel = "K",
-      description = "Seeds the values of planted, and --shuffle-columns (default: 1).")
+      description = "Seeds the values of planted and random, and --shuffle-columns (default: 1).")
   long seed = 1;
 
   @Option(names = "--format", paramLabel = "F", description = "csv (default) or parquet.")

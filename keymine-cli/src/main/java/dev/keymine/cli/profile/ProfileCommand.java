@@ -7,6 +7,7 @@ import dev.keymine.cli.client.ClientConfig;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.client.RemoteSnapshots;
+import dev.keymine.cli.cluster.ByteSizeConverter;
 import dev.keymine.cli.cluster.TemporaryCluster;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.JobOptionsMixin;
@@ -84,10 +85,21 @@ public final class ProfileCommand extends BaseCommand {
       description = "Assign the files to N temporary worker processes. Default: one process.")
   private @Nullable Integer workerCount;
 
+  @Option(
+      names = "--worker-heap",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "With --workers, each worker's heap. Default: they share 80%% of the machine's memory.")
+  private long workerHeapBytes;
+
   @Override
   public Integer call() throws IOException {
     JobOptions options = jobOptions.toJobOptions();
     int processCount = OptionChecks.getAtLeast("--workers", workerCount, 1, 0);
+    OptionChecks.require(
+        workerHeapBytes == 0 || processCount > 0,
+        "--worker-heap needs --workers; set -Xmx in KEYMINE_JAVA_OPTIONS for one process");
     output.checkOptions();
     if (statisticsFile != null) {
       OutputFile.checkWritable("--stats", statisticsFile);
@@ -152,7 +164,7 @@ public final class ProfileCommand extends BaseCommand {
     InputOptions input = inputOptions.toInputOptions();
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
-        TemporaryCluster.start(processCount, InputFiles.FILE_SYSTEM_ROOT)) {
+        TemporaryCluster.start(processCount, workerHeapBytes, InputFiles.FILE_SYSTEM_ROOT)) {
       ApiClient client =
           new ApiClient(
               ClientConfig.load(cluster.getClientConfigFile(), null),

@@ -32,7 +32,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "TABLE",
-      description = "planted-ROWS, dense-ROWS or lineitem-SCALE_FACTOR. ROWS may end in k or m.")
+      description =
+          "planted-ROWS, dense-ROWS, random-ROWS or lineitem-SCALE_FACTOR. ROWS may end in k or m.")
   String tableName = "";
 
   @Parameters(

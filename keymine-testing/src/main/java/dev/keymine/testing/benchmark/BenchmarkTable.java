@@ -39,7 +39,7 @@ record BenchmarkTable(String kind, String size, List<String> options) {
 
   /** Parses a name such as {@code planted-20m}, {@code dense-100k} or {@code lineitem-0.1}. */
   static BenchmarkTable parse(String name, List<String> options) {
-    if (!name.matches("(planted|dense)-\\d+[km]?|lineitem-[\\d.]+")) {
+    if (!name.matches("(planted|dense|random)-\\d+[km]?|lineitem-[\\d.]+")) {
       throw new IllegalArgumentException(
           "Unknown table '"
               + name

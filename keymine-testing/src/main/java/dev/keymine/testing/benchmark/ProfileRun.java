@@ -71,7 +71,9 @@ public record ProfileRun(Path resultFile, Map<String, Object> status, Duration w
             .formatted(
                 getCount("shuffle_count"),
                 cpuSeconds * 1e6 / (double) getCount("row_count"),
-                received.getSum() == 0 ? 1 : (double) received.getMax() / received.getAverage());
+                received.getSum() == 0 ? 1 : (double) received.getMax() / received.getAverage())
+        + "%d workers received rows; counters: %s%n"
+            .formatted(received.getCount(), getField(getStatistics(), "counters"));
   }
 
   private static String formatLine(Object name, Object cost, double cpuSeconds, long peakBytes) {
