@@ -30,6 +30,7 @@ public final class CandidateEnumerator {
   private final Queue<Task> finishedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong itemCount = new AtomicLong();
   private volatile boolean sizeLimited;
+  private volatile boolean truncated;
 
   private CandidateEnumerator(int wordCount, int maxSize, long limit, Compute compute) {
     this.wordCount = wordCount;
@@ -57,7 +58,8 @@ public final class CandidateEnumerator {
     }
     ItemBlock items =
         mergeEqualLhs(SetList.concatenate(wordCount, lhs), SetList.concatenate(wordCount, rhs));
-    return new Candidates(items, enumerator.itemCount.get() > limit, enumerator.sizeLimited);
+    return new Candidates(
+        items, enumerator.truncated || items.size() > limit, enumerator.sizeLimited);
   }
 
   /** Unites the right-hand sides of an LHS that several subtrees found. */
@@ -160,7 +162,8 @@ public final class CandidateEnumerator {
       int[] required = region.required().toArray();
       boolean open = true;
       for (int i = required.length - 1; i >= 0 && open; i--) {
-        System.arraycopy(allowed.below(required[i]).words(), 0, node.childAllowed, 0, wordCount);
+        allowed = allowed.without(required[i]);
+        System.arraycopy(allowed.words(), 0, node.childAllowed, 0, wordCount);
         System.arraycopy(node.rhs, 0, node.childRhs, 0, wordCount);
         open = evaluateChild(node, required[i], i == 0) && buildChild(node, required[i]);
         node = node.getChild();
@@ -175,6 +178,8 @@ public final class CandidateEnumerator {
       if (itemCount.get() <= limit) {
         expand(node);
         finish();
+      } else {
+        truncated = true;
       }
     }
 

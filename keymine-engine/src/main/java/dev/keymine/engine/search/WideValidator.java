@@ -24,7 +24,7 @@ final class WideValidator {
   /** With this many buckets, the values of a small domain rarely share one. */
   private static final int MIN_BUCKET_COUNT = 2048;
 
-  private static final double WITNESSES_PER_CANDIDATE = 4;
+  private static final int WITNESSES_PER_CANDIDATE = 4;
 
   /**
    * The first wave is validated in slices of 1/64, 7/64 and the rest, if it has a chunk for each
@@ -82,6 +82,7 @@ final class WideValidator {
     double heavyBytes =
         Math.max(shuffler.getMemoryCapacityBytes() / 2, 4 * tableBytes / bucketCount);
     if (balanced) {
+      heavyBytes = Math.max(shuffler.getWaveCapacityBytes() / 2, 4 * tableBytes / bucketCount);
       heavyBytes =
           Math.min(
               heavyBytes,
@@ -134,12 +135,16 @@ final class WideValidator {
               firstWave.getAndSet(false)
                   && rows.getRecordCount() / FIRST_SLICE_DIVISOR
                       >= session.config.validation().chunkRowCount();
-          for (double end = sliced ? 1.0 / FIRST_SLICE_DIVISOR : 1;
-              start < 1;
-              end = Math.min(1, end * SLICE_GROWTH)) {
-            validateResident(region, rows, ResidentRows.selectSlice(reducers, start, end));
+          for (double end = sliced ? 1.0 / FIRST_SLICE_DIVISOR : 1; end < 1; end *= SLICE_GROWTH) {
+            if (!validateBatch(region, rows, ResidentRows.selectSlice(reducers, start, end))
+                .isEmpty()) {
+              // A slice lacks the strong witnesses that the other rows may have, so it is not worth
+              // batches.
+              break;
+            }
             start = end;
           }
+          validateBatches(region, rows, ResidentRows.selectSlice(reducers, start, 1));
         });
   }
 
@@ -168,29 +173,41 @@ final class WideValidator {
   }
 
   /**
-   * Alternates enumeration and validation until every partition is finished for the whole region.
+   * Finishes every partition of {@code reducers} for the whole region, in batches of bounded size.
    */
-  private void validateResident(
+  private void validateBatches(
+      Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
+    List<ValidateRows.Reducer> pending = validateBatch(region, rows, reducers);
+    if (!pending.isEmpty()) {
+      session.meter.count("split_batches", 1);
+      for (Region part :
+          region.bisect(knowledge.enumerate(region, knowledge.getBatchSize()).items())) {
+        validateBatches(part, rows, pending);
+      }
+    }
+  }
+
+  /**
+   * Alternates enumeration and validation until every partition is finished, or the region outgrows
+   * a batch. Returns the reducers that are not finished.
+   */
+  private List<ValidateRows.Reducer> validateBatch(
       Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
     List<ValidateRows.Reducer> pending = reducers;
     while (!pending.isEmpty()) {
       Candidates candidates = knowledge.enumerate(region, knowledge.getBatchSize());
       ItemBlock items = candidates.items();
-      if (candidates.overflowed()) {
-        session.meter.count("split_batches", 1);
-        for (Region part : region.split()) {
-          validateResident(part, rows, pending);
-        }
-        return;
+      if (candidates.overflowed() && region.isSplittable()) {
+        return pending;
       }
       if (items.size() == 0) {
-        return;
+        break;
       }
+      int minBudget = session.config.minWitnessBudget();
       long budget =
-          Math.clamp(
-              (long) (WITNESSES_PER_CANDIDATE * items.size()),
-              session.config.minWitnessBudget(),
-              Math.max(session.config.minWitnessBudget(), knowledge.getBatchSize()));
+          Math.max(
+              minBudget,
+              Math.min((long) WITNESSES_PER_CANDIDATE * items.size(), knowledge.getBatchSize()));
       List<ValidateRows.Reducer> current = pending;
       ValidateRows.Reply reply =
           session.meter.time(
@@ -202,5 +219,6 @@ final class WideValidator {
       knowledge.addAgreeSets(reply.agreeSets());
       pending = reply.reducers();
     }
+    return List.of();
   }
 }
