@@ -1,0 +1,57 @@
+# Partitioned dictionaries
+
+## Problem
+
+Ten columns of `planted` are text with millions of values: 165 bytes a row. They need exact codes without any process
+holding a whole dictionary, in heaps from 48 MB up.
+
+## Decision
+
+A sender counting-sorts a segment of a column by partition, deduplicates each partition in a table that fits the CPU cache,
+and sends the distinct values to the owner, which replies with their indexes. Small dictionaries and templates are merged by
+one owner per column, so the leader receives only a summary of each column.
+
+State is created by one request, and its random id is compared again before the commit. A repeated request therefore cannot
+silently replace a lost partition, which would give one value two codes.
+
+## Measurements
+
+The machine and its noise are described in [the staging entry](encoding-staging.md). One thread, ns per dictionary value:
+restoring the bytes 7, partitioning 25, inserting 31, writing codes 3. Inserting took 51 before tables were presized and
+comparisons made 32 bytes a step (ed558ec; the two were not timed apart).
+
+Everything after the scan, for a 4-million-row shard on one worker with 4 threads, in CPU ns per value of the table: 40 to
+44 before (e06030c) and 27 to 30 after (4978b6e), three warm runs each. Running large columns one after another on a single
+worker lowered the peak reservation from 3.5 to 1.9 GB.
+
+### Rounds
+
+At first each dictionary was planned as if all its values were distinct, so at 20 million rows a node each column had its
+own round and barrier. On 8 machines of 4 cores the encoding then took 37 s at 55 to 70% CPU, and sent 1.2 GB a node.
+Now a HyperLogLog sketch bounds the distinct count, so that columns share rounds; the direct columns run beside them; and
+file writes have left the compute threads (5bca36e). With two workers in one process the time did not change (3.3 s, 3.2 s
+before), since there is no network to wait for. In a 48 MB heap, 1 million rows took 5.0 s instead of 8.8 s.
+
+Two mistakes on the way. Presizing an owner's table by the number of incoming values exceeded the memory planned from the
+sketch. And scaling a column's bytes by its distinct share is no bound if the rare values are the long ones, so the plan
+uses the distinct count times the longest value.
+
+### Compression
+
+Deduplicated partitions of the ten columns, with a new context for each:
+
+| Zstandard setting | Ratio | Compress, ns a byte | Decompress, ns a byte |
+|---|---|---|---|
+| Level -1 | 1.78 | 5.4 | 1.7 |
+| Level 1, hash log 6, minimum match 7 | 1.90 | 3.9 | 1.3 |
+| Level 1 | 2.33 | 5.3 | 1.7 |
+| Level 3 | 2.41 | 9.2 | 2.1 |
+
+Uncompressed, senders' deduplication leaves about 126 bytes a row to send (63 measured with two workers, which keep half).
+By calculation, at 20 million rows and 110 MB/s, level 1 cuts the transfer from 23 s to 10 s for about the same CPU time. At
+205 MB/s it is a tie, and on loopback a loss. Bandwidth per node falls with cluster size, so compression starts at 32
+workers. That threshold is reasoned, not measured.
+
+### Not built
+
+Sending hashes first helps only columns that are nearly unique over the whole table. `planted` has one, of 13 bytes a value.
