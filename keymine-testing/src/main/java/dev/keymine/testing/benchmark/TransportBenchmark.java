@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
 
 /**
  * Sends slices all-to-all among the nodes of one process over loopback. Each second it prints the
@@ -59,7 +58,7 @@ public final class TransportBenchmark {
         });
       }
       for (int i = Integer.parseInt(arguments[3]); i > 0; i--) {
-        Thread.ofPlatform().daemon().start(() -> LongStream.generate(System::nanoTime).sum());
+        Thread.ofPlatform().daemon().start(TransportBenchmark::occupyCore);
       }
       for (int second = Integer.parseInt(arguments[4]); second > 0; second--) {
         measureOneSecond(nodes.getFirst(), byteCount);
@@ -106,6 +105,12 @@ public final class TransportBenchmark {
         (getCpuNanos() - startCpuNanos) / bytes,
         roundTripMillis.get(roundTripMillis.size() / 2),
         roundTripMillis.getLast());
+  }
+
+  private static void occupyCore() {
+    while (!Thread.interrupted()) {
+      ThreadLocalRandom.current().nextLong();
+    }
   }
 
   private static long getCpuNanos() {
