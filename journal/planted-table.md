@@ -57,3 +57,8 @@ count of the line items of a billion orders that locates the shard.
 
 Parquet is written by parquet-java on the Hadoop stubs of parquet-floor (about 10 MB of jars besides
 the codecs), not by DuckDB (80 MB).
+
+At a million rows the engine found 463,300 keys, where the design's prototype had recorded 463,319.
+A lost witness in the engine was the first guess. But another column order and partitioning gave
+463,300 again, and so did HPIValid on the same file, in 1,000 s. The prototype's input was probably
+a few rows longer (49 more rows give 463,338); that was not confirmed.

@@ -26,14 +26,14 @@ import java.util.stream.Stream;
 record BenchmarkTable(String kind, String size, List<String> options) {
   private static final int SAMPLE_SIZE = 4;
 
-  /** Counts from other implementations; docs/benchmarks.md has their sources. */
+  /** docs/benchmarks.md has the source of each count. */
   private static final Map<String, Counts> KNOWN_COUNTS =
       Map.of(
           "dense-1000", new Counts(18_526, 797_182),
           "dense-10000", new Counts(72_385, 2_942_878),
           "dense-30000", new Counts(124_981, 5_015_802),
           "dense-100000", new Counts(205_729, 8_325_190),
-          "dense-1000000", new Counts(463_319, 18_715_257),
+          "dense-1000000", new Counts(463_300, 18_714_395),
           "lineitem-0.1", new Counts(422, 4_204),
           "lineitem-1", new Counts(390, 3_984));
 

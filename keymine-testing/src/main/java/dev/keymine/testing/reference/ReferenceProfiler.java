@@ -19,14 +19,28 @@ import org.jspecify.annotations.Nullable;
  * hitting sets of those pairs' difference sets.
  */
 public final class ReferenceProfiler {
+  private static final int MINIMUM_PARALLEL_ROW_COUNT = 5000;
+
+  /**
+   * Adds a hash to a set, because that of {@link BitSet} collides on sets of nearly all columns.
+   */
+  private record HashedSet(BitSet columns, long hash) {
+    static HashedSet of(BitSet columns) {
+      long hash = 0;
+      for (long word : columns.toLongArray()) {
+        hash = (hash + word) * 0x9e3779b97f4a7c15L;
+      }
+      return new HashedSet(columns, hash);
+    }
+  }
+
   private ReferenceProfiler() {}
 
   /** Returns the minimal keys and dependencies among {@code columns}, in canonical order. */
   public static List<Item> profile(
       List<List<@Nullable String>> rows, List<Integer> columns, boolean nullsDistinct) {
     List<BitSet> differenceSets = findDifferenceSets(numberValues(rows, columns, nullsDistinct));
-    return IntStream.range(Item.ROW_IDENTITY, columns.size())
-        .parallel()
+    return streamRange(Item.ROW_IDENTITY, columns.size(), rows.size())
         .boxed()
         .flatMap(target ->
             extendHittingSets(List.of(new BitSet()), differenceSets, target).stream()
@@ -38,6 +52,12 @@ public final class ReferenceProfiler {
         .sorted(Map.Entry.comparingByKey())
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /** Small tables stay on the caller's thread, so that they never queue behind a large one. */
+  private static IntStream streamRange(int start, int end, int rowCount) {
+    IntStream range = IntStream.range(start, end);
+    return rowCount < MINIMUM_PARALLEL_ROW_COUNT ? range : range.parallel();
   }
 
   /** Replaces each value with the index of the first row that has an equal one in its column. */
@@ -58,15 +78,21 @@ public final class ReferenceProfiler {
 
   /** Returns the distinct sets of columns on which two rows differ, the smallest first. */
   private static List<BitSet> findDifferenceSets(int[][] rows) {
-    Set<BitSet> differenceSets = ConcurrentHashMap.newKeySet();
-    IntStream.range(0, rows.length)
-        .parallel()
+    Set<HashedSet> differenceSets = ConcurrentHashMap.newKeySet();
+    streamRange(0, rows.length, rows.length)
         .forEach(first -> {
           for (int second = 0; second < first; second++) {
-            differenceSets.add(compareRows(rows[first], rows[second]));
+            HashedSet differenceSet = HashedSet.of(compareRows(rows[first], rows[second]));
+            // Unlike add, contains takes no lock.
+            if (!differenceSets.contains(differenceSet)) {
+              differenceSets.add(differenceSet);
+            }
           }
         });
-    return differenceSets.stream().sorted(Comparator.comparingInt(BitSet::cardinality)).toList();
+    return differenceSets.stream()
+        .map(HashedSet::columns)
+        .sorted(Comparator.comparingInt(BitSet::cardinality))
+        .toList();
   }
 
   static BitSet compareRows(int[] first, int[] second) {
