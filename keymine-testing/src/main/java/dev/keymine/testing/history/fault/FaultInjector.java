@@ -17,7 +17,9 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(3);
 
   /** Longer than the 5 s after which a rejoining coordinator relies on other rejoining ones. */
-  private static final Duration ELECTION_INTERVAL = Duration.ofSeconds(9);
+  private static final Duration ELECTION_INTERVAL = Duration.ofSeconds(8);
+
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
 
   void injectNodeFault(NodeFault fault, ClusterNode node, Duration duration, Random random)
       throws IOException, InterruptedException {
@@ -73,6 +75,7 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
     VirtualNetwork.DropRules electionRules = network.isolateNodes(forgetfulIds);
     lagRules.removeRules();
     victim.startProcess();
+    cluster.waitUntilListening(victim, START_TIMEOUT);
     holdFault(
         "election with an " + (empty ? "empty" : "old") + " disk",
         forgetfulIds,

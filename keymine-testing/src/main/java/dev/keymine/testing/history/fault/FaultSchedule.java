@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
 public final class FaultSchedule {
   private static final int MAX_START_DELAY_MILLIS = 2000;
 
-  /** Rounds 2 and 4 are the directed ones, so that even a short run has both. */
+  /** Rounds 2 and 4 of a cycle are the directed ones, so that even a short run has both. */
   private static final int ROUNDS_PER_CYCLE = 14;
 
   private final NamespaceCluster cluster;

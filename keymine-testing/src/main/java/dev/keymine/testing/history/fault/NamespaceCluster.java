@@ -168,6 +168,14 @@ public final class NamespaceCluster implements AutoCloseable {
     return coordinators.getFirst();
   }
 
+  /** Returns early if the process exits. {@link #waitUntilRecovered} reports that, and a hang. */
+  void waitUntilListening(ClusterNode coordinator, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (coordinator.checkRunning() && fetchPath(coordinator, "/health").status() != Event.OK && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
   private Optional<String> findUnreadyNode() throws InterruptedException {
     for (ClusterNode node : coordinators) {
       if (fetchPath(node, "/ready").status() != Event.OK) {
