@@ -100,7 +100,8 @@ public final class HistoryCommand {
             "The cluster did not start; see " + directory.resolve("logs"));
       }
       workload.startClients();
-      FaultSchedule schedule = new FaultSchedule(cluster, history, seed);
+      FaultSchedule schedule =
+          new FaultSchedule(cluster, history, workload.getSnapshotLock(), seed);
       while (recovered
           && (schedule.getFaultCount() < minFaultCount || workload.getJobCount() < minJobCount)) {
         schedule.runRound();

@@ -191,7 +191,9 @@ public final class HistoryChecker {
   private static boolean isDocumentedStatus(Event event) {
     return switch (event.status()) {
       case Event.OK, Event.NO_CONTENT -> true;
-      case Event.NOT_FOUND -> event.operation() != Operation.CREATE_SNAPSHOT;
+      case Event.NOT_FOUND ->
+          event.operation() != Operation.CREATE_SNAPSHOT
+              && event.operation() != Operation.UNDRAIN_WORKER;
       case Event.CONFLICT ->
           event.operation() == Operation.DELETE_SNAPSHOT
               || event.operation() == Operation.SUBMIT_JOB;

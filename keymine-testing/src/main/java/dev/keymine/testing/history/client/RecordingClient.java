@@ -79,6 +79,7 @@ final class RecordingClient {
           case CANCEL_JOB -> new String[] {"POST", "jobs/" + subject + "/cancel"};
           case DELETE_JOB -> new String[] {"DELETE", "jobs/" + subject};
           case GET_RESULT -> new String[] {"GET", "jobs/" + subject + "/result?format=canonical"};
+          case UNDRAIN_WORKER -> new String[] {"DELETE", "workers/" + subject + "/drain"};
           case LIST_JOBS -> new String[] {"GET", "jobs?limit=100000"};
           default -> throw new IllegalArgumentException(operation + " is not a request");
         };

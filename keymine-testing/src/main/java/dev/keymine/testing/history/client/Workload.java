@@ -18,10 +18,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** The concurrent clients of a run, and the audit that reads every object after the faults. */
 public final class Workload implements AutoCloseable {
   private static final int JOB_CLIENT_COUNT = 6;
+  private static final Duration LOG_WRITE_INTERVAL = Duration.ofMillis(5);
 
   private final ApiEndpoints endpoints;
   private final TableCatalog catalog;
@@ -32,6 +35,7 @@ public final class Workload implements AutoCloseable {
   private final KnownObjects known = new KnownObjects();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
+  private final Lock snapshotLock = new ReentrantLock(true);
   private volatile boolean stopping;
 
   private interface Step {
@@ -66,12 +70,32 @@ public final class Workload implements AutoCloseable {
           "Only %d of %d snapshots were created; the history has the responses"
               .formatted(known.liveSnapshots.size(), catalog.getTableCount()));
     }
-    startClient(snapshotClient::runStep);
+    startClient(() -> {
+      snapshotLock.lockInterruptibly();
+      try {
+        snapshotClient.runStep();
+      } finally {
+        snapshotLock.unlock();
+      }
+    });
+    // Keeps a commit in flight at every fault, and makes the coordinators compact their logs.
+    RecordingClient logClient = createClient("log");
+    startClient(() -> {
+      logClient.execute(Operation.UNDRAIN_WORKER, catalog.getWorkerIds().getFirst());
+      Thread.sleep(LOG_WRITE_INTERVAL);
+    });
     for (int index = 0; index < JOB_CLIENT_COUNT; index++) {
       startClient(
           new JobClient(createClient("jobs-" + index), catalog, known, new Random(seeds.nextLong()))
               ::runStep);
     }
+  }
+
+  /**
+   * Returns a lock whose holder may change the source files, because no snapshot is being created.
+   */
+  public Lock getSnapshotLock() {
+    return snapshotLock;
   }
 
   public int getJobCount() {

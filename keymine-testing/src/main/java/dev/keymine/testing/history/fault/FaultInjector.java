@@ -4,6 +4,7 @@ import dev.keymine.server.json.JsonObject;
 import dev.keymine.testing.history.record.HistoryFile;
 import dev.keymine.testing.history.record.Operation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,6 +85,23 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
     electionRules.removeRules();
   }
 
+  /**
+   * Changes the row of each shard that breaks an item, while the worker has no cache to use
+   * instead.
+   */
+  void changeSourceFiles(ClusterNode worker) throws IOException, InterruptedException {
+    worker.killProcess();
+    worker.getDisk().eraseAll();
+    Path dataRoot = cluster.getDataRoot(worker.getId());
+    FileDamage.toggleLastRows(dataRoot);
+    worker.startProcess();
+    if (cluster.waitUntilRecovered(START_TIMEOUT)) {
+      // No copy on this worker may be read, just as if it did not run.
+      holdFault("changed source files", List.of(worker.getId()), true, COMMIT_INTERVAL);
+    }
+    FileDamage.toggleLastRows(dataRoot);
+  }
+
   private void restartNode(
       String name, NodeFault fault, ClusterNode node, Duration duration, Random random)
       throws IOException, InterruptedException {
@@ -93,6 +111,11 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
             .isolateNodes(fault == NodeFault.POWER_LOSS ? List.of(node.getId()) : List.of());
     node.killProcess();
     damageDisk(fault, node.getDisk(), random);
+    // Corrupt copies accumulate until they are read, so only one of five coordinators gets them.
+    if (cluster.getCoordinators().size() == 5
+        && cluster.getCoordinators().getFirst().equals(node)) {
+      FileDamage.corruptFiles(node.getDisk().getStateDirectory().resolve("files"), random);
+    }
     holdFault(name, List.of(node.getId()), true, duration);
     rules.removeRules();
     node.startProcess();
@@ -104,7 +127,7 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
       case POWER_LOSS -> disk.dropUnsyncedWrites(random.nextBoolean());
       case EMPTY_DISK -> disk.eraseAll();
       case OLD_DISK -> disk.restoreBackup();
-      case CORRUPT_CACHE -> disk.corruptFiles(random);
+      case CORRUPT_CACHE -> FileDamage.corruptFiles(disk.getStateDirectory(), random);
       default -> disk.saveBackup();
     }
   }

@@ -14,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Draws rounds of overlapping faults from a seed. A round loses at most one coordinator's disk, and
@@ -21,19 +23,23 @@ import java.util.concurrent.Future;
  */
 public final class FaultSchedule {
   private static final int MAX_START_DELAY_MILLIS = 2000;
+  private static final int SNAPSHOT_TIMEOUT_SECONDS = 90;
 
-  /** Rounds 2 and 4 of a cycle are the directed ones, so that even a short run has both. */
+  /** Rounds 2, 4 and 5 of a cycle are the directed ones, so that even a short run has them. */
   private static final int ROUNDS_PER_CYCLE = 14;
 
   private final NamespaceCluster cluster;
   private final FaultInjector injector;
+  private final Lock snapshotLock;
   private final Random random;
   private final Deque<NodeFault> coordinatorFaults = new ArrayDeque<>();
   private final Deque<NodeFault> workerFaults = new ArrayDeque<>();
   private int roundIndex;
   private int faultCount;
 
-  public FaultSchedule(NamespaceCluster cluster, HistoryFile history, long seed) {
+  public FaultSchedule(
+      NamespaceCluster cluster, HistoryFile history, Lock snapshotLock, long seed) {
+    this.snapshotLock = snapshotLock;
     this.cluster = cluster;
     injector = new FaultInjector(cluster, history);
     random = new Random(seed);
@@ -56,9 +62,23 @@ public final class FaultSchedule {
         injector.offerElectionToLostDisk(oddCycle, random);
         faultCount += 2;
       }
+      case 5 -> changeSourceFiles();
       default -> injectOverlappingFaults();
     }
     roundIndex++;
+  }
+
+  private void changeSourceFiles() throws IOException, InterruptedException {
+    if (!snapshotLock.tryLock(SNAPSHOT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new IllegalStateException(
+          "No snapshot was created within " + SNAPSHOT_TIMEOUT_SECONDS + " s without a fault");
+    }
+    try {
+      injector.changeSourceFiles(shuffleCopy(cluster.getWorkers()).getFirst());
+      faultCount++;
+    } finally {
+      snapshotLock.unlock();
+    }
   }
 
   private void injectOverlappingFaults() throws InterruptedException, ExecutionException {
@@ -77,7 +97,7 @@ public final class FaultSchedule {
       diskLost |= fault.losesDisk();
       tasks.add(createTask(fault, node));
     }
-    for (ClusterNode node : shuffleCopy(cluster.getWorkers()).subList(0, random.nextInt(1, 4))) {
+    for (ClusterNode node : shuffleCopy(cluster.getWorkers()).subList(0, random.nextInt(2, 4))) {
       tasks.add(createTask(drawFault(workerFaults), node));
     }
     try (ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -74,7 +74,7 @@ public final class NamespaceCluster implements AutoCloseable {
       coordinators.add(createNode("coordinator", id, library, List.of()));
     }
     for (String id : catalog.getWorkerIds()) {
-      Path dataRoot = directory.resolve("nodes").resolve(id).resolve("data");
+      Path dataRoot = getDataRoot(id);
       catalog.writeShards(id, dataRoot);
       workers.add(
           createNode(
@@ -142,6 +142,10 @@ public final class NamespaceCluster implements AutoCloseable {
     }
   }
 
+  Path getDataRoot(String workerId) {
+    return directory.resolve("nodes").resolve(workerId).resolve("data");
+  }
+
   VirtualNetwork getNetwork() {
     return network;
   }
@@ -171,7 +175,9 @@ public final class NamespaceCluster implements AutoCloseable {
   /** Returns early if the process exits. {@link #waitUntilRecovered} reports that, and a hang. */
   void waitUntilListening(ClusterNode coordinator, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (coordinator.checkRunning() && fetchPath(coordinator, "/health").status() != Event.OK && System.nanoTime() - deadlineNanos < 0) {
+    while (coordinator.checkRunning()
+        && fetchPath(coordinator, "/health").status() != Event.OK
+        && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_INTERVAL);
     }
   }

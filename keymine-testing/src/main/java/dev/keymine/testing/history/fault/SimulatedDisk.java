@@ -2,13 +2,10 @@ package dev.keymine.testing.history.fault;
 
 import dev.keymine.testing.reference.FileTrees;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.Stream;
 
 /**
  * A node's state directory, with a record of what has been synced in it. {@code record_syncs.c}
@@ -90,23 +87,6 @@ final class SimulatedDisk {
   void restoreBackup() throws IOException, InterruptedException {
     copyTree(backupDirectory, stateDirectory);
     markAllSynced();
-  }
-
-  /** Inverts one byte in about half of the files. */
-  void corruptFiles(Random random) throws IOException {
-    try (Stream<Path> paths = Files.walk(stateDirectory)) {
-      for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-        if (Files.size(path) > 0 && random.nextBoolean()) {
-          try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            long offset = random.nextLong(file.length());
-            file.seek(offset);
-            int value = file.read();
-            file.seek(offset);
-            file.write(~value);
-          }
-        }
-      }
-    }
   }
 
   private void restoreDirectory(String id, Path target) throws IOException {

@@ -56,7 +56,7 @@ final class VirtualNetwork {
               "link set dev lo up",
               "address add " + getAddress(nodeId) + "/24 dev eth0",
               "link set dev eth0 up",
-              "route add 10.77.0.0/16 via " + gateway,
+              "route add 192.168.0.0/16 via " + gateway,
               ""));
     }
   }
@@ -111,7 +111,7 @@ final class VirtualNetwork {
   }
 
   private String getSubnet(String nodeId) {
-    return "10.77." + nodeIds.indexOf(nodeId) + ".";
+    return "192.168." + nodeIds.indexOf(nodeId) + ".";
   }
 
   private static void runBatch(List<String> commands) throws IOException, InterruptedException {

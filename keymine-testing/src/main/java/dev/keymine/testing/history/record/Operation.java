@@ -15,6 +15,8 @@ public enum Operation {
   CANCEL_JOB,
   DELETE_JOB,
   GET_RESULT,
+  /** A worker id. Ends a drain that never began, which only adds an entry to the log. */
+  UNDRAIN_WORKER,
   /** No subject. */
   LIST_JOBS,
   /** The kind of fault. It was in effect on the request's nodes for the whole interval. */

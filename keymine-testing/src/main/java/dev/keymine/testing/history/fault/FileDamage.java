@@ -1,0 +1,63 @@
+package dev.keymine.testing.history.fault;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Changes the bytes of files without changing their sizes. */
+final class FileDamage {
+  /** Every value of a shard's last row ends with a digit, which this bit turns into a letter. */
+  private static final int DIGIT_BIT = 0x40;
+
+  private FileDamage() {}
+
+  /** Inverts one byte in about half of the files below {@code directory}, if it exists. */
+  static void corruptFiles(Path directory, Random random) throws IOException {
+    for (Path path : Files.exists(directory) ? listFiles(directory) : List.<Path>of()) {
+      if (Files.size(path) > 0 && random.nextBoolean()) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+          flipBits(file, random.nextLong(file.length()), 0xFF);
+        }
+      }
+    }
+  }
+
+  /** Changes every value in the last row of each CSV file. A second call restores the files. */
+  static void toggleLastRows(Path directory) throws IOException {
+    for (Path path : listFiles(directory)) {
+      FileTime modifiedTime = Files.getLastModifiedTime(path);
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        int nextByte = '\n';
+        for (long offset = file.length() - 2; readByte(file, offset) != '\n'; offset--) {
+          if (nextByte == '\n' || nextByte == ',') {
+            flipBits(file, offset, DIGIT_BIT);
+          }
+          nextByte = readByte(file, offset);
+        }
+      }
+      Files.setLastModifiedTime(path, modifiedTime);
+    }
+  }
+
+  private static int readByte(RandomAccessFile file, long offset) throws IOException {
+    file.seek(offset);
+    return file.read();
+  }
+
+  private static void flipBits(RandomAccessFile file, long offset, int mask) throws IOException {
+    int value = readByte(file, offset);
+    file.seek(offset);
+    file.write(value ^ mask);
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+}
