@@ -97,6 +97,21 @@ record BenchmarkTable(String kind, String size, List<String> options) {
           "it differs from " + expectedFile);
       return summary + ", equal to the expected result";
     }
+    if (kind.equals("random")) {
+      // One process with the machine's memory needs none of the splits and waves under test.
+      Path expectedFile = tableDirectory.resolve(GenerateCommand.EXPECTED_FILE_NAME);
+      if (Files.notExists(expectedFile)) {
+        Path output = run.resultFile().resolveSibling("one-process.canonical");
+        launcher.runCommand(
+            List.of("profile", "--format", "canonical", tableDirectory.toString()), output);
+        Files.move(output, expectedFile);
+      }
+      checkState(
+          Files.mismatch(run.resultFile(), expectedFile) == -1,
+          run,
+          "it differs from " + expectedFile);
+      return summary + ", equal to the result of one process";
+    }
     Counts expected = KNOWN_COUNTS.get(kind + "-" + size);
     if (expected != null) {
       checkState(counts.equals(expected), run, "it has " + counts + ", expected " + expected);

@@ -1,0 +1,252 @@
+package dev.keymine.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks skew, memory and 64-bit arithmetic by the engine's counters. */
+class EngineLimitsTest {
+  private static final int MEBIBYTE = 1 << 20;
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({
+    "--columns 9 --values 1000 --heavy-share 0.3 --heavy-columns 9",
+    "--columns 9 --values 1000 --heavy-share 0.9",
+    "--columns 9 --values 1000 --zipf",
+    "--columns 13 --values 8"
+  })
+  void spreadsTheWideShufflesOfASkewedTableEvenly(String options) throws IOException {
+    int workerCount = 12;
+    List<Path> files =
+        GeneratedTables.generateTable(
+            root.resolve("table"), "random --rows 40000 --shards 12 " + options);
+    SearchConfig defaults = SearchConfig.DEFAULT;
+    SearchConfig config =
+        new SearchConfig(
+            defaults.sampleRowCount(),
+            defaults.candidateBatchSize(),
+            defaults.minWitnessBudget(),
+            defaults.maxWaveBytes(),
+            64,
+            defaults.suspectLimit(),
+            defaults.minPilotBytes(),
+            SearchConfig.ShuffleMode.WIDE,
+            defaults.validation(),
+            defaults.checkpointInterval());
+
+    JobOutcome outcome = runAndCompare(files, workerCount, 64 * MEBIBYTE, config);
+
+    LongSummaryStatistics received =
+        outcome.statistics().receivedBytesByWorker().values().stream()
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    assertThat(received.getMax())
+        .isLessThanOrEqualTo((long) (1.5 * received.getSum() / workerCount));
+    assertThat(outcome.statistics().counters().get("wide_shuffles")).isPositive();
+    // A single heavy column is the least selective one, so it is never a pivot.
+    assertThat(outcome.statistics().counters().containsKey("heavy_splits"))
+        .isEqualTo(!options.contains("0.9"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WIDE", "NARROW"})
+  void completesATableOfFiveTimesTheWorkersMemory(SearchConfig.ShuffleMode mode)
+      throws IOException {
+    int workerCount = 2;
+    int rowCount = 1_500_000;
+    long memoryBytes = 3 * MEBIBYTE;
+    assertThat(rowCount * 8 * 22 / Byte.SIZE).isGreaterThan((int) (5 * workerCount * memoryBytes));
+    List<Path> files =
+        GeneratedTables.generateTable(
+            root.resolve("table"),
+            "random --columns 8 --values 4000000 --shards 2 --rows " + rowCount);
+    SearchConfig defaults = SearchConfig.DEFAULT;
+    SearchConfig config =
+        new SearchConfig(
+            defaults.sampleRowCount(),
+            defaults.candidateBatchSize(),
+            defaults.minWitnessBudget(),
+            defaults.maxWaveBytes(),
+            defaults.minHeavyRowCount(),
+            defaults.suspectLimit(),
+            defaults.minPilotBytes(),
+            mode,
+            defaults.validation(),
+            defaults.checkpointInterval());
+
+    JobOutcome outcome = runAndCompare(files, workerCount, memoryBytes, config);
+
+    assertThat(outcome.statistics().counters().get("later_waves")).isPositive();
+    assertThat(outcome.statistics().phases())
+        .allMatch(phase -> phase.peakMemoryBytes() <= memoryBytes);
+  }
+
+  /** Each shard claims 2^33 further rows, which its sender reports as merged into the real ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void accountsForMoreThanTwoToTheThirtySecondRows(boolean losesRows) throws IOException {
+    long extraRowCount = 1L << 33;
+    RandomTable table = NearMissTable.create(new SplittableRandom(1), 1, "id-");
+    try (FaultyCluster cluster =
+        new FaultyCluster(
+            root, 3, new FaultyCluster.Resources(1L << 40, Long.MAX_VALUE, 64 * MEBIBYTE))) {
+      cluster.writeShards(table, 1);
+      Snapshot real = cluster.createSnapshot("snapshot");
+      var _ =
+          cluster.runJob(
+              FaultyCluster.DRIVER_ID,
+              FaultyCluster.createTag("encode", 1),
+              real,
+              0,
+              0,
+              SearchConfig.DEFAULT);
+      Snapshot inflated =
+          new Snapshot(
+              real.id(),
+              real.name(),
+              real.schema(),
+              real.shards().stream()
+                  .map(shard ->
+                      new Shard(
+                          shard.id(),
+                          shard.locations(),
+                          shard.sizeBytes(),
+                          shard.checksum(),
+                          shard.rowCount() + extraRowCount))
+                  .toList());
+      AtomicBoolean losing = new AtomicBoolean(losesRows);
+      cluster.network.setInterceptor(message -> {
+        Object reply = cluster.network.deliver(message);
+        // A 32-bit sum would not notice that these rows are missing.
+        return reply instanceof SendRows.Receipt receipt
+            ? addSkippedRows(receipt, extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0))
+            : reply;
+      });
+      SearchConfig defaults = SearchConfig.DEFAULT;
+      SearchConfig config =
+          new SearchConfig(
+              defaults.sampleRowCount(),
+              defaults.candidateBatchSize(),
+              defaults.minWitnessBudget(),
+              1L << 35,
+              defaults.minHeavyRowCount(),
+              defaults.suspectLimit(),
+              defaults.minPilotBytes(),
+              defaults.shuffleMode(),
+              defaults.validation(),
+              defaults.checkpointInterval());
+
+      JobOutcome outcome =
+          cluster.runJob(
+              FaultyCluster.DRIVER_ID, FaultyCluster.createTag("job", 1), inflated, 0, config);
+
+      assertThat(outcome.result().rowCount()).isEqualTo(3 * extraRowCount + table.rows().size());
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .isEqualTo(NearMissTable.listExpectedItems(table));
+      assertThat(outcome.statistics().counters().getOrDefault("retries", 0L))
+          .isEqualTo(losesRows ? 1 : 0);
+    }
+  }
+
+  /**
+   * Parquet integers are their own codes. About ten pairs of each column agree on the low 32 bits.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"WIDE", "NARROW"})
+  void comparesAllBitsOfCodesBeyondTwoToTheThirtySecond(SearchConfig.ShuffleMode mode)
+      throws IOException {
+    int rowCount = 300_000;
+    List<Path> files =
+        GeneratedTables.generateTable(
+            root.resolve("table"),
+            "random --format parquet --shards 3 --columns 2 --rows "
+                + rowCount
+                + " --values "
+                + (1L << 50));
+
+    JobOutcome outcome = runJob(files, 3, 64 * MEBIBYTE, EngineScenario.createMediumConfig(mode));
+
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .containsExactly("FD 0->1", "FD 1->0", "UCC 0", "UCC 1");
+    assertThat(outcome.statistics().shuffledBytes())
+        .as("two shuffles of 50-bit codes")
+        .isGreaterThanOrEqualTo(2L * rowCount * 50 / Byte.SIZE);
+  }
+
+  private static SendRows.Receipt addSkippedRows(SendRows.Receipt receipt, long rowCount) {
+    List<SendRows.StreamReceipt> streams =
+        receipt.streams().stream()
+            .map(stream ->
+                new SendRows.StreamReceipt(
+                    stream.recordCounts(),
+                    stream.skippedRowCount() + rowCount,
+                    stream.nullRowCount(),
+                    stream.truncated()))
+            .toList();
+    return new SendRows.Receipt(receipt.attemptId(), streams, receipt.failedReducerId());
+  }
+
+  /**
+   * Runs a job with every worker as a reducer, and compares it with one on a single large worker.
+   */
+  private JobOutcome runAndCompare(
+      List<Path> files, int workerCount, long memoryBytes, SearchConfig config) throws IOException {
+    JobOutcome outcome = runJob(files, workerCount, memoryBytes, config);
+    assertThat(outcome.partialReason()).isNull();
+    assertThat(outcome.statistics().counters()).doesNotContainKey("retries");
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .isEqualTo(
+            EngineScenario.listItems(runJob(files, 1, 1L << 30, SearchConfig.DEFAULT).result()));
+    return outcome;
+  }
+
+  private JobOutcome runJob(
+      List<Path> files, int workerCount, long memoryBytes, SearchConfig config) throws IOException {
+    Path directory = Files.createTempDirectory(root, "cache-");
+    List<EngineConfig> configs =
+        IntStream.range(0, workerCount)
+            .mapToObj(i ->
+                new EngineConfig(
+                    "worker-" + i,
+                    1,
+                    memoryBytes,
+                    directory.resolve("worker-" + i),
+                    Long.MAX_VALUE,
+                    true,
+                    Long.SIZE))
+            .toList();
+    try (LocalEngine engine =
+        new LocalEngine(configs, 64 * MEBIBYTE, (_, transport) -> transport)) {
+      Snapshot snapshot =
+          engine.createSnapshot(
+              "table", files.stream().map(Path::toString).toList(), InputOptions.DEFAULT);
+      JobOptions options =
+          new JobOptions(
+              -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, workerCount);
+      return engine.runJob(snapshot, options, _ -> {}, config);
+    }
+  }
+}
