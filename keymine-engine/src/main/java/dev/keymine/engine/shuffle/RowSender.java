@@ -7,8 +7,10 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.ByteSlice;
 import dev.keymine.engine.worker.WorkerContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of {@link SendRows}. Each lane packs a batch on a compute thread while its previous
- * batch is in the network.
+ * batches are in the network.
  */
 final class RowSender {
   private static final long MIN_BATCH_BYTES = 64 << 10;
   private static final long BLOCK_BYTES = 48 << 10;
 
-  /** A batch is in the record buffer, in a flushed copy, and in a copy that is being sent. */
-  private static final int BATCH_COPY_COUNT = 4;
+  /** What a lane may have in the network. One small batch would wait for a round trip. */
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  /** A batch is in the record buffer, which doubles, and in a flushed copy. */
+  private static final int BATCH_COPY_COUNT = 3;
 
   /** Bounds the duration of a task that selects few rows. */
   private static final int MAX_TASK_ROW_COUNT = 1 << 19;
@@ -42,6 +47,7 @@ final class RowSender {
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final AtomicInteger nextSequence = new AtomicInteger();
   private final long batchBytes;
+  private final int windowBatchCount;
   private final boolean wholeTable;
   private volatile @Nullable String failedReducerId;
 
@@ -87,6 +93,7 @@ final class RowSender {
         Math.max(
             MIN_BATCH_BYTES,
             Math.min(affordableBytes, BLOCK_BYTES * (request.reducerIds().size() + 4)));
+    windowBatchCount = (int) Math.max(1, Math.min(WINDOW_BYTES, affordableBytes) / batchBytes);
     boolean allBuckets = true;
     for (short reducer : request.reducerByBucket()) {
       allBuckets &= reducer >= 0;
@@ -101,7 +108,7 @@ final class RowSender {
       laneBytes =
           Math.max(
               laneBytes,
-              BATCH_COPY_COUNT * batchBytes
+              (BATCH_COPY_COUNT + windowBatchCount) * batchBytes
                   + stream.plan.mergeSlotCount()
                       * (stream.plan.layout().getWordCount() + 1L)
                       * Long.BYTES);
@@ -126,7 +133,7 @@ final class RowSender {
 
   private Acknowledgement runLane(int laneIndex) {
     RowSelection selection = new RowSelection(chunks);
-    Map<String, Future<Acknowledgement>> inFlight = new HashMap<>();
+    Deque<Map<String, Future<Acknowledgement>>> inFlight = new ArrayDeque<>();
     for (int i = 0; i < streams.size(); i++) {
       // Lanes start on different streams, so that fewer merge caches see each stream.
       int streamIndex =
@@ -140,12 +147,14 @@ final class RowSender {
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
         ByteSlice[] slices = compute.call(() -> packBatch(stream, selection, buffer, merger));
         if (slices.length > 0) {
-          awaitBlocks(inFlight);
-          pushBlocks(streamIndex, slices, inFlight);
+          if (inFlight.size() == windowBatchCount) {
+            awaitBlocks(inFlight.removeFirst());
+          }
+          inFlight.addLast(pushBlocks(streamIndex, slices));
         }
       }
     }
-    awaitBlocks(inFlight);
+    inFlight.forEach(this::awaitBlocks);
     return Acknowledgement.INSTANCE;
   }
 
@@ -201,8 +210,8 @@ final class RowSender {
     return nullRowCount;
   }
 
-  private void pushBlocks(
-      int streamIndex, ByteSlice[] slices, Map<String, Future<Acknowledgement>> inFlight) {
+  private Map<String, Future<Acknowledgement>> pushBlocks(int streamIndex, ByteSlice[] slices) {
+    Map<String, Future<Acknowledgement>> inFlight = new HashMap<>();
     StreamState stream = streams.get(streamIndex);
     // A random first reducer keeps the senders from converging on one.
     int first = ThreadLocalRandom.current().nextInt(slices.length);
@@ -223,6 +232,7 @@ final class RowSender {
         inFlight.put(reducerId, context.transport().send(reducerId, block));
       }
     }
+    return inFlight;
   }
 
   private void awaitBlocks(Map<String, Future<Acknowledgement>> inFlight) {
@@ -236,6 +246,5 @@ final class RowSender {
         throw e;
       }
     }
-    inFlight.clear();
   }
 }
