@@ -13,10 +13,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /** The format of log entries and state snapshots: a version byte, then the records as JSON. */
 final class StateCodec {
   private static final int FORMAT_VERSION = 1;
+
+  /** Precedes a value that is compressed with zlib, version byte included. */
+  private static final int COMPRESSION_MARKER = 0xFF;
+
+  private static final int MAX_UNCOMPRESSED_COMMAND_BYTES = 1 << 20;
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -42,6 +49,11 @@ final class StateCodec {
   static <T> T readValue(InputStream input, Class<T> type) {
     try {
       int version = input.read();
+      if (version == COMPRESSION_MARKER) {
+        try (InputStream inflated = new InflaterInputStream(input)) {
+          return readValue(inflated, type);
+        }
+      }
       if (version != FORMAT_VERSION) {
         throw new KeymineException(
             ErrorCode.INTERNAL,
@@ -57,6 +69,22 @@ final class StateCodec {
   static byte[] encodeValue(Object value) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeValue(value, output);
+    return output.toByteArray();
+  }
+
+  /** Compresses a large command, so that a snapshot of the most files fits one log entry. */
+  static byte[] encodeCommand(Command command) {
+    byte[] encoded = encodeValue(command);
+    if (encoded.length <= MAX_UNCOMPRESSED_COMMAND_BYTES) {
+      return encoded;
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(COMPRESSION_MARKER);
+    try (OutputStream deflated = new DeflaterOutputStream(output)) {
+      deflated.write(encoded);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return output.toByteArray();
   }
 

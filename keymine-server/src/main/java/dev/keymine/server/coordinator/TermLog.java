@@ -10,7 +10,7 @@ import java.util.function.Function;
 /** The replicated log as the leader of one term uses it. A refused command throws its error. */
 record TermLog(ReplicatedStore store, long term) {
   String submitCommand(Command command) {
-    return decodeReply(store.submit(term, StateCodec.encodeValue(command)));
+    return decodeReply(store.submit(term, StateCodec.encodeCommand(command)));
   }
 
   /** Syncs a result file on a majority of the coordinators, and then commits it for a driver. */

@@ -9,11 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOptions.Priority;
+import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.server.coordinator.JobExecution.WithdrawalCause;
 import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.raft.ReplicatedStore;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +152,37 @@ class ClusterStateTest {
     }
     assertRefused(createSubmit("more", "ana", null, JobOptions.DEFAULT), ErrorCode.LIMIT_EXCEEDED);
     assertThat(apply(createSubmit("other", "ben", null, JobOptions.DEFAULT))).isEqualTo("other");
+  }
+
+  @Test
+  void aSnapshotOfTheMostFilesFitsOneLogEntry() {
+    Random random = new Random(1);
+    List<Shard> shards = new ArrayList<>();
+    for (int i = 0; i < SnapshotDefinition.MAX_FILE_COUNT; i++) {
+      UUID name = new UUID(random.nextLong(), random.nextLong());
+      ShardLocation location =
+          new ShardLocation(
+              "worker-" + i % 1_000,
+              "warehouse/shipments/day=2027-01-07/part-%05d-%s-c000.snappy.parquet"
+                  .formatted(i, name));
+      String checksum = new UUID(random.nextLong(), random.nextLong()).toString();
+      shards.add(
+          new Shard(
+              location.workerId() + ":" + location.path(),
+              List.of(location),
+              random.nextInt(1 << 30),
+              checksum,
+              random.nextInt(1 << 20)));
+    }
+    Snapshot snapshot =
+        new Snapshot("id", "large", Fixtures.createSnapshot("t", 60).schema(), shards);
+    byte[] entry =
+        StateCodec.encodeCommand(
+            new Command.AddSnapshot(
+                new SnapshotRecord(new SnapshotView(snapshot, "ana", List.of(), 0), "digest")));
+    assertThat(entry.length).isLessThan(ReplicatedStore.MAX_COMMAND_BYTES / 2);
+    state.applyCommand(entry);
+    assertThat(state.getSnapshot("large").snapshot()).isEqualTo(snapshot);
   }
 
   @Test
