@@ -1,5 +1,6 @@
 package dev.keymine.common;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,13 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed set of threads shared fairly between accounts: the next task comes from the account that
- * has used the least CPU time for its weight, and its task groups take turns.
+ * has used the least CPU time for its weight, and its task groups take turns. However many other
+ * accounts there are, the guaranteed ones together get five sixths of the time that they ask for.
  */
 public final class ComputePool implements AutoCloseable {
   /**
    * Charged when a task starts and corrected when it ends, so that threads spread over accounts.
    */
   private static final long ESTIMATED_TASK_NANOS = 1_000_000;
+
+  /** The CPU time of guaranteed accounts that earns the others one unit of credit. */
+  private static final int GUARANTEED_NANOS_PER_CREDIT = 5;
+
+  /** Saved credit lets a burst of small jobs run at their full weight. */
+  private static final long MAX_CREDIT_NANOS_PER_THREAD = Duration.ofSeconds(3).toNanos();
 
   private final int threadCount;
   private final ReentrantLock lock = new ReentrantLock();
@@ -25,6 +33,11 @@ public final class ComputePool implements AutoCloseable {
   // All fields below, and those of Account and Group, are guarded by lock.
   private final Map<String, Account> activeAccounts = new HashMap<>();
   private long virtualTime;
+
+  /** The CPU time that other accounts may still use while a guaranteed one has a queued task. */
+  private long creditNanos;
+
+  private long lastTaskEndNanos = System.nanoTime();
   private int startedThreadCount;
   private int idleThreadCount;
   private boolean closed;
@@ -34,11 +47,11 @@ public final class ComputePool implements AutoCloseable {
   }
 
   /** Returns a view whose tasks are charged to {@code accountName} at 1 / {@code weight}. */
-  public Compute getShare(String accountName, int weight) {
+  public Compute getShare(String accountName, int weight, boolean guaranteed) {
     return new Compute() {
       @Override
       public TaskGroup createGroup() {
-        return new Group(accountName, weight);
+        return new Group(accountName, weight, guaranteed);
       }
 
       @Override
@@ -46,6 +59,16 @@ public final class ComputePool implements AutoCloseable {
         return threadCount;
       }
     };
+  }
+
+  /** Returns the time since the last task ended, or zero while any task is pending. */
+  public Duration getIdleTime() {
+    lock.lock();
+    try {
+      return Duration.ofNanos(activeAccounts.isEmpty() ? System.nanoTime() - lastTaskEndNanos : 0);
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
@@ -63,9 +86,13 @@ public final class ComputePool implements AutoCloseable {
     lock.lock();
     try {
       while (true) {
-        Account account = findNextAccount();
+        Account guaranteed = findNextAccount(/* guaranteedOnly= */ true);
+        Account account =
+            guaranteed != null && creditNanos < 0
+                ? guaranteed
+                : findNextAccount(/* guaranteedOnly= */ false);
         if (account != null) {
-          runNextTask(account);
+          updateCredit(account, guaranteed != null, runNextTask(account));
         } else if (closed) {
           startedThreadCount--;
           return;
@@ -79,17 +106,31 @@ public final class ComputePool implements AutoCloseable {
     }
   }
 
-  private @Nullable Account findNextAccount() {
+  private @Nullable Account findNextAccount(boolean guaranteedOnly) {
     Account next = null;
     for (Account account : activeAccounts.values()) {
-      if (!account.readyGroups.isEmpty() && (next == null || account.usedTime < next.usedTime)) {
+      if (!account.readyGroups.isEmpty()
+          && (account.guaranteed || !guaranteedOnly)
+          && (next == null || account.usedTime < next.usedTime)) {
         next = account;
       }
     }
     return next;
   }
 
-  private void runNextTask(Account account) {
+  private void updateCredit(Account account, boolean guaranteedWasQueued, long taskNanos) {
+    if (account.guaranteed) {
+      creditNanos =
+          Math.min(
+              creditNanos + taskNanos / GUARANTEED_NANOS_PER_CREDIT,
+              threadCount * MAX_CREDIT_NANOS_PER_THREAD);
+    } else if (guaranteedWasQueued) {
+      creditNanos -= taskNanos;
+    }
+  }
+
+  /** Returns the task's duration in nanoseconds. */
+  private long runNextTask(Account account) {
     Group group = account.readyGroups.removeFirst();
     Runnable task = group.queuedTasks.removeFirst();
     if (!group.queuedTasks.isEmpty()) {
@@ -110,7 +151,9 @@ public final class ComputePool implements AutoCloseable {
     } finally {
       lock.lock();
     }
-    account.usedTime += (System.nanoTime() - startNanos - ESTIMATED_TASK_NANOS) / group.weight;
+    lastTaskEndNanos = System.nanoTime();
+    long taskNanos = lastTaskEndNanos - startNanos;
+    account.usedTime += (taskNanos - ESTIMATED_TASK_NANOS) / group.weight;
     if (group.failure == null) {
       group.failure = failure;
     }
@@ -120,14 +163,17 @@ public final class ComputePool implements AutoCloseable {
     if (--group.pendingCount == 0) {
       group.finished.signalAll();
     }
+    return taskNanos;
   }
 
   private static final class Account {
     final Deque<Group> readyGroups = new ArrayDeque<>();
+    final boolean guaranteed;
     long usedTime;
     int pendingCount;
 
-    Account(long usedTime) {
+    Account(boolean guaranteed, long usedTime) {
+      this.guaranteed = guaranteed;
       this.usedTime = usedTime;
     }
   }
@@ -135,12 +181,14 @@ public final class ComputePool implements AutoCloseable {
   private final class Group implements Compute.TaskGroup {
     final String accountName;
     final int weight;
+    final boolean guaranteed;
     final Deque<Runnable> queuedTasks = new ArrayDeque<>();
     final Condition finished = lock.newCondition();
     int pendingCount;
     volatile @Nullable Throwable failure;
 
-    Group(String accountName, int weight) {
+    Group(String accountName, int weight, boolean guaranteed) {
+      this.guaranteed = guaranteed;
       this.accountName = accountName;
       this.weight = weight;
     }
@@ -164,7 +212,7 @@ public final class ComputePool implements AutoCloseable {
       lock.lock();
       try {
         Account account =
-            activeAccounts.computeIfAbsent(accountName, _ -> new Account(virtualTime));
+            activeAccounts.computeIfAbsent(accountName, _ -> new Account(guaranteed, virtualTime));
         if (queuedTasks.isEmpty()) {
           account.readyGroups.addLast(this);
         }

@@ -2,6 +2,7 @@ package dev.keymine.engine.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.storage.DataRoot;
@@ -23,6 +24,7 @@ public record WorkerContext(
           case NORMAL -> 4;
           case HIGH -> 32;
         };
-    return computePool.getShare(tag.user() + "/" + tag.priority(), weight);
+    return computePool.getShare(
+        tag.user() + "/" + tag.priority(), weight, tag.priority() == JobOptions.Priority.HIGH);
   }
 }
