@@ -66,6 +66,9 @@ public final class JobReporter implements AutoCloseable {
   public synchronized int reportOutcome(JsonObject job) {
     eraseLine();
     String subject = "Job " + job.getString("id");
+    if (job.hasValue("reused_job")) {
+      environment.printMessage(subject + ": " + job.getString("message"));
+    }
     return switch (job.getString("state")) {
       case "complete" -> ExitStatus.SUCCESS;
       case "partial" -> {

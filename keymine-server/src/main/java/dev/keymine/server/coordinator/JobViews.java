@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a job with what only the leader knows of it. */
 record JobViews(ClusterState state, WorkerDirectory directory, Scheduler scheduler) {
+  private static final String REUSE_MESSAGE =
+      "Answered from the stored result of job %s, without a search; the statistics are that job's";
+
   JobView createView(JobRecord job) {
     JobSubmission submission = job.submission();
     JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
@@ -23,6 +26,10 @@ record JobViews(ClusterState state, WorkerDirectory directory, Scheduler schedul
     DriverPlacement placement = job.execution().placement();
     long endTimeMillis =
         job.state().isFinal() ? job.finishTimeMillis() : System.currentTimeMillis();
+    String reusedJobId =
+        result == null || result.producerJobId().equals(job.getId())
+            ? null
+            : result.producerJobId();
     return new JobView(
         job.getId(),
         submission.snapshotName(),
@@ -30,7 +37,7 @@ record JobViews(ClusterState state, WorkerDirectory directory, Scheduler schedul
         submission.options(),
         shownState,
         job.reason(),
-        job.message(),
+        reusedJobId == null ? job.message() : REUSE_MESSAGE.formatted(reusedJobId),
         shownState == JobState.QUEUED
             ? positions.getOrDefault(job.getId(), positions.size() + 1)
             : 0,
@@ -42,9 +49,7 @@ record JobViews(ClusterState state, WorkerDirectory directory, Scheduler schedul
         summary.statistics(),
         progress,
         placement == null ? null : placement.workerId(),
-        result == null || result.producerJobId().equals(job.getId())
-            ? null
-            : result.producerJobId(),
+        reusedJobId,
         submission.submitTimeMillis(),
         job.execution().firstStartTimeMillis(),
         job.finishTimeMillis(),

@@ -489,7 +489,7 @@ components:
           description: |
             Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
             Of a failed job, an error code or driver_lost.
-        message: {type: [string, "null"], description: Why the job failed}
+        message: {type: [string, "null"], description: Why the job failed or that it was answered from a stored result}
         levels_checked: {type: array, items: {type: integer}}
         unreachable_shards: {$ref: "#/components/schemas/Names"}
         key_count: {type: integer}
