@@ -56,10 +56,18 @@ public final class LocalEngine implements AutoCloseable {
       List<EngineConfig> configs,
       long driverMemoryBytes,
       BiFunction<String, Transport, Transport> decorator) {
+    this(configs, driverMemoryBytes, DirectoryDataRoot.createUnconfined(), decorator);
+  }
+
+  /** Starts workers that read their shards under {@code dataRoot}. */
+  public LocalEngine(
+      List<EngineConfig> configs,
+      long driverMemoryBytes,
+      DataRoot dataRoot,
+      BiFunction<String, Transport, Transport> decorator) {
     this.driverMemoryBytes = driverMemoryBytes;
     InMemoryTransport network = new InMemoryTransport();
     transport = network;
-    DataRoot dataRoot = DirectoryDataRoot.createUnconfined();
     for (EngineConfig config : configs) {
       WorkerEngine worker =
           new WorkerEngine(config, decorator.apply(config.workerId(), network), dataRoot);

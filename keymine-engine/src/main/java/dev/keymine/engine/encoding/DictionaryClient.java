@@ -39,7 +39,7 @@ final class DictionaryClient {
 
   private void resolvePartition(int partitionIndex) {
     Compute compute = run.getCompute();
-    int ownerIndex = wave.getOwnerIndex(partitionIndex, run.getWorkerCount());
+    int ownerIndex = wave.getOwnerIndex(partitionIndex, run.getOwnerCount());
     if (run.isLocal(ownerIndex)) {
       DictionaryPartitions partitions = run.getPartitions(wave);
       MemoryAccount.retryWhileExhausted(() ->

@@ -35,9 +35,10 @@ public final class EncodingProtocol {
   /**
    * Creates the state of a run. No other request does, so lost state is never silently replaced.
    *
-   * @param workerIds the participants, to which owner indexes refer
+   * @param ownerIds the dictionary owners, to which owner indexes refer
+   * @param workerCount the owners and the holders of shards
    */
-  public record OpenRun(JobTag tag, String snapshotId, List<String> workerIds)
+  public record OpenRun(JobTag tag, String snapshotId, List<String> ownerIds, int workerCount)
       implements Request<RunStatus> {}
 
   /** Renews the lease of a run, or fails with {@code STATE_LOST}. */

@@ -23,6 +23,7 @@ import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,11 @@ import java.util.stream.IntStream;
 final class EncodingRun {
   /** Every shard's step is in flight at once, up to this many shards. */
   private static final int SHARD_CONCURRENCY = 2048;
+
+  /** A small snapshot has few owners, since each costs every holder a connection. */
+  private static final long SNAPSHOT_BYTES_PER_OWNER = 2 << 20;
+
+  private static final int MIN_PREFERRED_OWNER_COUNT = 8;
 
   private final Transport transport;
   private final Snapshot snapshot;
@@ -66,10 +72,13 @@ final class EncodingRun {
             + "-"
             + Long.toHexString(ThreadLocalRandom.current().nextLong());
     tag = new JobTag(id, 0, requester.user(), requester.priority());
-    List<WorkerCapacity> workers = selectWorkers(snapshot, inventory);
+    List<WorkerCapacity> workers = selectOwners(snapshot, inventory);
     participants =
         new RunParticipants(
-            transport, tag, workers.stream().map(WorkerCapacity::workerId).toList());
+            transport,
+            tag,
+            workers.stream().map(WorkerCapacity::workerId).toList(),
+            inventory.listHolders());
     minMemoryBytes = workers.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
     shardIndexes = IntStream.range(0, snapshot.shards().size()).boxed().toList();
     shardWorkerIds = new String[shardIndexes.size()];
@@ -78,16 +87,24 @@ final class EncodingRun {
     maxCodes = new long[summaries.length];
   }
 
-  /** Returns the holders, and further workers only while the dictionaries might not fit. */
-  private static List<WorkerCapacity> selectWorkers(
-      Snapshot snapshot, EncodingInventory inventory) {
+  /**
+   * Returns the dictionary owners: holders that are not draining, and further workers only while
+   * the dictionaries might not fit.
+   */
+  private static List<WorkerCapacity> selectOwners(Snapshot snapshot, EncodingInventory inventory) {
     Set<String> holderIds = new HashSet<>(inventory.listHolders());
-    List<WorkerCapacity> candidates = new ArrayList<>(inventory.listLiveWorkers());
+    List<WorkerCapacity> candidates =
+        new ArrayList<>(WorkerCapacity.excludeDraining(inventory.listLiveWorkers()));
+    Collections.rotate(candidates, snapshot.id().hashCode());
     candidates.sort(Comparator.comparing(worker -> !holderIds.contains(worker.workerId())));
-    long missingBytes = snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum() / 4;
+    long sizeBytes = snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum();
+    long preferredCount = Math.max(MIN_PREFERRED_OWNER_COUNT, sizeBytes / SNAPSHOT_BYTES_PER_OWNER);
+    long missingBytes = sizeBytes / 4;
     List<WorkerCapacity> selected = new ArrayList<>();
     for (WorkerCapacity worker : candidates) {
-      if (holderIds.contains(worker.workerId()) || missingBytes > 0) {
+      if ((holderIds.contains(worker.workerId()) && selected.size() < preferredCount)
+          || missingBytes > 0
+          || selected.isEmpty()) {
         selected.add(worker);
         missingBytes -= DictionaryPlanner.getBudgetBytes(worker.memoryBytes());
       }
@@ -169,7 +186,8 @@ final class EncodingRun {
       ColumnSummary summary = summaries[columnIndex];
       long range = summary.entryCount() == 0 ? 0 : summary.maximum() - summary.minimum();
       if (summary.form() == ColumnSummary.Form.TEMPLATES) {
-        candidates.add(new TemplatePlan(columnIndex, candidates.size() % participants.getCount()));
+        candidates.add(
+            new TemplatePlan(columnIndex, candidates.size() % participants.getOwnerCount()));
       } else if (summary.form() == ColumnSummary.Form.NUMBERS
           && Long.compareUnsigned(range, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0) {
         offsets.add(new OffsetPlan(columnIndex, summary.minimum()));
@@ -189,7 +207,7 @@ final class EncodingRun {
         maxCodes[plan.columnIndex()] = templateMaxCodes.get(i);
       }
     }
-    DictionaryPlanner planner = new DictionaryPlanner(participants.getCount(), minMemoryBytes);
+    DictionaryPlanner planner = new DictionaryPlanner(participants.getOwnerCount(), minMemoryBytes);
     dictionaryColumns.forEach(
         columnIndex -> planner.addColumn(columnIndex, summaries[columnIndex]));
     // The direct columns need only CPU and disk, which the dictionaries leave idle in part.
@@ -219,7 +237,8 @@ final class EncodingRun {
     for (DictionaryWave wave : waves) {
       for (int i = 0; i < wave.ownerCount(); i++) {
         wavesByOwner
-            .computeIfAbsent(wave.getOwnerIndex(i, participants.getCount()), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                wave.getOwnerIndex(i, participants.getOwnerCount()), _ -> new ArrayList<>())
             .add(wave);
       }
     }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The workers of one encoding run, as its leader sees them. It renews their leases until finished.
@@ -27,30 +28,35 @@ final class RunParticipants {
 
   private final Transport transport;
   private final JobTag tag;
+  private final List<String> ownerIds;
+
+  /** The dictionary owners and the shards' holders. */
   private final List<String> workerIds;
+
   private final Map<String, Long> stateIds = new ConcurrentHashMap<>();
   private final Thread leaseThread = Thread.ofVirtual().unstarted(this::renewLeases);
 
-  RunParticipants(Transport transport, JobTag tag, List<String> workerIds) {
+  RunParticipants(Transport transport, JobTag tag, List<String> ownerIds, List<String> holderIds) {
     this.transport = transport;
     this.tag = tag;
-    this.workerIds = workerIds;
+    this.ownerIds = ownerIds;
+    workerIds = Stream.concat(ownerIds.stream(), holderIds.stream()).distinct().toList();
   }
 
-  int getCount() {
-    return workerIds.size();
+  int getOwnerCount() {
+    return ownerIds.size();
   }
 
   void open(String snapshotId) {
     leaseThread.start();
-    List<RunStatus> statuses = callAll(new OpenRun(tag, snapshotId, workerIds));
+    List<RunStatus> statuses = callAll(new OpenRun(tag, snapshotId, ownerIds, workerIds.size()));
     for (int i = 0; i < statuses.size(); i++) {
       stateIds.put(workerIds.get(i), statuses.get(i).stateId());
     }
   }
 
-  <R> R call(int workerIndex, Request<R> request) {
-    return transport.call(workerIds.get(workerIndex), request);
+  <R> R call(int ownerIndex, Request<R> request) {
+    return transport.call(ownerIds.get(ownerIndex), request);
   }
 
   private <R> List<R> callAll(Request<R> request) {

@@ -94,11 +94,15 @@ final class RunState implements JobRegistry.Resource {
   }
 
   int getWorkerCount() {
-    return run.workerIds().size();
+    return run.workerCount();
+  }
+
+  int getOwnerCount() {
+    return run.ownerIds().size();
   }
 
   boolean isLocal(int workerIndex) {
-    return run.workerIds().get(workerIndex).equals(context.config().workerId());
+    return run.ownerIds().get(workerIndex).equals(context.config().workerId());
   }
 
   RunStatus getStatus() {
@@ -107,7 +111,7 @@ final class RunState implements JobRegistry.Resource {
   }
 
   PackedLongs callOwner(int ownerIndex, Request<PackedLongs> request) {
-    PackedLongs reply = context.transport().call(run.workerIds().get(ownerIndex), request);
+    PackedLongs reply = context.transport().call(run.ownerIds().get(ownerIndex), request);
     if (!isLocal(ownerIndex)) {
       receivedBytes.addAndGet(reply.block().length);
     }

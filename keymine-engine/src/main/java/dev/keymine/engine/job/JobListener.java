@@ -2,10 +2,18 @@ package dev.keymine.engine.job;
 
 import java.util.List;
 
-/** What a driver needs from the process that hosts it. Neither method blocks. */
+/** What a driver needs from the process that hosts it. No method blocks. */
 public interface JobListener {
   /** Returns the workers that are believed to be reachable now. */
   List<WorkerCapacity> listLiveWorkers();
 
   void reportProgress(JobProgress progress);
+
+  /**
+   * Returns whether the host removes the job's checkpoints once the result is stored. Otherwise the
+   * driver removes them when the search ends.
+   */
+  default boolean removesCheckpoints() {
+    return false;
+  }
 }

@@ -1,4 +1,27 @@
 package dev.keymine.engine.job;
 
-/** A live worker, with the size of its compute pool and of its memory pool. */
-public record WorkerCapacity(String workerId, int threadCount, long memoryBytes) {}
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A live worker, with the size of its compute pool and of its memory pool.
+ *
+ * @param draining whether it serves only its own shards, and is neither reducer nor dictionary
+ *     owner
+ */
+public record WorkerCapacity(String workerId, int threadCount, long memoryBytes, boolean draining) {
+  public WorkerCapacity(String workerId, int threadCount, long memoryBytes) {
+    this(workerId, threadCount, memoryBytes, false);
+  }
+
+  /** Returns the workers that are not draining, or all if every one is. */
+  public static List<WorkerCapacity> excludeDraining(List<WorkerCapacity> workers) {
+    List<WorkerCapacity> remaining = new ArrayList<>(workers);
+    remaining.removeIf(WorkerCapacity::draining);
+    return remaining.isEmpty() ? workers : remaining;
+  }
+
+  public WorkerCapacity withDraining(boolean newDraining) {
+    return new WorkerCapacity(workerId, threadCount, memoryBytes, newDraining);
+  }
+}

@@ -55,7 +55,7 @@ final class Checkpointer {
     long bestProgress = -1;
     for (Map.Entry<String, Checkpoint.Stored> reply :
         session
-            .askAvailable(session.listReducerIds(), new Checkpoint.Load(session.tag, true))
+            .askAvailable(session.listReachableIds(), new Checkpoint.Load(session.tag, true))
             .entrySet()) {
       if (reply.getValue().progress() > bestProgress) {
         bestWorkerId = reply.getKey();

@@ -187,12 +187,21 @@ final class ClusterSession {
     transport.pingSilentWorkers(tag);
     List<String> ids = new ArrayList<>();
     long now = System.nanoTime();
-    for (WorkerCapacity worker : listReachableWorkers()) {
+    for (WorkerCapacity worker : WorkerCapacity.excludeDraining(listReachableWorkers())) {
       if (exclusionEndNanos.getOrDefault(worker.workerId(), now) - now <= 0) {
         ids.add(worker.workerId());
       }
     }
     return ids.isEmpty() ? List.of(context.config().workerId()) : ids;
+  }
+
+  /** Returns the workers that answer, draining or not. */
+  List<String> listReachableIds() {
+    List<String> ids = new ArrayList<>();
+    for (WorkerCapacity worker : listReachableWorkers()) {
+      ids.add(worker.workerId());
+    }
+    return ids;
   }
 
   /** Avoids a reducer that another worker could not reach, and returns the failure to throw. */
@@ -281,7 +290,7 @@ final class ClusterSession {
               .distinct()
               .toList());
     }
-    workerIds.retainAll(new HashSet<>(listReducerIds()));
+    workerIds.retainAll(new HashSet<>(listReachableIds()));
     meter.startPhase(name, askAvailable(workerIds, new ReadUsage(tag)).values());
   }
 
@@ -289,7 +298,7 @@ final class ClusterSession {
     Set<String> workerIds = new HashSet<>(transport.listContactedIds());
     workerIds.add(context.config().workerId());
     for (String workerId : workerIds) {
-      notifyWorker(workerId, new FinishJob(tag, searchEnded));
+      notifyWorker(workerId, new FinishJob(tag, searchEnded && !listener.removesCheckpoints()));
     }
   }
 

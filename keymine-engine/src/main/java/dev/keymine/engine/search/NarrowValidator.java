@@ -193,7 +193,9 @@ final class NarrowValidator {
       totalBytes += check.getEstimatedBytes();
       recordCount += check.estimatedRecordCount;
     }
-    int reducerCount = shuffler.chooseReducerCount(recordCount, totalBytes);
+    // Each stream has its own blocks, so more streams do not fill them.
+    int reducerCount =
+        shuffler.chooseReducerCount(Math.min(recordCount, (double) session.rowCount), totalBytes);
     int bucketCount = shuffler.chooseBucketCount(totalBytes, reducerCount);
     // Candidates that fail on many rows already fail in the pilot wave, and skip the rest.
     int pilotBucketCount =

@@ -32,6 +32,13 @@ final class Shuffler {
    */
   private static final double BLOCK_ROW_COUNT = 8192;
 
+  /**
+   * A small table stays on a few reducers, since each further one costs every sender a handshake.
+   */
+  private static final int SMALL_REDUCER_POOL_SIZE = 8;
+
+  private static final long MAX_SMALL_ROW_COUNT = 1 << 18;
+
   private final ClusterSession session;
   private final AtomicLong nextExchangeId = new AtomicLong();
 
@@ -112,6 +119,10 @@ final class Shuffler {
   private List<String> chooseReducers(int count) {
     List<String> ids = new ArrayList<>(session.listReducerIds());
     Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
+    if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
+      ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
+          .clear();
+    }
     ids.sort((a, b) ->
         Long.compare(session.meter.getReceivedBytes(a), session.meter.getReceivedBytes(b)));
     ids.sort(

@@ -1,0 +1,123 @@
+package dev.keymine.testing.analysts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.encoding.EncodingProtocol;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.shuffle.PushBlock;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.WorkerEngine;
+import dev.keymine.lattice.ItemCounter;
+import dev.keymine.lattice.ItemCounts;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.reference.RefiningProfiler;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which workers receive rows and dictionary values in a job on a small table. */
+class SmallJobTest {
+  private static final AnalystTable TABLE = AnalystTable.create("table", 1, 40_000, 14);
+
+  @TempDir Path directory;
+
+  private final Set<String> reducerIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> ownerIds = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void usesAtMostEightReducersAndEightDictionaryOwnersOfThirtyTwoWorkers() {
+    runJob(32, "");
+    assertThat(reducerIds).hasSizeBetween(2, 8);
+    assertThat(ownerIds).hasSizeBetween(2, 8);
+  }
+
+  @Test
+  void aDrainingWorkerOnlyServesItsShard() {
+    runJob(3, "worker-1");
+    assertThat(reducerIds).containsExactlyInAnyOrder("worker-0", "worker-2");
+    assertThat(ownerIds).containsExactlyInAnyOrder("worker-0", "worker-2");
+  }
+
+  private void runJob(int workerCount, String drainingId) {
+    List<EngineConfig> configs = new ArrayList<>();
+    for (int i = 0; i < workerCount; i++) {
+      TABLE.writeShard(directory, i, workerCount);
+      configs.add(
+          new EngineConfig(
+              "worker-" + i,
+              1,
+              64 << 20,
+              directory.resolve("cache-" + i),
+              Long.MAX_VALUE,
+              false,
+              Long.SIZE));
+    }
+    try (LocalEngine engine =
+        new LocalEngine(
+            configs,
+            0,
+            DirectoryDataRoot.createConfined(directory),
+            (_, network) -> recordTargets(network))) {
+      Snapshot snapshot =
+          engine.createSnapshot("table", List.of(TABLE.getPattern()), InputOptions.DEFAULT);
+      List<WorkerCapacity> workers =
+          engine.getWorkers().stream()
+              .map(WorkerEngine::getCapacity)
+              .map(worker -> worker.withDraining(worker.workerId().equals(drainingId)))
+              .toList();
+      JobOutcome outcome =
+          JobDriver.runJob(
+              engine.getWorkers().getFirst().getContext(),
+              new JobSpecification(
+                  new JobTag("job", 1, "ana", JobOptions.Priority.NORMAL),
+                  snapshot,
+                  JobOptions.DEFAULT,
+                  0,
+                  64 << 20),
+              new JobListener() {
+                @Override
+                public List<WorkerCapacity> listLiveWorkers() {
+                  return workers;
+                }
+
+                @Override
+                public void reportProgress(JobProgress progress) {}
+              });
+      ItemCounts counts = ItemCounter.count(outcome.result());
+      assertThat(counts.keyCount() + counts.dependencyCount())
+          .isEqualTo(RefiningProfiler.profile(TABLE.computeValueNumbers()).size());
+    }
+  }
+
+  private Transport recordTargets(Transport network) {
+    return new Transport() {
+      @Override
+      public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+        if (request instanceof PushBlock) {
+          reducerIds.add(nodeId);
+        } else if (request instanceof EncodingProtocol.AddValues
+            || request instanceof EncodingProtocol.AddTemplates) {
+          ownerIds.add(nodeId);
+        }
+        return network.send(nodeId, request);
+      }
+    };
+  }
+}
