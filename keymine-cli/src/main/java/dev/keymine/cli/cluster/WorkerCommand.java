@@ -40,6 +40,11 @@ public final class WorkerCommand extends NodeCommand {
   private static final long MIN_POOL_BYTES = 4L << 20;
   private static final int CACHE_PERCENT = 80;
 
+  /**
+   * The warm-up's memory is outside the pool, and its compiled code would enlarge a small worker.
+   */
+  private static final long MIN_WARM_UP_POOL_BYTES = 512L << 20;
+
   @Option(
       names = "--data-root",
       required = true,
@@ -80,6 +85,12 @@ public final class WorkerCommand extends NodeCommand {
       converter = ByteSizeConverter.class,
       description = "Disk space for encoded shards and spill files. Default: 80%% of what is free.")
   @Nullable Long cacheBytes;
+
+  @Option(
+      names = "--no-warm-up",
+      description =
+          "Do not run small jobs on generated rows at startup, which makes the first real jobs faster.")
+  boolean skipWarmUp;
 
   @Override
   RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
@@ -122,6 +133,14 @@ public final class WorkerCommand extends NodeCommand {
                 addresses,
                 WorkerConfig.computeDriverMemoryBytes(heapBytes, poolBytes)),
             credentials);
+    // A cluster that ends with its owner runs one job at once, so it has no idle time to use.
+    if (poolBytes >= MIN_WARM_UP_POOL_BYTES && ownerPid == null && !skipWarmUp) {
+      boolean usesTls = tlsOnLoopback || !bindAddress.isLoopbackAddress();
+      Thread.startVirtualThread(
+          new EngineWarmUp(
+                  stateDirectory.resolve("warm-up"), credentials, usesTls, node::getIdleTime)
+              ::runJobs);
+    }
     return new RunningNode(node.getAddress(), node::close, node::awaitTermination);
   }
 

@@ -4,6 +4,7 @@ import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -21,6 +22,10 @@ public final class CheckpointStore {
   public CheckpointStore(WorkerContext context) {
     this.context = context;
     context.memory().addReclaimer(this::reclaim);
+  }
+
+  public synchronized List<String> listJobIds() {
+    return List.copyOf(entries.keySet());
   }
 
   public void registerHandlers(RequestRouter router) {

@@ -4,5 +4,5 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.Request;
 
-/** Releases a job's state on a worker, and its checkpoint too if the search has ended. */
-public record FinishJob(JobTag tag, boolean searchEnded) implements Request<Acknowledgement> {}
+/** Releases a job's state on a worker. */
+public record FinishJob(JobTag tag, boolean removeCheckpoint) implements Request<Acknowledgement> {}

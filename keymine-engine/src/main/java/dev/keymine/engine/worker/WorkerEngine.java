@@ -60,6 +60,10 @@ public final class WorkerEngine implements AutoCloseable {
     return context;
   }
 
+  public CheckpointStore getCheckpoints() {
+    return checkpoints;
+  }
+
   public WorkerCapacity getCapacity() {
     return new WorkerCapacity(
         context.config().workerId(),
@@ -88,7 +92,7 @@ public final class WorkerEngine implements AutoCloseable {
 
   private Acknowledgement finishJob(FinishJob request) {
     context.jobs().finish(request.tag());
-    if (request.searchEnded()) {
+    if (request.removeCheckpoint()) {
       checkpoints.remove(request.tag().jobId());
     }
     return Acknowledgement.INSTANCE;

@@ -75,6 +75,7 @@ final class Scheduler {
 
   void runRound(long nowMillis) {
     ClusterState.ActiveJobs active = state.getActiveJobs();
+    directory.publishDraining(state.listWorkers());
     directory.publishAssignments(active);
     Set<String> activeIds =
         active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());

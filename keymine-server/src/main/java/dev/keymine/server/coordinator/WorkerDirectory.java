@@ -71,6 +71,8 @@ final class WorkerDirectory {
   private final Map<String, Session> sessions = new HashMap<>();
   private final TreeMap<Long, Session> sessionsByChange = new TreeMap<>();
   private Map<String, List<DriverId>> assignmentsByIncarnation = Map.of();
+  private Set<String> activeJobIds = Set.of();
+  private Set<String> drainingIds = Set.of();
   private long stateVersion;
   private long sequence;
   private long announcedSequence;
@@ -87,6 +89,23 @@ final class WorkerDirectory {
     for (WorkerRecord worker : registered) {
       sessions.put(worker.registration().getWorkerId(), new Session(worker.registration()));
     }
+    publishDraining(registered);
+  }
+
+  /** Adds the workers whose draining flag has changed to the next membership delta. */
+  synchronized void publishDraining(List<WorkerRecord> registered) {
+    Set<String> previous = drainingIds;
+    drainingIds =
+        registered.stream()
+            .filter(WorkerRecord::draining)
+            .map(worker -> worker.registration().getWorkerId())
+            .collect(Collectors.toSet());
+    sessions.forEach((workerId, session) -> {
+      if (session.liveness != Liveness.UNKNOWN
+          && previous.contains(workerId) != drainingIds.contains(workerId)) {
+        recordChange(session);
+      }
+    });
   }
 
   /** Records the heartbeat of a registered process, and waits until a reply is due. */
@@ -100,7 +119,8 @@ final class WorkerDirectory {
       return new Heartbeat.Reply(
           stateVersion,
           assignmentsByIncarnation.getOrDefault(session.registration.incarnation(), List.of()),
-          known == null || known.equals(getVersion()) ? null : getChanges(known));
+          known == null || known.equals(getVersion()) ? null : getChanges(known),
+          heartbeat.checkpointJobIds().stream().filter(id -> !activeJobIds.contains(id)).toList());
     }
   }
 
@@ -108,6 +128,7 @@ final class WorkerDirectory {
   synchronized void publishAssignments(ClusterState.ActiveJobs active) {
     Map<String, List<DriverId>> previous = assignmentsByIncarnation;
     stateVersion = active.version();
+    activeJobIds = active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     assignmentsByIncarnation =
         active.jobs().stream()
             .filter(job -> job.state() == JobState.RUNNING)
@@ -156,7 +177,10 @@ final class WorkerDirectory {
       WorkerRegistration worker = session.registration;
       entries.add(
           new MembershipDelta.Entry(
-              worker.capacity(), worker.host(), worker.port(), session.liveness == Liveness.ALIVE));
+              worker.capacity().withDraining(drainingIds.contains(worker.getWorkerId())),
+              worker.host(),
+              worker.port(),
+              session.liveness == Liveness.ALIVE));
     }
     return new MembershipDelta(getVersion(), entries);
   }
@@ -256,10 +280,14 @@ final class WorkerDirectory {
   private void setLiveness(Session session, Liveness liveness) {
     if (session.liveness != liveness) {
       session.liveness = liveness;
-      sessionsByChange.remove(session.changeSequence);
-      session.changeSequence = ++sequence;
-      sessionsByChange.put(sequence, session);
-      changeListener.run();
+      recordChange(session);
     }
+  }
+
+  private void recordChange(Session session) {
+    sessionsByChange.remove(session.changeSequence);
+    session.changeSequence = ++sequence;
+    sessionsByChange.put(sequence, session);
+    changeListener.run();
   }
 }

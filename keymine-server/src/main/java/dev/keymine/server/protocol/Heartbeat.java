@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param previousReplyReceived proves that messages pass in both directions; only then does the
  *     heartbeat count towards liveness
  * @param membershipVersion null while the worker has not needed the address of another worker
+ * @param checkpointJobIds the jobs of which the worker holds a checkpoint
  */
 public record Heartbeat(
     WorkerRegistration registration,
     boolean previousReplyReceived,
     @Nullable MembershipVersion membershipVersion,
     long reservedMemoryBytes,
-    List<Driver> drivers)
+    List<Driver> drivers,
+    List<String> checkpointJobIds)
     implements Request<Heartbeat.Reply> {
   /** A driver that the worker has started. */
   public record Driver(DriverId id, @Nullable JobProgress progress) {}
@@ -27,7 +29,11 @@ public record Heartbeat(
    * The complete set of drivers that the worker must run.
    *
    * @param stateVersion orders the replies of different leaders
+   * @param finishedJobIds those of {@code checkpointJobIds} that are final or deleted
    */
   public record Reply(
-      long stateVersion, List<DriverId> assignments, @Nullable MembershipDelta membership) {}
+      long stateVersion,
+      List<DriverId> assignments,
+      @Nullable MembershipDelta membership,
+      List<String> finishedJobIds) {}
 }

@@ -116,6 +116,11 @@ final class DriverHost implements AutoCloseable {
       progress = next;
     }
 
+    @Override
+    public boolean removesCheckpoints() {
+      return true;
+    }
+
     private void run(List<Thread> predecessors) {
       try {
         // The memory of this driver's slots may still be in use by the drivers that it replaces.

@@ -2,6 +2,7 @@ package dev.keymine.server.worker;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.search.CheckpointStore;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
@@ -13,6 +14,7 @@ record WorkerAgent(
     LeaderClient leader,
     MembershipCache membership,
     DriverHost driverHost,
+    CheckpointStore checkpoints,
     LongSupplier reservedMemoryBytes) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
 
@@ -29,11 +31,13 @@ record WorkerAgent(
                     replyReceived,
                     membership.getVersion(),
                     reservedMemoryBytes.getAsLong(),
-                    driverHost.listDrivers()));
+                    driverHost.listDrivers(),
+                    checkpoints.listJobIds()));
         if (reply.membership() != null) {
           membership.applyChanges(reply.membership());
         }
         driverHost.applyAssignments(reply.assignments(), reply.stateVersion());
+        reply.finishedJobIds().forEach(checkpoints::remove);
         if (!replyReceived) {
           LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");
         }

@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.common.ComputePool;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.Explanation;
@@ -27,6 +28,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 public final class WorkerNode implements AutoCloseable {
   private final NodeLifetime lifetime = new NodeLifetime();
   private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
+
+  private final CompletableFuture<ComputePool> computePool = new CompletableFuture<>();
 
   private WorkerNode() {}
 
@@ -61,6 +65,11 @@ public final class WorkerNode implements AutoCloseable {
     return registration.join().getAddress();
   }
 
+  /** Returns how long no job has used the compute threads. */
+  public Duration getIdleTime() {
+    return computePool.join().getIdleTime();
+  }
+
   /** Returns when the node is closed, or throws if another process has its id. */
   public void awaitTermination() {
     lifetime.awaitTermination();
@@ -81,6 +90,7 @@ public final class WorkerNode implements AutoCloseable {
             new WorkerEngine(
                 config.engine(), transport, DirectoryDataRoot.createConfined(config.dataRoot())));
     WorkerContext context = engine.getContext();
+    computePool.complete(context.computePool());
     DriverHost driverHost =
         new DriverHost(
             (specification, listener) -> runner.runJob(context, specification, listener),
@@ -117,6 +127,7 @@ public final class WorkerNode implements AutoCloseable {
             leader,
             membership,
             driverHost,
+            engine.getCheckpoints(),
             context.memory()::getReservedBytes));
   }
 

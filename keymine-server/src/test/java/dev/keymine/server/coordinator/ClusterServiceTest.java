@@ -5,6 +5,7 @@ import static dev.keymine.server.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -13,7 +14,9 @@ import dev.keymine.engine.job.JobOptions.Priority;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
@@ -29,13 +32,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,6 +86,7 @@ class ClusterServiceTest {
     JobView repeated = service.submitJob(ANA, "addresses", JobOptions.DEFAULT, "request");
     assertThat(repeated.state()).isEqualTo(JobState.COMPLETE);
     assertThat(repeated.reusedJobId()).isEqualTo(job.id());
+    assertThat(repeated.message()).contains("stored result of job " + job.id());
     service.deleteJob(ADMIN, job.id());
     service.deleteSnapshot(ADMIN, "addresses");
     assertThat(service.submitJob(ANA, "addresses", JobOptions.DEFAULT, "request").id())
@@ -311,6 +318,101 @@ class ClusterServiceTest {
     }
   }
 
+  @Test
+  void tellsDriversWhichWorkersAreDraining() throws IOException {
+    ClusterService service = startCluster(1, 3);
+    Map<String, Boolean> drainingByWorker = new ConcurrentHashMap<>();
+    cluster.setRunner((context, specification, listener) -> {
+      listener
+          .listLiveWorkers()
+          .forEach(worker -> drainingByWorker.put(worker.workerId(), worker.draining()));
+      return JobDriver.runJob(context, specification, listener);
+    });
+    for (boolean draining : List.of(true, false)) {
+      service.setWorkerDraining(ADMIN, "worker-1", draining);
+      service.deleteJob(ADMIN, assertCompletes(submitJob(JobOptions.DEFAULT)).id());
+      assertThat(drainingByWorker)
+          .isEqualTo(Map.of("worker-0", false, "worker-1", draining, "worker-2", false));
+    }
+  }
+
+  @Test
+  void keepsCheckpointsUntilTheJobIsFinal() throws Exception {
+    ClusterService service = startCluster(1, 2);
+    SearchConfig checkpointEveryPivot =
+        new SearchConfig(
+            64,
+            64,
+            64,
+            1 << 20,
+            64,
+            64,
+            1 << 20,
+            SearchConfig.ShuffleMode.CHEAPEST,
+            SearchConfig.DEFAULT.validation(),
+            Duration.ZERO);
+    cluster.setRunner((context, specification, listener) -> {
+      JobOutcome outcome = JobDriver.runJob(context, specification, listener, checkpointEveryPivot);
+      startedDrivers.add(specification.tag());
+      if (specification.tag().epoch() == 1) {
+        Futures.await(driversReleased.copy());
+        throw new KeymineException(ErrorCode.UNAVAILABLE, "injected before the delivery");
+      }
+      return outcome;
+    });
+    String jobId = submitJob(JobOptions.DEFAULT);
+    takeStartedDriver();
+    Futures.sleep(WorkerDirectory.HEARTBEAT_INTERVAL.multipliedBy(2));
+    driversReleased.complete(true);
+    assertThat(assertCompletes(jobId).statistics().counters())
+        .containsEntry("checkpoints_restored", 1L);
+    service.deleteSnapshot(ADMIN, "addresses");
+    waitUntil(() -> countReservedBytes(service) == 0);
+  }
+
+  @Test
+  void aChangeOfLeaderDuringASnapshotCreationStoresItOnceAfterARetry() throws Exception {
+    ClusterService oldLeader = startCluster(3, 2);
+    CompletableFuture<WorkerContext> driverContext = new CompletableFuture<>();
+    cluster.setRunner((context, specification, listener) -> {
+      driverContext.complete(context);
+      return JobDriver.runJob(context, specification, listener);
+    });
+    assertCompletes(submitJob(JobOptions.DEFAULT));
+    // The scan of one worker waits until its compute threads are released.
+    Compute compute =
+        driverContext.join().getCompute(new JobTag("blocker", 1, "ben", Priority.NORMAL));
+    CountDownLatch blockedThreads = new CountDownLatch(compute.getThreadCount());
+    Compute.TaskGroup blockers = compute.createGroup();
+    for (int i = 0; i < compute.getThreadCount(); i++) {
+      blockers.submit(() -> {
+        blockedThreads.countDown();
+        driversReleased.join();
+      });
+    }
+    blockedThreads.await();
+    oldLeader.deleteSnapshot(ADMIN, "addresses");
+    waitUntil(() -> countReservedBytes(oldLeader) == 0);
+    SnapshotDefinition definition = defineSnapshot("second", 2);
+    CompletableFuture<SnapshotView> firstAttempt =
+        CompletableFuture.supplyAsync(
+            () -> oldLeader.createSnapshot(ANA, definition, List.of(), "r"),
+            Thread::startVirtualThread);
+    // The other worker has then staged its shard.
+    waitUntil(() -> countReservedBytes(oldLeader) > 0);
+
+    cluster.stopCoordinator(oldLeader.getNodeStatus().id());
+    assertCode(() -> Futures.await(firstAttempt), ErrorCode.UNAVAILABLE);
+    driversReleased.complete(true);
+    cluster.waitForLiveWorkers(2);
+    ClusterService newLeader = cluster.getLeader();
+    assertCode(() -> newLeader.getSnapshot("second"), ErrorCode.NOT_FOUND);
+    SnapshotView created = newLeader.createSnapshot(ANA, definition, List.of(), "r");
+    assertThat(created.snapshot().countRows()).isEqualTo(5);
+    assertThat(newLeader.createSnapshot(ANA, definition, List.of(), "r")).isEqualTo(created);
+    assertCompletes(newLeader.submitJob(ANA, "second", JobOptions.DEFAULT, null).id());
+  }
+
   /** Starts a cluster with the snapshot "addresses", whose shards are on the first two workers. */
   private ClusterService startCluster(int coordinatorCount, int workerCount) throws IOException {
     cluster = new TestCluster(directory, coordinatorCount, workerCount);
@@ -330,6 +432,10 @@ class ClusterServiceTest {
         shardCount,
         SnapshotDefinition.EqualFiles.REFUSE,
         InputOptions.DEFAULT);
+  }
+
+  private static long countReservedBytes(ClusterService service) {
+    return service.listWorkers().stream().mapToLong(WorkerView::reservedMemoryBytes).sum();
   }
 
   private void blockDrivers() {

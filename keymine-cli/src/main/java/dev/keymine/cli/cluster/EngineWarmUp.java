@@ -1,0 +1,184 @@
+package dev.keymine.cli.cluster;
+
+import dev.keymine.cli.generate.Distribution;
+import dev.keymine.cli.generate.Mixing;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.WorkerEngine;
+import dev.keymine.server.network.SocketTransport;
+import dev.keymine.server.network.TransportConfig;
+import dev.keymine.server.protocol.DeferredTransport;
+import dev.keymine.server.protocol.ResultSummary;
+import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * Runs small jobs while a new worker is idle, so that the JIT has compiled the engine, the codec
+ * and the handshake before the first real job. They run on private engines that are connected over
+ * loopback, and share no state with the worker. The measurements are in journal/small-jobs.md.
+ *
+ * @param directory for the generated table; deleted afterwards
+ * @param idleTime how long the worker has had no work
+ */
+record EngineWarmUp(
+    Path directory, NodeCredentials credentials, boolean usesTls, Supplier<Duration> idleTime) {
+  static final int JOB_COUNT = 24;
+
+  private static final int ENGINE_COUNT = 3;
+  private static final int THREADS_PER_ENGINE = 2;
+  private static final long ENGINE_MEMORY_BYTES = 32L << 20;
+  private static final int MAX_SHARD_ROW_COUNT = 24_000;
+  private static final int COLUMN_COUNT = 18;
+  private static final Duration MIN_IDLE_TIME = Duration.ofMillis(250);
+  private static final System.Logger LOGGER = System.getLogger(EngineWarmUp.class.getName());
+
+  /** Returns the number of jobs that completed. A failure is logged, since it costs only time. */
+  int runJobs() {
+    int completedCount = 0;
+    try {
+      for (; completedCount < JOB_COUNT; completedCount++) {
+        while (idleTime.get().compareTo(MIN_IDLE_TIME) < 0) {
+          Futures.sleep(MIN_IDLE_TIME);
+        }
+        FileUtils.deleteDirectory(directory.toFile());
+        writeTable(completedCount);
+        runJob();
+      }
+      LOGGER.log(Level.INFO, "The warm-up has finished");
+    } catch (IOException | RuntimeException e) {
+      LOGGER.log(Level.WARNING, "The warm-up failed: " + e);
+    } finally {
+      FileUtils.deleteQuietly(directory.toFile());
+    }
+    return completedCount;
+  }
+
+  /** Starts new engines, so that every job repeats the handshakes. */
+  private void runJob() {
+    List<EngineConfig> configs = new ArrayList<>();
+    for (int i = 0; i < ENGINE_COUNT; i++) {
+      String id = "warm-up-" + i;
+      configs.add(
+          new EngineConfig(
+              id,
+              THREADS_PER_ENGINE,
+              ENGINE_MEMORY_BYTES,
+              directory.resolve(id),
+              Long.MAX_VALUE,
+              true,
+              Long.SIZE));
+    }
+    Map<String, DeferredTransport> transports = new HashMap<>();
+    Map<String, SocketTransport> sockets = new ConcurrentHashMap<>();
+    try (LocalEngine engines =
+        new LocalEngine(
+            configs,
+            ENGINE_MEMORY_BYTES,
+            DirectoryDataRoot.createConfined(directory),
+            (id, _) -> transports.computeIfAbsent(id, _ -> new DeferredTransport()))) {
+      for (WorkerEngine engine : engines.getWorkers()) {
+        String id = engine.getCapacity().workerId();
+        SocketTransport transport = startTransport(engine, sockets);
+        sockets.put(id, transport);
+        Objects.requireNonNull(transports.get(id)).connect(transport);
+      }
+      Snapshot snapshot = engines.createSnapshot("warm-up", List.of("*.csv"), InputOptions.DEFAULT);
+      ResultSummary.writeResult(
+          engines.runJob(snapshot, JobOptions.DEFAULT, _ -> {}), OutputStream.nullOutputStream());
+    } finally {
+      sockets.values().forEach(SocketTransport::close);
+    }
+  }
+
+  private SocketTransport startTransport(WorkerEngine engine, Map<String, SocketTransport> peers) {
+    RequestRouter router = new RequestRouter();
+    engine.registerHandlers(router);
+    return SocketTransport.start(
+        new TransportConfig(
+                engine.getCapacity().workerId(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .withTlsOnLoopback(usesTls),
+        credentials,
+        router,
+        id -> Objects.requireNonNull(peers.get(id)).getLocalAddress());
+  }
+
+  /**
+   * Every table has other columns, since compiled code is discarded at a branch that it has not
+   * seen.
+   */
+  private void writeTable(long seed) throws IOException {
+    Random random = new Random(Mixing.hash(seed, 0));
+    List<Column> columns =
+        IntStream.range(0, COLUMN_COUNT).mapToObj(i -> Column.create(random, i)).toList();
+    String header =
+        IntStream.range(0, COLUMN_COUNT)
+            .mapToObj(i -> "c" + i)
+            .collect(Collectors.joining(",", "id,", "\n"));
+    int rowCount = random.nextInt(MAX_SHARD_ROW_COUNT / 8, MAX_SHARD_ROW_COUNT);
+    long[] ids = new long[COLUMN_COUNT + 1];
+    for (int shardIndex = 0; shardIndex < ENGINE_COUNT; shardIndex++) {
+      StringBuilder text = new StringBuilder(header);
+      for (int row = 0; row < rowCount; row++) {
+        text.append(++ids[0]);
+        for (int i = 0; i < COLUMN_COUNT; i++) {
+          Column column = columns.get(i);
+          ids[i + 1] =
+              column
+                  .distribution()
+                  .sampleId(Mixing.hash(i, ids[column.source()] / column.divisor()));
+          column.appendValue(ids[i + 1], text.append(','));
+        }
+        text.append('\n');
+      }
+      Files.writeString(Files.createDirectories(directory).resolve(shardIndex + ".csv"), text);
+    }
+  }
+
+  /** A function of the value of column {@code source}, where column 0 is the row id. */
+  private record Column(int source, int divisor, Distribution distribution, int format) {
+    static Column create(Random random, int index) {
+      return new Column(
+          random.nextBoolean() ? 0 : random.nextInt(index + 1),
+          random.nextBoolean() ? 1 : 4,
+          Distribution.zipf(2L << random.nextInt(18)).withNulls(random.nextInt(4) == 0 ? 0.7 : 0),
+          random.nextInt(4));
+    }
+
+    void appendValue(long id, StringBuilder text) {
+      if (id != Distribution.NULL_ID) {
+        switch (format) {
+          case 0 -> text.append(id);
+          case 1 -> text.append("2020-").append(id).append(".5");
+          case 2 -> text.append('K').append(Long.toString(id, Character.MAX_RADIX));
+          default ->
+              text.append("text ").append(Long.toString(Mixing.hash(0, id), Character.MAX_RADIX));
+        }
+      }
+    }
+  }
+}

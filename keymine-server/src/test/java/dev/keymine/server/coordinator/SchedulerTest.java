@@ -1,0 +1,116 @@
+package dev.keymine.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.transport.InMemoryTransport;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.raft.ReplicatedStore;
+import dev.keymine.server.raft.StoreConfig;
+import dev.keymine.storage.Snapshot;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs scheduling rounds at chosen times, on a real log with one member. */
+class SchedulerTest {
+  private static final String JOB_ID = "job";
+  private static final Snapshot SNAPSHOT = Fixtures.createSnapshot("orders", 3);
+
+  @TempDir Path stateDirectory;
+
+  private final ClusterState state = new ClusterState(() -> {});
+  private final WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
+  private ReplicatedStore store;
+  private TermLog log;
+  private Scheduler scheduler;
+
+  @BeforeEach
+  void startLeader() {
+    store =
+        ReplicatedStore.start(
+            new StoreConfig("leader", List.of("leader"), stateDirectory),
+            state,
+            new InMemoryTransport(),
+            new RequestRouter(),
+            _ -> {});
+    TestCluster.waitUntil(() -> store.getLeadership().isLeader());
+    log = new TermLog(store, store.getLeadership().term());
+    scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
+    for (int i = 0; i < 2; i++) {
+      log.submitCommand(new Command.RegisterWorker(Fixtures.createWorker(i)));
+      sendHeartbeat(i, List.of());
+    }
+    log.submitCommand(
+        new Command.AddSnapshot(
+            new SnapshotRecord(new SnapshotView(SNAPSHOT, "ana", List.of(), 0), "digest")));
+  }
+
+  @AfterEach
+  void stopLeader() {
+    store.close();
+  }
+
+  @Test
+  void movesAHeldDriverWhoseShardsTheLeaderReaches() {
+    DriverId first = startJob(0);
+    assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-0");
+    JobProgress held =
+        new JobProgress(
+            "encode", List.of("s0"), 0, 0, -1, 0, 0, -1, JobViews.createEmptyStatistics(5));
+    sendHeartbeat(0, List.of(new Heartbeat.Driver(first, held)));
+
+    scheduler.runRound(1_000);
+    scheduler.runRound(15_999);
+    assertThat(getJob().getDriverId()).isEqualTo(first);
+    scheduler.runRound(16_000);
+    scheduler.runRound(16_001);
+    assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-1");
+    assertThat(getJob().getDriverId().epoch()).isGreaterThan(first.epoch());
+  }
+
+  @Test
+  void endsAJobWhoseDriverIsTwoMinutesPastItsTimeout() {
+    startJob(1_000);
+    scheduler.runRound(121_000);
+    assertThat(state.awaitFinalState(JOB_ID, Duration.ofMillis(300))).isFalse();
+
+    scheduler.runRound(121_001);
+    assertThat(state.awaitFinalState(JOB_ID, TestCluster.TIMEOUT)).isTrue();
+    assertThat(getJob().state()).isEqualTo(JobState.PARTIAL);
+    assertThat(getJob().reason()).isEqualTo("timeout");
+    scheduler.runRound(121_002);
+    assertThat(
+            directory.answerHeartbeat(
+                new Heartbeat(
+                    Fixtures.createWorker(0), false, null, 0, List.of(), List.of(JOB_ID))))
+        .returns(List.of(), Heartbeat.Reply::assignments)
+        .returns(List.of(JOB_ID), Heartbeat.Reply::finishedJobIds);
+  }
+
+  /** Submits the job and starts its driver, both at time 0. */
+  private DriverId startJob(long timeoutMillis) {
+    JobOptions options = Fixtures.createOptions(-1, timeoutMillis, JobOptions.Priority.NORMAL);
+    log.submitCommand(
+        new Command.SubmitJob(JobSubmission.create(JOB_ID, "ana", null, SNAPSHOT, options, 0)));
+    scheduler.runRound(0);
+    assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+    return getJob().getDriverId();
+  }
+
+  private JobRecord getJob() {
+    return state.readJobs(jobs -> jobs.getJob(JOB_ID));
+  }
+
+  private void sendHeartbeat(int workerIndex, List<Heartbeat.Driver> drivers) {
+    directory.answerHeartbeat(
+        new Heartbeat(Fixtures.createWorker(workerIndex), true, null, 0, drivers, List.of()));
+  }
+}
