@@ -13,7 +13,12 @@ import picocli.CommandLine.Option;
     name = "analyst-benchmark",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {MixedScenario.class, IdleScenario.class})
+    subcommands = {
+      MixedScenario.class,
+      IdleScenario.class,
+      FloodScenario.class,
+      SoakScenario.class
+    })
 public final class AnalystBenchmark {
   private AnalystBenchmark() {}
 
