@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -84,9 +85,14 @@ public final class BenchmarkCommand implements Callable<Integer> {
   }
 
   public static void main(String[] arguments) {
+    runAndExit(BenchmarkCommand::new, arguments);
+  }
+
+  /** Runs the command that {@code createCommand} returns for the checkout's directory. */
+  static void runAndExit(Function<Path, Callable<Integer>> createCommand, String[] arguments) {
     Path checkout = Path.of(System.getProperty("keymine.root"));
     System.exit(
-        new CommandLine(new BenchmarkCommand(checkout))
+        new CommandLine(createCommand.apply(checkout))
             .setExecutionExceptionHandler((failure, command, _) -> {
               command.getErr().println("benchmark: " + failure.getMessage());
               return 1;
