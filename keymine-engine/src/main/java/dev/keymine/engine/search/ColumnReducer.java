@@ -99,7 +99,7 @@ final class ColumnReducer {
     Function<ColumnSet, Double> selectivity =
         closure ->
             selectivityBits[Objects.requireNonNull(classesByClosure.get(closure)).toArray()[0]];
-    closures.sort(Comparator.comparing(selectivity).thenComparing(ColumnSet::size));
+    closures.sort(Comparator.comparing(selectivity).thenComparingInt(ColumnSet::size));
     List<ColumnSet> classes = closures.stream().map(classesByClosure::get).toList();
     return transferKnowledge(createSpace(classes, closures), classes, closures);
   }

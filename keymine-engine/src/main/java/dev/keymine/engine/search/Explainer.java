@@ -149,7 +149,7 @@ public final class Explainer {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       heavy[bucket] =
           bucketBytes[bucket]
-              > Math.max(session.config.minHeavyRowCount(), 64.0 * session.rowCount / BUCKET_COUNT);
+              > Math.max(session.config.minHeavyRowCount(), 64 * session.rowCount / BUCKET_COUNT);
       heavyBytes += heavy[bucket] ? bucketBytes[bucket] * layout.getByteCount() : 0;
       bucketBytes[bucket] *= heavy[bucket] ? 0 : layout.getByteCount();
     }

@@ -94,7 +94,7 @@ final class LatticeSearch {
               nullCount,
               encoded == null
                   ? 0
-                  : encoded.valueBytes() / Math.max(1.0, session.rowCount - nullCount)));
+                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount)));
     }
     SearchSpace space = knowledge != null ? knowledge.space : levelZeroSpace;
     int[] constants = space == null ? new int[0] : space.constantColumns();
@@ -128,7 +128,8 @@ final class LatticeSearch {
   private void runOnEncoding() {
     session.startPhase("seed");
     RowSample sample = RowSample.collect(session, selectedColumns, memoryBytes / 4);
-    if (knowledge == null && checkpointer.load() instanceof Checkpoint checkpoint) {
+    Checkpoint checkpoint = knowledge == null ? checkpointer.load() : null;
+    if (checkpoint != null) {
       session.meter.count("checkpoints_restored", 1);
       restore(checkpoint);
     }

@@ -70,7 +70,8 @@ final class RegionSearch {
 
   /** Searches {@code region} on the rows that pass every filter of {@code scope}. */
   private void search(Region region, List<BucketFilter> scope) {
-    if (findOpenItems(region) instanceof List<Item> open && open.isEmpty()) {
+    List<Item> openItems = findOpenItems(region);
+    if (openItems != null && openItems.isEmpty()) {
       return;
     }
     WideValidator.Plan plan =

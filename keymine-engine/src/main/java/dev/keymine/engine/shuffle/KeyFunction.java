@@ -41,18 +41,18 @@ public record KeyFunction(int[] columnIndexes, int[] codeBits, int bits, long se
     }
     int shift = Long.SIZE - bits;
     for (int i = 0; !exact && i < rowCount; i++) {
-      keys[i] = keys[i] * MULTIPLIER >>> shift;
+      keys[i] = (keys[i] * MULTIPLIER) >>> shift;
     }
   }
 
   /** Returns the bucket that routes {@code key} between workers. */
   public int getBucket(long key, int bucketCount) {
-    return (int) ((mix(key ^ seed) >>> 32) * bucketCount >>> 32);
+    return (int) (((mix(key ^ seed) >>> 32) * bucketCount) >>> 32);
   }
 
   /** Returns the partition of {@code key} within a reducer, independent of its bucket. */
   public int getPartition(long key, int partitionCount) {
-    return (int) ((mix(key ^ seed) & 0xFFFFFFFFL) * partitionCount >>> 32);
+    return (int) (((mix(key ^ seed) & 0xFFFFFFFFL) * partitionCount) >>> 32);
   }
 
   /** A bijection in which every input bit affects every output bit. */

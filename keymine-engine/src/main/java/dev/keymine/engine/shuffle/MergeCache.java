@@ -20,7 +20,7 @@ final class MergeCache implements RecordMerger {
   public int removeRepeats(long[][] words, short[] reducers, int start, int end) {
     int keptEnd = start;
     for (int i = start; i < end; i++) {
-      int offset = (int) (words[0][i] * 0xD6E8FEB86659FD93L >>> slotShift) * (wordCount + 1);
+      int offset = (int) ((words[0][i] * 0xD6E8FEB86659FD93L) >>> slotShift) * (wordCount + 1);
       long difference = slots[offset + 1] ^ words[0][i];
       slots[offset + 1] = words[0][i];
       words[0][keptEnd] = words[0][i];
@@ -33,7 +33,7 @@ final class MergeCache implements RecordMerger {
       long sentCount = slots[offset] & ~((difference | -difference) >> 63);
       slots[offset] = sentCount + 1;
       reducers[keptEnd] = reducers[i];
-      keptEnd += (int) (sentCount - copyLimit >>> 63);
+      keptEnd += (int) ((sentCount - copyLimit) >>> 63);
     }
     return keptEnd;
   }

@@ -55,7 +55,7 @@ final class FingerprintChecker {
     int keyCount = 0;
     for (int start = 0; start < records.length - 1; start += wordCount) {
       long key = records[start] & keyMask;
-      int slot = (int) (key * 0xD6E8FEB86659FD93L >>> slotShift);
+      int slot = (int) ((key * 0xD6E8FEB86659FD93L) >>> slotShift);
       while (slots[slot] != 0 && (records[Math.abs(slots[slot]) - 1] & keyMask) != key) {
         slot = (slot + 1) & (slots.length - 1);
       }

@@ -94,7 +94,7 @@ final class GroupRefiner {
     int subgroupCount = 0;
     for (int i = 0; i < size; i++) {
       long code = codes[i];
-      int slot = (int) (code * multiplier >>> -slotBits);
+      int slot = (int) ((code * multiplier) >>> -slotBits);
       int subgroup = slots[slot] - 1;
       while (subgroup >= 0 && subgroupCodes[subgroup] != code) {
         slot = (slot + 1) & slotMask;

@@ -100,7 +100,7 @@ final class PairScanner {
     long nullSignature = comparator.areNullsDistinct() ? NULL_SIGNATURE : 0;
     for (int i = 0; i < rowCount; i++) {
       long code = codes[i];
-      target[i] = (short) (code * multiplier >>> 56 | (code - 1) >> 63 & nullSignature);
+      target[i] = (short) (((code * multiplier) >>> 56) | (((code - 1) >> 63) & nullSignature));
     }
   }
 
