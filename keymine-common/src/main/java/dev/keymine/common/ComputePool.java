@@ -7,12 +7,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed set of threads shared fairly between accounts: the next task comes from the account that
- * has used the least CPU time for its weight, and its task groups take turns. However many other
+ * A set of threads shared fairly between accounts: the next task comes from the account that has
+ * used the least CPU time for its weight, and its task groups take turns. However many other
  * accounts there are, the guaranteed ones together get five sixths of the time that they ask for.
+ *
+ * <p>A task cannot be preempted. For each that overruns its time slice, an overflow thread serves
+ * the other accounts, and the operating system shares the core between the two.
  */
 public final class ComputePool implements AutoCloseable {
   /**
@@ -26,9 +30,13 @@ public final class ComputePool implements AutoCloseable {
   /** Saved credit lets a burst of small jobs run at their full weight. */
   private static final long MAX_CREDIT_NANOS_PER_THREAD = Duration.ofSeconds(3).toNanos();
 
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long OVERFLOW_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final int threadCount;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition taskAvailable = lock.newCondition();
+  private final Condition overflowTaskAvailable = lock.newCondition();
 
   // All fields below, and those of Account and Group, are guarded by lock.
   private final Map<String, Account> activeAccounts = new HashMap<>();
@@ -40,6 +48,9 @@ public final class ComputePool implements AutoCloseable {
   private long lastTaskEndNanos = System.nanoTime();
   private int startedThreadCount;
   private int idleThreadCount;
+  private int overflowThreadCount;
+  private int overflowTaskCount;
+  private long lastContentionNanos;
   private boolean closed;
 
   public ComputePool(int threadCount) {
@@ -86,31 +97,84 @@ public final class ComputePool implements AutoCloseable {
     lock.lock();
     try {
       while (true) {
-        Account guaranteed = findNextAccount(/* guaranteedOnly= */ true);
-        Account account =
-            guaranteed != null && creditNanos < 0
-                ? guaranteed
-                : findNextAccount(/* guaranteedOnly= */ false);
-        if (account != null) {
-          updateCredit(account, guaranteed != null, runNextTask(account));
-        } else if (closed) {
+        if (tryRunTask(_ -> true)) {
+          continue;
+        }
+        if (closed) {
           startedThreadCount--;
           return;
-        } else {
-          idleThreadCount++;
-          taskAvailable.awaitUninterruptibly();
         }
+        idleThreadCount++;
+        taskAvailable.awaitUninterruptibly();
       }
     } finally {
       lock.unlock();
     }
   }
 
-  private @Nullable Account findNextAccount(boolean guaranteedOnly) {
+  private void signalOverflowThread() {
+    lastContentionNanos = System.nanoTime();
+    if (overflowThreadCount < threadCount) {
+      overflowThreadCount++;
+      Thread.ofPlatform().daemon().name("compute-overflow").start(this::runOverflowTasks);
+    }
+    overflowTaskAvailable.signal();
+  }
+
+  /** Ends once accounts have stopped competing for threads. */
+  private void runOverflowTasks() {
+    lock.lock();
+    try {
+      do {
+        if (!tryRunOverflowTask()) {
+          var _ = overflowTaskAvailable.awaitNanos(TIME_SLICE_NANOS);
+        }
+      } while (!closed && System.nanoTime() - lastContentionNanos < OVERFLOW_IDLE_NANOS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      overflowThreadCount--;
+      lock.unlock();
+    }
+  }
+
+  private boolean tryRunOverflowTask() {
+    long nowNanos = System.nanoTime();
+    if (activeAccounts.size() > 1) {
+      lastContentionNanos = nowNanos;
+    }
+    int overrunCount = 0;
+    for (Account account : activeAccounts.values()) {
+      overrunCount += account.countOverruns(nowNanos);
+    }
+    if (overrunCount <= overflowTaskCount) {
+      return false;
+    }
+    overflowTaskCount++;
+    boolean ran = tryRunTask(account -> account.countOverruns(nowNanos) == 0);
+    overflowTaskCount--;
+    return ran;
+  }
+
+  /** Runs the next task of an {@code eligible} account, and returns whether there was one. */
+  private boolean tryRunTask(Predicate<Account> eligible) {
+    boolean guaranteedIsQueued = false;
+    for (Account account : activeAccounts.values()) {
+      guaranteedIsQueued |= account.guaranteed && !account.readyGroups.isEmpty();
+    }
+    Account next = findNextAccount(guaranteedIsQueued && creditNanos < 0, eligible);
+    if (next != null) {
+      updateCredit(next, guaranteedIsQueued, runNextTask(next));
+    }
+    return next != null;
+  }
+
+  private @Nullable Account findNextAccount(boolean guaranteedOnly, Predicate<Account> eligible) {
     Account next = null;
     for (Account account : activeAccounts.values()) {
       if (!account.readyGroups.isEmpty()
           && (account.guaranteed || !guaranteedOnly)
+          && eligible.test(account)
           && (next == null || account.usedTime < next.usedTime)) {
         next = account;
       }
@@ -140,8 +204,9 @@ public final class ComputePool implements AutoCloseable {
     account.usedTime += ESTIMATED_TASK_NANOS / group.weight;
     boolean skipped = group.failure != null;
     Throwable failure = null;
-    lock.unlock();
     long startNanos = System.nanoTime();
+    account.taskStartNanos.add(startNanos);
+    lock.unlock();
     try {
       if (!skipped) {
         task.run();
@@ -151,6 +216,7 @@ public final class ComputePool implements AutoCloseable {
     } finally {
       lock.lock();
     }
+    account.taskStartNanos.removeFirstOccurrence(startNanos);
     lastTaskEndNanos = System.nanoTime();
     long taskNanos = lastTaskEndNanos - startNanos;
     account.usedTime += (taskNanos - ESTIMATED_TASK_NANOS) / group.weight;
@@ -168,6 +234,7 @@ public final class ComputePool implements AutoCloseable {
 
   private static final class Account {
     final Deque<Group> readyGroups = new ArrayDeque<>();
+    final Deque<Long> taskStartNanos = new ArrayDeque<>();
     final boolean guaranteed;
     long usedTime;
     int pendingCount;
@@ -175,6 +242,14 @@ public final class ComputePool implements AutoCloseable {
     Account(boolean guaranteed, long usedTime) {
       this.guaranteed = guaranteed;
       this.usedTime = usedTime;
+    }
+
+    int countOverruns(long nowNanos) {
+      int count = 0;
+      for (long startNanos : taskStartNanos) {
+        count += nowNanos - startNanos > TIME_SLICE_NANOS ? 1 : 0;
+      }
+      return count;
     }
   }
 
@@ -231,6 +306,8 @@ public final class ComputePool implements AutoCloseable {
               .daemon()
               .name("compute-" + startedThreadCount++)
               .start(ComputePool.this::runTasks);
+        } else if (activeAccounts.size() > 1) {
+          signalOverflowThread();
         }
       } finally {
         lock.unlock();

@@ -3,9 +3,9 @@ package dev.keymine.common;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -14,11 +14,10 @@ class ComputePoolTest {
   private static final int TASK_COUNT = 500;
 
   private final ComputePool pool = new ComputePool(1);
-  private final CompletableFuture<Boolean> allQueued = new CompletableFuture<>();
+  private volatile boolean allQueued;
   private final CompletableFuture<Map<String, Long>> nanosAtFirstEnd = new CompletableFuture<>();
 
-  // Used only by the pool's thread.
-  private final Map<String, Long> nanosByAccount = new HashMap<>();
+  private final Map<String, Long> nanosByAccount = new ConcurrentHashMap<>();
 
   @AfterEach
   void closePool() {
@@ -27,39 +26,56 @@ class ComputePoolTest {
 
   @Test
   void aGuaranteedAccountGetsFiveSixthsBesideFiftyOthers() {
-    queueTasks("nightly", 32, /* guaranteed= */ true);
     for (int i = 0; i < 50; i++) {
       queueTasks("analyst-" + i, 4, /* guaranteed= */ false);
     }
+    queueTasks("nightly", 32, /* guaranteed= */ true);
     assertThat(measureShare("nightly")).isBetween(0.75, 0.9);
   }
 
   @Test
   void anAccountWithFiveHundredGroupsGetsNoMoreThanOneWithOne() {
-    queueTasks("ana", 4, /* guaranteed= */ false);
     for (int i = 0; i < 500; i++) {
       queueTasks("ben", 4, /* guaranteed= */ false);
     }
+    queueTasks("ana", 4, /* guaranteed= */ false);
     assertThat(measureShare("ana")).isBetween(0.4, 0.6);
+  }
+
+  @Test
+  void aTaskThatOverrunsItsTimeSliceDoesNotBlockAnotherAccount() {
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    CompletableFuture<Boolean> otherRan = new CompletableFuture<>();
+    pool.getShare("ben", 4, /* guaranteed= */ false)
+        .createGroup()
+        .submit(() -> {
+          started.complete(true);
+          otherRan.join();
+        });
+    started.join();
+    pool.getShare("ana", 4, /* guaranteed= */ false)
+        .createGroup()
+        .submit(() -> otherRan.complete(true));
+    assertThat(otherRan).succeedsWithin(Duration.ofSeconds(30));
   }
 
   /** Returns the account's share of the time until the first group ended. */
   private double measureShare(String accountName) {
-    allQueued.complete(true);
+    allQueued = true;
     Map<String, Long> nanos = nanosAtFirstEnd.join();
     return (double) nanos.get(accountName)
         / nanos.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void queueTasks(String accountName, int weight, boolean guaranteed) {
-    pool.getShare("setup", 1, /* guaranteed= */ false).createGroup().submit(allQueued::join);
     Compute.TaskGroup group = pool.getShare(accountName, weight, guaranteed).createGroup();
     for (int i = 0; i < TASK_COUNT; i++) {
       group.submit(() -> {
         if (!nanosAtFirstEnd.isDone()) {
           long startNanos = System.nanoTime();
           LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
-          nanosByAccount.merge(accountName, System.nanoTime() - startNanos, Long::sum);
+          nanosByAccount.merge(
+              accountName, allQueued ? System.nanoTime() - startNanos : 0, Long::sum);
         }
       });
     }
