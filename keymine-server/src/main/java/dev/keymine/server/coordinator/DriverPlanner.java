@@ -26,6 +26,9 @@ final class DriverPlanner {
 
   static final int MAX_SMALL_COLUMN_COUNT = 32;
 
+  /** So that one endless search does not block its own user's other jobs. */
+  private static final int MIN_DRIVERS_PER_USER = 2;
+
   /** A driver runs this long before another user's job preempts it to even the users' shares. */
   static final long MIN_RUN_MILLIS = 5_000;
 
@@ -72,6 +75,7 @@ final class DriverPlanner {
   private final long nowMillis;
   private final Map<String, Host> hosts = new TreeMap<>();
   private final Map<String, Integer> driverCountByUser = new HashMap<>();
+  private final Map<String, Integer> slotCountByUser = new HashMap<>();
   private final long maxDriverMemoryBytes;
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
@@ -135,7 +139,9 @@ final class DriverPlanner {
   private boolean placeJob(WaitingJob waiting) {
     JobRecord job = waiting.job();
     // Half of the slots stay free for other users, whose jobs then start without a preemption.
-    if (!hasHighPriority(job) && countDrivers(job) >= hosts.size() * SLOTS_PER_HOST / 2) {
+    if (!hasHighPriority(job)
+        && countDrivers(job) >= MIN_DRIVERS_PER_USER
+        && slotCountByUser.getOrDefault(getOwner(job), 0) >= hosts.size() * SLOTS_PER_HOST / 2) {
       return false;
     }
     boolean requiresLarge = hasHighPriority(job) || job.execution().needsLargeShare();
@@ -183,7 +189,7 @@ final class DriverPlanner {
     }
     for (RunningJob victim : bestVictims) {
       bestHost.drivers.remove(victim);
-      driverCountByUser.merge(getOwner(victim.job()), victim.held() ? 0 : -1, Integer::sum);
+      updateUserCounts(victim, -1);
       plan.preemptions().add(victim.job().getDriverId());
     }
     startDriver(waiting.job(), bestHost, large);
@@ -259,7 +265,17 @@ final class DriverPlanner {
     if (host != null) {
       host.drivers.add(driver);
     }
-    driverCountByUser.merge(getOwner(driver.job()), driver.held() ? 0 : 1, Integer::sum);
+    updateUserCounts(driver, 1);
+  }
+
+  private void updateUserCounts(RunningJob driver, int change) {
+    if (!driver.held()) {
+      driverCountByUser.merge(getOwner(driver.job()), change, Integer::sum);
+      slotCountByUser.merge(
+          getOwner(driver.job()),
+          change * countSlots(driver.job().getPlacement().large()),
+          Integer::sum);
+    }
   }
 
   /** Returns how many drivers, not held, the owner of {@code job} has. */

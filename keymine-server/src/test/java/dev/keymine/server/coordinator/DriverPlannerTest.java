@@ -56,6 +56,14 @@ class DriverPlannerTest {
   }
 
   @Test
+  void oneUsersWideSearchesLeaveRoomForOthers() {
+    for (int i = 0; i < 500; i++) {
+      addWaiting(createJob("a" + i, "ana", 200, Priority.NORMAL));
+    }
+    assertThat(listStartedIds(planDrivers(4, 0))).containsExactly("a0", "a1", "a2");
+  }
+
+  @Test
   void aWideSearchLeavesASlotOnASingleWorker() {
     addWaiting(createJob("wide", "ana", 200, Priority.NORMAL));
     addWaiting(createJob("alsoWide", "ben", 40, Priority.NORMAL));

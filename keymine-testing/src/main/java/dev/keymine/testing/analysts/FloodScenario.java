@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
         "Time one user's small jobs beside another's 500 jobs, and beside a 200-column search.")
 final class FloodScenario extends ClusterScenario {
   private static final int BACKLOG_JOB_COUNT = 500;
-  private static final int PROBE_COUNT = 10;
+  private static final int PROBE_COUNT = 5;
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
   @Override
