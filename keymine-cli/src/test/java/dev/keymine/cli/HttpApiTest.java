@@ -80,8 +80,8 @@ class HttpApiTest {
     fixture = ClusterFixture.start(directory);
     api = new DescribedApi(fixture.listCoordinators(true).getFirst().getString("url"));
     admin = fixture.config().token();
-    ana = addUser("ana");
-    ben = addUser("ben");
+    ana = addUser("ana", "['after']");
+    ben = addUser("ben", "[]");
     sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'after', 'path': 'after/*.csv'}");
     jobId =
         parseBody(sendExpecting(200, ana, "POST", JOBS, "{'snapshot': 'after'}")).getString("id");
@@ -99,7 +99,7 @@ class HttpApiTest {
 
   @Test
   void refusesAMissingWrongOrRevokedTokenOnEveryProtectedOperation() {
-    String revoked = addUser("carl");
+    String revoked = addUser("carl", "[]");
     sendExpecting(200, revoked, "GET", "/api/v1/user", "");
     sendExpecting(204, admin, "DELETE", "/api/v1/users/carl", "");
     for (Operation operation : api.listOperations()) {
@@ -124,11 +124,14 @@ class HttpApiTest {
     sendExpecting(403, ben, "DELETE", "/api/v1/users/ana", "");
     sendExpecting(403, ben, "PUT", "/api/v1/workers/worker-0/drain", "");
     sendExpecting(403, ben, "DELETE", "/api/v1/workers/worker-0", "");
-    sendExpecting(403, ben, "POST", SNAPSHOTS, "{'name': 'outside', 'path': '../worker-1/after'}");
+    sendExpecting(
+        403, admin, "POST", SNAPSHOTS, "{'name': 'outside', 'path': '../worker-1/after'}");
   }
 
   @Test
   void showsRowValuesOnlyToReaders() {
+    assertThat(sendExpecting(403, ben, "POST", SNAPSHOTS, "{'name': 'copy', 'path': 'after'}"))
+        .contains("users/ben", "--paths");
     sendExpecting(
         200, ana, "POST", SNAPSHOTS, "{'name': 'shared', 'path': 'after', 'readers': ['ben']}");
     assertThat(sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
@@ -167,7 +170,7 @@ class HttpApiTest {
             "{'snapshot': 'after', 'request_id': 'fuzz#', 'options': {'max_lhs': 2, 'timeout_millis': 9000, 'columns':"
                 + " ['id'], 'exclude_columns': ['weight'], 'keys_only': true, 'priority': 'low', 'reducers': 1}}",
             "/api/v1/users",
-            "{'name': 'fuzz#', 'admin': false, 'high_priority': false}");
+            "{'name': 'fuzz#', 'admin': false, 'high_priority': false, 'paths': ['after']}");
     List<Operation> operations =
         api.listOperations().stream()
             .filter(operation ->
@@ -277,9 +280,9 @@ class HttpApiTest {
     return operation.pathTemplate().replace("{id}", jobId).replace("{name}", "after");
   }
 
-  private static String addUser(String name) {
-    return parseBody(sendExpecting(200, admin, "POST", "/api/v1/users", "{'name': '" + name + "'}"))
-        .getString("token");
+  private static String addUser(String name, String paths) {
+    String user = "{'name': '%s', 'paths': %s}".formatted(name, paths);
+    return parseBody(sendExpecting(200, admin, "POST", "/api/v1/users", user)).getString("token");
   }
 
   private static String sendExpecting(

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +36,7 @@ public final class UserCommand {
       footerHeading = "%nExamples:%n",
       footer = {
         "  keymine user add ana --output ana.properties",
-        "  keymine user add nightly --high-priority"
+        "  keymine user add nightly --high-priority --paths shipments"
       })
   static final class Add extends ClientCommand {
     @Parameters(paramLabel = "NAME", description = "The name of the new user.")
@@ -45,6 +47,15 @@ public final class UserCommand {
 
     @Option(names = "--high-priority", description = "May submit with --priority high.")
     boolean highPriority;
+
+    @Option(
+        names = "--paths",
+        paramLabel = "PATH",
+        split = ",",
+        description =
+            "May create snapshots of these directories or files under the data roots, beside"
+                + " users/NAME; '.' is all.")
+    List<String> paths = new ArrayList<>();
 
     @Option(
         names = "--output",
@@ -76,7 +87,7 @@ public final class UserCommand {
     }
 
     private String addUser(ApiClient client) {
-      JsonObject user = ClusterJson.encodeUser(new User(userName, admin, highPriority));
+      JsonObject user = ClusterJson.encodeUser(new User(userName, admin, highPriority, paths));
       return client
           .send(ApiRequest.create("POST", "users").withBody(user).withoutRetry())
           .getString("token");
@@ -106,7 +117,7 @@ public final class UserCommand {
       footer = "  keymine user list --json")
   static final class ListUsers extends ListCommand {
     ListUsers() {
-      super("users", "name", "admin", "high_priority");
+      super("users", "name", "admin", "high_priority", "paths");
     }
   }
 }

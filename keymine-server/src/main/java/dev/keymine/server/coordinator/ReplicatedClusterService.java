@@ -74,6 +74,7 @@ final class ReplicatedClusterService implements ClusterService {
   @Override
   public String addUser(User caller, User user) {
     Identifiers.checkName("user", user.name());
+    PathGrants.checkGrants(user.paths());
     String token = Identifiers.generateToken();
     submitAsAdmin(caller, new Command.AddUser(new UserRecord(user, Identifiers.hashToken(token))));
     LOGGER.log(Level.INFO, "%s added by %s".formatted(user, caller.name()));

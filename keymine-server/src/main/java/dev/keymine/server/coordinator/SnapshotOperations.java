@@ -61,6 +61,7 @@ final class SnapshotOperations {
     Identifiers.checkName("snapshot", definition.name());
     Identifiers.checkRequestId(requestId);
     checkReaders(readers);
+    PathGrants.checkAccess(caller, definition);
     List<Object> request =
         List.of(
             caller.name(),

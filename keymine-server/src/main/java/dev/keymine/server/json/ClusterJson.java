@@ -40,12 +40,16 @@ public final class ClusterJson {
     return new JsonObject()
         .set("name", user.name())
         .set("admin", user.admin())
-        .set("high_priority", user.highPriority());
+        .set("high_priority", user.highPriority())
+        .set("paths", user.paths());
   }
 
   public static User decodeUser(JsonObject user) {
-    user.allowOnly("name", "admin", "high_priority");
+    user.allowOnly("name", "admin", "high_priority", "paths");
     return new User(
-        user.getString("name"), user.getBoolean("admin"), user.getBoolean("high_priority"));
+        user.getString("name"),
+        user.getBoolean("admin"),
+        user.getBoolean("high_priority"),
+        user.getStrings("paths"));
   }
 }

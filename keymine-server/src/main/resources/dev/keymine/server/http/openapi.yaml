@@ -669,3 +669,7 @@ components:
         name: {type: string}
         admin: {type: boolean, default: false}
         high_priority: {type: boolean, default: false}
+        paths:
+          type: array
+          items: {type: string}
+          description: Directories and files under the data roots that the user may snapshot, beside users/NAME; . is all

@@ -60,7 +60,7 @@ class ClusterServiceTest {
 
   private static final String EXPECTED = "FD 0->1\nFD 0->2\nUCC 0\n";
   private static final User ADMIN = User.ADMIN;
-  private static final User ANA = new User("ana", false, false);
+  private static final User ANA = new User("ana", false, false, List.of("."));
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -103,10 +103,12 @@ class ClusterServiceTest {
     JobOptions high = Fixtures.createOptions(-1, 0, Priority.HIGH);
     assertCode(() -> service.submitJob(ANA, "addresses", high, null), ErrorCode.PERMISSION_DENIED);
     assertCode(
-        () -> service.addUser(ANA, new User("ben", true, true)), ErrorCode.PERMISSION_DENIED);
+        () -> service.addUser(ANA, new User("ben", true, true, List.of("."))),
+        ErrorCode.PERMISSION_DENIED);
     assertCode(() -> service.setWorkerDraining(ANA, "worker-0", true), ErrorCode.PERMISSION_DENIED);
     assertCode(
-        () -> service.addUser(ADMIN, new User("a\nb", false, false)), ErrorCode.INVALID_ARGUMENT);
+        () -> service.addUser(ADMIN, new User("a\nb", false, false, List.of("."))),
+        ErrorCode.INVALID_ARGUMENT);
 
     service.createSnapshot(ADMIN, defineSnapshot("shared", 2), List.of("ana"), null);
     assertThat(service.explain(ANA, "shared", List.of("zip"), "city", false).witness())

@@ -32,8 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
-  private static final User ANA = new User("ana", false, false);
-  private static final User BEN = new User("ben", false, false);
+  private static final User ANA = new User("ana", false, false, List.of());
+  private static final User BEN = new User("ben", false, false, List.of());
   private static final Snapshot SNAPSHOT = Fixtures.createSnapshot("orders", 3);
 
   private final ClusterState state = new ClusterState(() -> {});

@@ -56,7 +56,8 @@ record UserSession(String name, ClientConfig config) {
     String token =
         createClient()
             .send(
-                ApiRequest.create("POST", "users").withBody(new JsonObject().set("name", userName)))
+                ApiRequest.create("POST", "users")
+                    .withBody(new JsonObject().set("name", userName).set("paths", List.of("."))))
             .getString("token");
     return new UserSession(
         userName, new ClientConfig(config.coordinators(), token, config.caCertificate()));
