@@ -27,3 +27,8 @@ many distinct values as any column that it determines. Estimates are now raised 
 Three or four of the 12 lines on the dense table are still accidental composite left-hand sides.
 Nothing in a single snapshot tells them from real ones such as
 `(l_quantity, p_retailprice) -> l_extendedprice`.
+
+Sorting the chosen groups by redundancy alone put accidental left-hand sides on top. On
+`nycflights13-flights` the first line was `(carrier, dest, distance) -> origin`, above
+`sched_dep_time -> hour, minute`. Left-hand sides of over two columns now follow the others, under
+their own heading. The cost is that a real `(month, day, hour) -> time_hour` moves down too.

@@ -20,6 +20,7 @@ export async function createSummaryPanel(job, query, signal) {
           html('div', {class: 'scroll'}, createDiagram(summary, linkToGroup))),
       createCard('Top dependencies',
           createHint('Redundancy is the number of rows minus the number of distinct LHS values.',
+              ' An LHS of over two columns is more often accidental, and ranks last.',
               hasEstimates && ' ~ marks an estimate.'),
           createDependencyTable(summary, linkToGroup)),
     ],

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 
 /** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
 final class DependencyRanker {
+  /** Larger left-hand sides rank below all others, since most of them are accidental. */
+  static final int MAX_SMALL_LEVEL = 2;
+
   private static final Comparator<Group> BY_REDUNDANCY =
       Comparator.comparingLong(group -> group.statistics().distinctCount());
   private static final Comparator<Group> BY_LEVEL = Comparator.comparingInt(Group::getLevel);
@@ -70,16 +73,19 @@ final class DependencyRanker {
   }
 
   /**
-   * Returns up to {@code count} groups by descending redundancy. Best determinants are chosen
-   * first, since an entity's columns combine into thousands of accidental left-hand sides that are
-   * as redundant as its identifier.
+   * Returns up to {@code count} groups, the small and then the large left-hand sides by descending
+   * redundancy. Best determinants are chosen first, since an entity's columns combine into
+   * thousands of accidental left-hand sides that are as redundant as its identifier.
    */
   static List<Group> findTopGroups(ResultReader reader, int count) {
     return findGroups(reader).stream()
         .filter(group -> group.rhsClasses().length > 0)
         .sorted(Comparator.comparing(group -> group.directClasses().length == 0))
         .limit(count)
-        .sorted(BY_REDUNDANCY.thenComparing(BY_LEVEL))
+        .sorted(
+            Comparator.comparing((Group group) -> group.getLevel() > MAX_SMALL_LEVEL)
+                .thenComparing(BY_REDUNDANCY)
+                .thenComparing(BY_LEVEL))
         .toList();
   }
 

@@ -15,7 +15,7 @@ import java.util.function.Function;
  * @param checkedLevel the highest fully checked level, or -1 for none
  * @param keys best first
  * @param equivalentColumns groups of columns that determine each other
- * @param dependencies by descending redundancy
+ * @param dependencies by descending redundancy, with left-hand sides of over two columns last
  */
 public record Summary(
     long rowCount,

@@ -23,6 +23,12 @@ final class SummaryText {
   static String format(ResultReader reader, FormatOptions options) {
     SummaryText layout = new SummaryText(Summary.create(reader, options.top()), options.top() == 0);
     layout.appendOverview();
+    // Shows at a glance whether the header and the delimiter were read as expected.
+    layout.appendList(
+        "Columns: ",
+        Names.lookUp(reader.getColumnNames(), reader.getHeader().selectedColumns()),
+        ", ",
+        0);
     layout.appendKeys();
     layout.appendColumns();
     layout.appendDependencies();
@@ -107,7 +113,12 @@ final class SummaryText {
                 : "; ~ marks an estimate)\n");
     int width =
         groups.stream().mapToInt(group -> formatRedundancy(group).length()).max().orElseThrow();
+    boolean largeLhsReached = false;
     for (Summary.DependencyGroup group : groups) {
+      if (!largeLhsReached && group.lhs().size() > DependencyRanker.MAX_SMALL_LEVEL) {
+        largeLhsReached = true;
+        text.append("With a larger LHS, which is more often accidental\n");
+      }
       String redundancy = formatRedundancy(group);
       String start =
           " ".repeat(2 + width - redundancy.length())

@@ -31,6 +31,33 @@ class SummaryTest {
   }
 
   @Test
+  void listsColumnsAndRanksLargeLhsLast() throws IOException {
+    TestTable table =
+        TestTable.parse(
+            "a b c parity id half",
+            "0 0 0 0 0 0",
+            "0 0 1 1 1 0",
+            "0 1 0 1 2 1",
+            "0 1 1 0 3 1",
+            "1 0 0 1 4 2",
+            "1 0 1 0 5 2",
+            "1 1 0 0 6 3",
+            "1 1 1 1 7 3",
+            "0 0 0 0 8 3",
+            "0 0 0 0 9 4",
+            "0 0 0 0 10 5",
+            "0 0 0 0 10 5");
+    ProfileResult result = table.profile();
+    assertThat(Summary.create(ResultReader.of(result), 100).dependencies())
+        .extracting(group -> group.lhs().size() > 2)
+        .contains(false, true)
+        .isSorted();
+    assertThat(TestResults.format(ResultFormat.SUMMARY, result))
+        .contains("\nColumns: a, b, c, parity, id, half\n")
+        .containsSubsequence("1  id -> ", "With a larger LHS", "a, b, c -> parity");
+  }
+
+  @Test
   void labelsEstimatesAndMissingKey() throws IOException {
     TestTable table = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2");
     assertThat(TestResults.format(ResultFormat.SUMMARY, table.profile()))
