@@ -34,7 +34,7 @@ import picocli.CommandLine.ScopeType;
       "  keymine explain shipments.csv --lhs postcode --rhs city",
       "  keymine job submit shipments-2027-01-07 --wait",
       "",
-      "Exit status: 0 success, 1 failure, 2 bad usage or input, 3 partial result.",
+      "Exit status: 0 success, 1 failure, 2 bad usage or input, 3 partial result,%n4 a difference or violation.",
       "Run 'keymine COMMAND --help' for the options of a command."
     })
 public final class Main {

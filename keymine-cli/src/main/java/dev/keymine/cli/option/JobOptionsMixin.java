@@ -22,7 +22,7 @@ public final class JobOptionsMixin {
       names = "--timeout",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "End with a partial result this long after the submit, such as 90s or 3h.")
+      description = "End with a partial result after this long, such as 90s or 3h.")
   private @Nullable Duration timeout;
 
   @Option(

@@ -62,6 +62,11 @@ public final class ProfileCommand extends BaseCommand {
   /** Nothing restarts a worker of a temporary cluster, so a job that stays held is abandoned. */
   private static final Duration HELD_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration LIMIT_HINT_DELAY = Duration.ofSeconds(20);
+  private static final String LIMIT_HINT =
+      "Still searching, and a wide table can take hours. For a verified partial result, run again"
+          + " with --timeout 1m or --max-lhs 3; for a smaller search, with --columns or --keys-only.";
+
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
@@ -108,6 +113,9 @@ public final class ProfileCommand extends BaseCommand {
     InputFiles.checkNotInput("--output", output.getOutputFile(), files);
     InputFiles.checkNotInput("--stats", statisticsFile, files);
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
+      if (options.timeoutMillis() == 0 && options.maxLhs() < 0) {
+        reporter.scheduleHint(LIMIT_HINT, LIMIT_HINT_DELAY);
+      }
       return processCount == 0
           ? profileInProcess(options, reporter)
           : profileOnCluster(files, processCount, options, reporter);
@@ -118,7 +126,7 @@ public final class ProfileCommand extends BaseCommand {
     long startMillis = System.currentTimeMillis();
     JobOutcome outcome;
     try (LocalTable table = LocalTable.open(patterns, inputOptions, reporter)) {
-      outcome = table.runJob(options);
+      outcome = table.runJob(options.reduceTimeout(System.currentTimeMillis() - startMillis));
     }
     long finishMillis = System.currentTimeMillis();
     reporter.eraseLine();
@@ -171,17 +179,20 @@ public final class ProfileCommand extends BaseCommand {
               ClientOptions.DEFAULT_RETRY_TIMEOUT,
               reporter::printMessage);
       reporter.showActivity("scan");
+      long startMillis = System.currentTimeMillis();
       SnapshotDefinition definition =
           SnapshotDefinition.ofManifest(
               "profile", InputFiles.assignFiles(files, cluster.getWorkerIds()), input);
       JsonObject snapshot = new RemoteSnapshots(client).createSnapshot(definition, List.of(), null);
       inputOptions.reportSkippedLines(snapshot, reporter);
       RemoteJobs jobs = new RemoteJobs(client);
+      JobOptions remainingOptions = options.reduceTimeout(System.currentTimeMillis() - startMillis);
       JsonObject job =
-          jobs.waitForJob(jobs.submitJob(definition.name(), options, null), reporter, HELD_TIMEOUT);
+          jobs.waitForJob(
+              jobs.submitJob(definition.name(), remainingOptions, null), reporter, HELD_TIMEOUT);
       reporter.eraseLine();
       return reportJob(
-          job.set("snapshot", getTableName()),
+          job.set("snapshot", getTableName()).set("options", JobJson.encodeOptions(options)),
           new RemoteResult(client, job.getString("id")),
           reporter);
     }

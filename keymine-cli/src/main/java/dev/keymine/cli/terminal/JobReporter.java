@@ -6,8 +6,10 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.engine.job.JobProgress;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a job on standard error. The progress line is drawn only if {@code KEYMINE_PROGRESS} is
@@ -25,10 +27,18 @@ public final class JobReporter implements AutoCloseable {
   private long lastDrawNanos;
   private boolean lineVisible;
   private List<String> reportedShards = List.of();
+  private @Nullable Hint pendingHint;
+
+  private record Hint(String text, long delayNanos, long startNanos) {}
 
   public JobReporter(ProcessEnvironment environment) {
     this.environment = environment;
     progressEnabled = "1".equals(environment.variables().get("KEYMINE_PROGRESS"));
+  }
+
+  /** Prints {@code text} once, if the job's search is still in progress after {@code delay}. */
+  public synchronized void scheduleHint(String text, Duration delay) {
+    pendingHint = new Hint(text, delay.toNanos(), System.nanoTime());
   }
 
   /** Shows the status of a job that is not final. */
@@ -37,6 +47,7 @@ public final class JobReporter implements AutoCloseable {
     if (job.hasValue("queue_position")) {
       showActivity("queued at position " + job.getLong("queue_position"));
     } else if (job.hasValue("progress") && reportedShards.isEmpty()) {
+      printDueHint(job.getObject("progress").getLong("pivot_count"));
       showActivity(JobText.formatProgress(job.getObject("progress")));
     } else {
       showActivity(job.getString("state"));
@@ -46,6 +57,7 @@ public final class JobReporter implements AutoCloseable {
   /** Shows the progress of a job in this process. */
   public synchronized void showProgress(JobProgress progress) {
     showUnreachableShards(progress.unreachableShards());
+    printDueHint(progress.pivotCount());
     if (progressEnabled && System.nanoTime() - lastDrawNanos >= REDRAW_INTERVAL_NANOS) {
       showActivity(JobText.formatProgress(JobJson.encodeProgress(progress)));
     }
@@ -108,6 +120,16 @@ public final class JobReporter implements AutoCloseable {
   @Override
   public synchronized void close() {
     eraseLine();
+  }
+
+  /** {@code pivotCount} is 0 until the search begins. */
+  private void printDueHint(long pivotCount) {
+    if (pendingHint != null
+        && pivotCount > 0
+        && System.nanoTime() - pendingHint.startNanos() >= pendingHint.delayNanos()) {
+      printMessage(pendingHint.text());
+      pendingHint = null;
+    }
   }
 
   private void showUnreachableShards(List<String> shardIds) {

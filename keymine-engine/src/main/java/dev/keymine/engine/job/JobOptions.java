@@ -36,6 +36,19 @@ public record JobOptions(
     HIGH
   }
 
+  /** Returns these options with {@code elapsedMillis} less of the timeout, but at least 1 ms. */
+  public JobOptions reduceTimeout(long elapsedMillis) {
+    return new JobOptions(
+        maxLhs,
+        timeoutMillis == 0 ? 0 : Math.max(1, timeoutMillis - elapsedMillis),
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount);
+  }
+
   /**
    * Returns the ascending indexes of the columns to profile, or throws {@code INVALID_ARGUMENT}.
    */
