@@ -80,7 +80,7 @@ class HttpApiTest {
     fixture = ClusterFixture.start(directory);
     api = new DescribedApi(fixture.listCoordinators(true).getFirst().getString("url"));
     admin = fixture.config().token();
-    ana = addUser("ana", "['after']");
+    ana = addUser("ana", "['before', 'after']");
     ben = addUser("ben", "[]");
     sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'after', 'path': 'after/*.csv'}");
     jobId =
