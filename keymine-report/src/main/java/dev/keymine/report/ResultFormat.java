@@ -11,20 +11,18 @@ import java.util.function.BiFunction;
 
 /** The output formats of a result. All are UTF-8 and streamed. */
 public enum ResultFormat {
-  SUMMARY("text/plain", "txt"),
-  CANONICAL("text/plain", "txt"),
-  JSONL("application/x-ndjson", "jsonl"),
-  CSV("text/csv", "csv"),
-  SQL("application/sql", "sql"),
-  DBT("application/yaml", "yml"),
-  DECOMPOSITION("application/sql", "sql");
+  SUMMARY("text/plain"),
+  CANONICAL("text/plain"),
+  JSONL("application/x-ndjson"),
+  CSV("text/csv"),
+  SQL("application/sql"),
+  DBT("application/yaml"),
+  DECOMPOSITION("application/sql");
 
   private final String mediaType;
-  private final String fileExtension;
 
-  ResultFormat(String mediaType, String fileExtension) {
+  ResultFormat(String mediaType) {
     this.mediaType = mediaType;
-    this.fileExtension = fileExtension;
   }
 
   /** Returns the format called {@code name}, or throws {@code INVALID_ARGUMENT}. */
@@ -47,10 +45,6 @@ public enum ResultFormat {
   /** Returns whether the format lists every item, and not only the top-ranked ones. */
   public boolean listsItems() {
     return this == CANONICAL || this == JSONL || this == CSV;
-  }
-
-  public String getFileExtension() {
-    return fileExtension;
   }
 
   /**

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a job with what only the leader knows of it. */
 record JobViews(ClusterState state, WorkerDirectory directory, Scheduler scheduler) {
-  private static final String REUSE_MESSAGE =
-      "Answered from the stored result of job %s, without a search; the statistics are that job's";
-
   JobView createView(JobRecord job) {
     JobSubmission submission = job.submission();
     JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
@@ -37,7 +34,10 @@ record JobViews(ClusterState state, WorkerDirectory directory, Scheduler schedul
         submission.options(),
         shownState,
         job.reason(),
-        reusedJobId == null ? job.message() : REUSE_MESSAGE.formatted(reusedJobId),
+        reusedJobId == null
+            ? job.message()
+            : "Answered from the stored result of job %s, without a search; the statistics are that job's"
+                .formatted(reusedJobId),
         shownState == JobState.QUEUED
             ? positions.getOrDefault(job.getId(), positions.size() + 1)
             : 0,
