@@ -161,6 +161,15 @@ public final class CandidateTrie {
     return new ColumnSet(Arrays.copyOfRange(sets, 2 * wordCount, 3 * wordCount));
   }
 
+  /** Returns the right-hand sides of the node's own candidate and of its descendants. */
+  public ColumnSet getSubtreeRhs() {
+    long[] rhs = new long[wordCount];
+    for (int w = 0; w < wordCount; w++) {
+      rhs[w] = sets[w] | sets[wordCount + w];
+    }
+    return new ColumnSet(rhs);
+  }
+
   public int getThreshold() {
     return threshold;
   }

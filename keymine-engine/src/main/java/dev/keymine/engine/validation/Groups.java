@@ -26,6 +26,14 @@ final class Groups {
     return getStart(count);
   }
 
+  /** Appends {@code source[start..end)} as one group. */
+  void addGroup(int[] source, int start, int end) {
+    int position = getRowCount();
+    ensureCapacity(position + end - start);
+    System.arraycopy(source, start, rows, position, end - start);
+    ends[count++] = position + end - start;
+  }
+
   void ensureCapacity(int rowCount) {
     if (rows.length < rowCount) {
       rows = Arrays.copyOf(rows, Math.max(rowCount, 2 * rows.length));

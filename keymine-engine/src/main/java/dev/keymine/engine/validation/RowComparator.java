@@ -13,6 +13,8 @@ final class RowComparator {
    */
   private static final int PIECE_LENGTH = 4;
 
+  private static final int RUN_ROW_COUNT = 16;
+
   private final int wordCount;
   private final boolean nullsDistinct;
   private final long[] sentColumns;
@@ -122,6 +124,29 @@ final class RowComparator {
         different |= sentColumns[w] & ~nonNull;
       }
       agreeSet[w] = comparedColumns[w] & ~different;
+    }
+  }
+
+  /** Writes the columns on which all of {@code rows[start..end)} agree with each other. */
+  void computeCommonSet(long[] records, int[] rows, int start, int end, long[] commonSet) {
+    int first = rows[start];
+    computeAgreeSet(records, first, rows[end - 1], wordCount, commonSet);
+    for (int w = 0; w < commonSet.length && end - start > 2; w++) {
+      long[] piece = pieces[w];
+      for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
+        int word = (int) piece[i];
+        long firstWord = records[first + word];
+        long common = commonSet[w];
+        // A word is read only while one of its columns is still common.
+        for (int row = start + 1; row < end - 1 && (common & piece[i + 3]) != 0; ) {
+          long difference = 0;
+          for (int runEnd = Math.min(end - 1, row + RUN_ROW_COUNT); row < runEnd; row++) {
+            difference |= records[rows[row] + word] ^ firstWord;
+          }
+          common &= ~findNonzeroColumns(difference, piece, i);
+        }
+        commonSet[w] = common;
+      }
     }
   }
 

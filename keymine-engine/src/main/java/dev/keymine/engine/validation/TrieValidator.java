@@ -56,37 +56,28 @@ final class TrieValidator {
   /** Validates the descendants of {@code node} on {@code records}, which form one group. */
   private void validateChildren(CandidateTrie node, int depth, long[] records) {
     Groups group = Groups.createSingle(records, comparator.getWordCount());
+    comparator.computeCommonSet(records, group.rows, 0, group.rows.length, agreeSet);
+    GroupSelection selection = new GroupSelection(group, agreeSet.length);
+    selection.add(0, agreeSet);
     CandidateTrie[] children = node.getChildren();
     for (int i = 1; i < children.length; i++) {
       CandidateTrie child = children[i];
       round.fork(
-          partition,
-          validator -> validator.validateChild(child, depth + 1, records, group, new int[] {0}, 1));
+          partition, validator -> validator.validateChild(child, depth + 1, records, selection));
     }
-    validateChild(children[0], depth + 1, records, group, new int[] {0}, 1);
+    validateChild(children[0], depth + 1, records, selection);
   }
 
   /**
    * Refines some groups of the parent by the column of {@code child}, and validates its subtree.
    */
   private void validateChild(
-      CandidateTrie child,
-      int depth,
-      long[] records,
-      Groups parent,
-      int[] groupIndexes,
-      int groupCount) {
+      CandidateTrie child, int depth, long[] records, GroupSelection parent) {
     while (groupsByDepth.size() <= depth) {
       groupsByDepth.add(new Groups());
     }
     Groups groups = groupsByDepth.get(depth);
-    groups.count = 0;
-    for (int i = 0; i < groupCount; i++) {
-      int start = parent.getStart(groupIndexes[i]);
-      int end = parent.ends[groupIndexes[i]];
-      refiner.refine(records, parent.rows, start, end, comparator, child.getColumn(), groups);
-      work += (long) (end - start) * PAIRS_PER_ROW_VISIT;
-    }
+    refineGroups(child, records, parent, groups);
     if (groups.count == 0 || round.abandonIfBudgetSpent(partition)) {
       return;
     }
@@ -101,27 +92,59 @@ final class TrieValidator {
     }
   }
 
+  /** Omits the groups in which every RHS of the subtree is constant: they refute nothing. */
+  private void refineGroups(
+      CandidateTrie child, long[] records, GroupSelection parent, Groups target) {
+    target.count = 0;
+    long[] rhs = child.getSubtreeRhs().words();
+    int[] rows = parent.groups.rows;
+    for (int i = 0; i < parent.getCount(); i++) {
+      if (parent.areConstant(i, rhs)) {
+        continue;
+      }
+      int start = parent.groups.getStart(parent.getGroupIndex(i));
+      int end = parent.groups.ends[parent.getGroupIndex(i)];
+      if (parent.isConstant(i, child.getColumn())) {
+        target.addGroup(rows, start, end);
+      } else {
+        refiner.refine(records, rows, start, end, comparator, child.getColumn(), target);
+      }
+      work += (long) (end - start) * PAIRS_PER_ROW_VISIT;
+    }
+  }
+
   /** Checks the candidate whose LHS is the path, in time linear in the rows that satisfy it. */
   private void validateOwnItem(CandidateTrie node, long[] records, Groups groups) {
     if (!node.refutesOwn(round.task.equalColumns().words())) {
       return;
     }
-    int[] rows = groups.rows;
-    for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
+    for (int group = 0; group < groups.count; group++) {
       int start = groups.getStart(group);
       int end = groups.ends[group];
-      int violationCount = 0;
-      for (int i = start + 1; i < end && violationCount < MAX_SAMPLED_WITNESS_COUNT; i++) {
-        violationCount += checkOwnPair(node, records, rows[i - 1], rows[i]) ? 1 : 0;
-      }
-      if (violationCount > 0 && end - start > limits.exhaustiveGroupSize()) {
-        round.markUnfinished(partition);
-      } else if (violationCount > 0) {
-        for (int i = start + 2; i < end; i++) {
-          for (int j = start; j < i - 1; j++) {
-            checkOwnPair(node, records, rows[j], rows[i]);
-          }
+      comparator.computeCommonSet(records, groups.rows, start, end, agreeSet);
+      if (node.refutesOwn(agreeSet)) {
+        if (round.abandonIfBudgetSpent(partition)) {
+          return;
         }
+        reportOwnViolations(node, records, groups.rows, start, end);
+      }
+    }
+  }
+
+  /** Reports all violating pairs of a small group, and some of a large one. */
+  private void reportOwnViolations(
+      CandidateTrie node, long[] records, int[] rows, int start, int end) {
+    int violationCount = 0;
+    for (int i = start + 1; i < end && violationCount < MAX_SAMPLED_WITNESS_COUNT; i++) {
+      violationCount += checkOwnPair(node, records, rows[i - 1], rows[i]) ? 1 : 0;
+    }
+    if (end - start > limits.exhaustiveGroupSize()) {
+      round.markUnfinished(partition);
+      return;
+    }
+    for (int i = start + 2; i < end; i++) {
+      for (int j = start; j < i - 1; j++) {
+        checkOwnPair(node, records, rows[j], rows[i]);
       }
     }
   }
@@ -136,9 +159,19 @@ final class TrieValidator {
   }
 
   private void validateDescendants(CandidateTrie node, int depth, long[] records, Groups groups) {
+    GroupSelection selection = examineGroups(node, depth, records, groups);
+    if (selection.getCount() > 0) {
+      for (CandidateTrie child : node.getChildren()) {
+        validateChild(child, depth + 1, records, selection);
+      }
+    }
+  }
+
+  /** Examines the pairs of small groups, and returns the groups that are cheaper to refine. */
+  private GroupSelection examineGroups(
+      CandidateTrie node, int depth, long[] records, Groups groups) {
     NodePlan plan = NodePlan.get(node, round.task);
-    int[] refinedGroups = new int[groups.count];
-    int refinedCount = 0;
+    GroupSelection selection = new GroupSelection(groups, agreeSet.length);
     int weighedWordCount = plan.getWeighedWordCount(comparator);
     long pairCount = 0;
     survivorCount = 0;
@@ -161,18 +194,15 @@ final class TrieValidator {
         long[] copy = copyRecords(records, groups.rows, start, start + size);
         round.fork(partition, validator -> validator.validateChildren(node, depth, copy));
       } else {
-        refinedGroups[refinedCount++] = group;
+        comparator.computeCommonSet(records, groups.rows, start, start + size, agreeSet);
+        selection.add(group, agreeSet);
       }
       pairCount += method == ValidationLimits.Method.REFINE ? 0 : size * (size - 1L) / 2;
     }
     scanPairs(node, plan, records);
     plan.recordPairs(pairCount, survivorCount);
     work += pairCount + survivorCount * 8 * PAIRS_PER_ROW_VISIT;
-    if (refinedCount > 0) {
-      for (CandidateTrie child : node.getChildren()) {
-        validateChild(child, depth + 1, records, groups, refinedGroups, refinedCount);
-      }
-    }
+    return selection;
   }
 
   private ValidationLimits.Method chooseMethod(NodePlan plan, int depth, int groupSize) {
