@@ -56,10 +56,17 @@ public final class CandidateEnumerator {
       lhs.add(task.lhs);
       rhs.add(task.rhs);
     }
-    ItemBlock items =
-        mergeEqualLhs(SetList.concatenate(wordCount, lhs), SetList.concatenate(wordCount, rhs));
+    enumerator.finishedTasks.clear();
+    ItemBlock items = mergeEqualLhs(drainLists(wordCount, lhs), drainLists(wordCount, rhs));
     return new Candidates(
         items, enumerator.truncated || items.size() > limit, enumerator.sizeLimited);
+  }
+
+  /** Concatenates {@code lists} and empties it, so that the items never exist twice in full. */
+  private static long[][] drainLists(int wordCount, List<SetList> lists) {
+    long[][] sets = SetList.concatenate(wordCount, lists);
+    lists.clear();
+    return sets;
   }
 
   /** Unites the right-hand sides of an LHS that several subtrees found. */
