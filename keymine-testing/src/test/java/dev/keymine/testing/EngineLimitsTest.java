@@ -7,6 +7,8 @@ import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
 import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Shard;
@@ -17,8 +19,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +107,40 @@ class EngineLimitsTest {
     assertThat(outcome.statistics().counters().get("later_waves")).isPositive();
     assertThat(outcome.statistics().phases())
         .allMatch(phase -> phase.peakMemoryBytes() <= memoryBytes);
+  }
+
+  @Test
+  void explainsColumnsOfFewValuesInOneWave() throws IOException {
+    List<Path> files =
+        GeneratedTables.generateTable(
+            root.resolve("table"), "random --columns 2 --values 3 --rows 1000000");
+    AtomicInteger sendCount = new AtomicInteger();
+    EngineConfig config =
+        new EngineConfig(
+            "worker", 1, 3 * MEBIBYTE, root.resolve("cache"), Long.MAX_VALUE, true, Long.SIZE);
+    try (LocalEngine engine =
+        new LocalEngine(
+            List.of(config),
+            MEBIBYTE,
+            (_, transport) ->
+                new Transport() {
+                  @Override
+                  public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+                    sendCount.addAndGet(request instanceof SendRows ? 1 : 0);
+                    return transport.send(nodeId, request);
+                  }
+                })) {
+      Snapshot snapshot =
+          engine.createSnapshot(
+              "table", List.of(files.getFirst().toString()), InputOptions.DEFAULT);
+
+      assertThat(
+              engine
+                  .explain(snapshot, List.of("column_0"), "column_1", false)
+                  .violatingGroupCount())
+          .isEqualTo(3);
+      assertThat(sendCount).as("one wave each for the light and the heavy values").hasValue(2);
+    }
   }
 
   /** Each shard claims 2^33 further rows, which its sender reports as merged into the real ones. */

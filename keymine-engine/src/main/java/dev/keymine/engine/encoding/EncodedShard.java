@@ -6,6 +6,9 @@ package dev.keymine.engine.encoding;
  * Thread-safe; reads throw {@code STATE_LOST} if the stored codes are corrupt.
  */
 public interface EncodedShard {
+  /** The smallest chunk size that the encoder aims at. The last chunk of a split can be smaller. */
+  int MIN_CHUNK_ROW_COUNT = 4096;
+
   long NULL_CODE = 0;
   int MAX_CODE_BITS = 56;
   int MAX_CHUNK_ROW_COUNT = 1 << 16;

@@ -27,8 +27,6 @@ final class ShardStager {
   /** Shards are cut into about this many chunks or more, so that all threads have work. */
   private static final int TARGET_CHUNK_COUNT = 64;
 
-  private static final int MIN_CHUNK_ROW_COUNT = 4096;
-
   private final TableSchema schema;
   private final BlockStore store;
   private final MemoryAccount tableMemory;
@@ -148,7 +146,10 @@ final class ShardStager {
   private static List<StagedShard.Chunk> groupIntoChunks(
       List<StagedRows> rowRuns, long shardRowCount) {
     int maxRowCount =
-        Math.clamp(shardRowCount / TARGET_CHUNK_COUNT, MIN_CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT);
+        Math.clamp(
+            shardRowCount / TARGET_CHUNK_COUNT,
+            EncodedShard.MIN_CHUNK_ROW_COUNT,
+            MAX_CHUNK_ROW_COUNT);
     List<StagedShard.Chunk> chunks = new ArrayList<>();
     List<StagedRows> chunkRuns = new ArrayList<>();
     int rowCount = 0;

@@ -3,6 +3,7 @@ package dev.keymine.engine.search;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOptions;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Explainer {
   private static final int BUCKET_COUNT = 1 << 16;
+
   private static final long SAMPLE_MEMORY_BYTES = 4 << 20;
 
   private final ClusterSession session;
@@ -141,17 +143,20 @@ public final class Explainer {
                     IntStream.of(RecordLayout.ROW_COUNT_BITS),
                     Arrays.stream(session.getCodeBits(itemColumns)))
                 .toArray());
-    double[] bucketBytes =
-        RowSample.collect(session, itemColumns, SAMPLE_MEMORY_BYTES)
-            .estimateBucketRowCounts(lhsKey, List.of(), BUCKET_COUNT);
+    RowSample sample = RowSample.collect(session, itemColumns, SAMPLE_MEMORY_BYTES);
+    double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, List.of(), BUCKET_COUNT);
+    // Senders merge the equal rows of a chunk, and each needless wave would scan the whole table.
+    double distinctCount = sample.countValues(itemColumns).estimateDistinctCount(session.rowCount);
+    double rowBytes =
+        layout.getByteCount() * Math.min(1, distinctCount / EncodedShard.MIN_CHUNK_ROW_COUNT);
     boolean[] heavy = new boolean[BUCKET_COUNT];
     double heavyBytes = 0;
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       heavy[bucket] =
           bucketBytes[bucket]
               > Math.max(session.config.minHeavyRowCount(), 64 * session.rowCount / BUCKET_COUNT);
-      heavyBytes += heavy[bucket] ? bucketBytes[bucket] * layout.getByteCount() : 0;
-      bucketBytes[bucket] *= heavy[bucket] ? 0 : layout.getByteCount();
+      heavyBytes += heavy[bucket] ? bucketBytes[bucket] * rowBytes : 0;
+      bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
     }
     List<CountViolations.Reply> replies =
         shuffle(new StreamPlan(lhsKey, layout, List.of(), false, 0, null), bucketBytes, false);
