@@ -68,7 +68,7 @@ final class ClusterCommandsTest {
 
   @Test
   void reportsLogOfNodeThatCannotStart() throws Exception {
-    CommandResult result =
+    ProcessResult result =
         run(
             "cluster start --directory cluster --data-root data --workers 1 --coordinators 1 --worker-heap 64m --worker-memory 1g");
     assertThat(result.status()).isEqualTo(ExitStatus.FAILURE);
@@ -127,8 +127,8 @@ final class ClusterCommandsTest {
     assertThatThrownBy(() -> new ByteSizeConverter().convert("512")).hasMessageContaining("512m");
   }
 
-  private CommandResult run(String arguments) throws IOException, InterruptedException {
-    return CommandResult.runKeymine(directory, arguments);
+  private ProcessResult run(String arguments) throws IOException, InterruptedException {
+    return ProcessResult.runKeymine(directory, arguments);
   }
 
   private void writeShard(int workerIndex, String text) throws IOException {

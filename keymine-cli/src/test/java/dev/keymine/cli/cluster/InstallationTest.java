@@ -14,17 +14,17 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class InstallationTest {
   private static final String PROFILE = "profile table.csv --format canonical";
-  private static final CommandResult EXPECTED = new CommandResult(0, "FD ->1\nUCC 0\n", "");
+  private static final ProcessResult EXPECTED = new ProcessResult(0, "FD ->1\nUCC 0\n", "");
 
   @TempDir static Path directory;
 
   @BeforeAll
   static void buildCheckout() throws Exception {
     Files.writeString(directory.resolve("table.csv"), "id,kind\n1,a\n2,a\n");
-    CommandResult.runCommand(
+    ProcessResult.runCommand(
             directory,
             Map.of("KEYMINE_AOT", "1"),
-            CommandResult.ROOT.resolve("bin/keymine"),
+            ProcessResult.ROOT.resolve("bin/keymine"),
             "--version")
         .requireOutput();
   }
@@ -32,13 +32,13 @@ final class InstallationTest {
   @Test
   void runsArchiveThroughLinkOutsideCheckout() throws Exception {
     String archive =
-        runProgram(CommandResult.ROOT.resolve("bin/package"), "release").requireOutput().strip();
+        runProgram(ProcessResult.ROOT.resolve("bin/package"), "release").requireOutput().strip();
     Path home = Files.createDirectory(directory.resolve("with space"));
-    CommandResult.runCommand(
+    ProcessResult.runCommand(
             home, Map.of(), Path.of("tar"), "-xzf " + archive + " --strip-components=1")
         .requireOutput();
     Path link = Files.createSymbolicLink(directory.resolve("keymine"), home.resolve("bin/keymine"));
-    assertThat(CommandResult.runCommand(directory, Map.of("KEYMINE_AOT", "0"), link, PROFILE))
+    assertThat(ProcessResult.runCommand(directory, Map.of("KEYMINE_AOT", "0"), link, PROFILE))
         .isEqualTo(EXPECTED);
     assertThat(home.resolve("share/completion.bash"))
         .content()
@@ -54,9 +54,9 @@ final class InstallationTest {
         Files.writeString(
             directory.resolve("copy.sh"),
             "cd \"$SOURCE\" && cp -R --parents pom.xml bin packaging keymine-*/pom.xml keymine-*/src/main build/keymine \"$OLDPWD/copy\"");
-    CommandResult.runCommand(
+    ProcessResult.runCommand(
             directory,
-            Map.of("SOURCE", CommandResult.ROOT.toString()),
+            Map.of("SOURCE", ProcessResult.ROOT.toString()),
             Path.of("bash"),
             script.toString())
         .requireOutput();
@@ -64,11 +64,11 @@ final class InstallationTest {
     Map<String, String> variables =
         Map.of("KEYMINE_AOT", "1", "KEYMINE_JAVA_OPTIONS", "-XX:AOTMode=on");
     Path launcher = directory.resolve("copy/bin/keymine");
-    assertThat(CommandResult.runCommand(directory, variables, launcher, PROFILE))
+    assertThat(ProcessResult.runCommand(directory, variables, launcher, PROFILE))
         .isEqualTo(EXPECTED);
     for (String command : List.of("worker", "coordinator", "job")) {
       assertThat(
-              CommandResult.runCommand(directory, variables, launcher, command + " --help")
+              ProcessResult.runCommand(directory, variables, launcher, command + " --help")
                   .requireOutput())
           .contains("Usage");
     }
@@ -79,12 +79,12 @@ final class InstallationTest {
     Map<String, String> variables =
         Map.of("KEYMINE_JAVA_OPTIONS", "-XX:+UseCompactObjectHeaders -XX:+UseG1GC");
     assertThat(
-            CommandResult.runCommand(
-                directory, variables, CommandResult.ROOT.resolve("bin/keymine"), PROFILE))
+            ProcessResult.runCommand(
+                directory, variables, ProcessResult.ROOT.resolve("bin/keymine"), PROFILE))
         .isEqualTo(EXPECTED);
   }
 
-  private static CommandResult runProgram(Path program, String arguments) throws Exception {
-    return CommandResult.runCommand(directory, Map.of(), program, arguments);
+  private static ProcessResult runProgram(Path program, String arguments) throws Exception {
+    return ProcessResult.runCommand(directory, Map.of(), program, arguments);
   }
 }

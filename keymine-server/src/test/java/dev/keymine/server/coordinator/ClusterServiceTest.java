@@ -1,7 +1,7 @@
 package dev.keymine.server.coordinator;
 
-import static dev.keymine.server.coordinator.TestCluster.TIMEOUT;
-import static dev.keymine.server.coordinator.TestCluster.waitUntil;
+import static dev.keymine.server.Conditions.TIMEOUT;
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

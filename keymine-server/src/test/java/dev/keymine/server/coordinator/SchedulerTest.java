@@ -1,5 +1,7 @@
 package dev.keymine.server.coordinator;
 
+import static dev.keymine.server.Conditions.TIMEOUT;
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.job.JobOptions;
@@ -41,7 +43,7 @@ class SchedulerTest {
             new InMemoryTransport(),
             new RequestRouter(),
             _ -> {});
-    TestCluster.waitUntil(() -> store.getLeadership().isLeader());
+    waitUntil(() -> store.getLeadership().isLeader());
     log = new TermLog(store, store.getLeadership().term());
     scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
     for (int i = 0; i < 2; i++) {
@@ -83,7 +85,7 @@ class SchedulerTest {
     assertThat(state.awaitFinalState(JOB_ID, Duration.ofMillis(300))).isFalse();
 
     scheduler.runRound(121_001);
-    assertThat(state.awaitFinalState(JOB_ID, TestCluster.TIMEOUT)).isTrue();
+    assertThat(state.awaitFinalState(JOB_ID, TIMEOUT)).isTrue();
     assertThat(getJob().state()).isEqualTo(JobState.PARTIAL);
     assertThat(getJob().reason()).isEqualTo("timeout");
     scheduler.runRound(121_002);

@@ -1,5 +1,6 @@
 package dev.keymine.server.coordinator;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Futures;
@@ -27,7 +28,6 @@ import java.util.stream.Collectors;
 
 /** Coordinators and workers in this process, over loopback sockets. */
 final class TestCluster implements AutoCloseable {
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
@@ -54,14 +54,6 @@ final class TestCluster implements AutoCloseable {
       startWorker("worker-" + i);
     }
     waitForLiveWorkers(workerCount);
-  }
-
-  static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
-      Futures.sleep(Duration.ofMillis(10));
-    }
   }
 
   /** Replaces the work of the drivers that start from now on. */

@@ -1,5 +1,6 @@
 package dev.keymine.server.coordinator;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static dev.keymine.server.coordinator.Fixtures.createWorker;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +46,7 @@ class WorkerDirectoryTest {
     assertThat(directory.listUnreachableShards(snapshot)).isEmpty();
     assertThat(directory.findShardWorkers(snapshot)).isEmpty();
 
-    TestCluster.waitUntil(() -> {
+    waitUntil(() -> {
       // Heartbeats that arrive while the replies are lost, as in a one-way cut, do not count.
       directory.answerHeartbeat(
           new Heartbeat(createWorker(0), false, null, 0, List.of(), List.of()));

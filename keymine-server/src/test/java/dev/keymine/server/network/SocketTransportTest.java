@@ -1,5 +1,6 @@
 package dev.keymine.server.network;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -404,11 +405,5 @@ final class SocketTransportTest {
         .hasMessageContaining(expectedText)
         .isInstanceOfSatisfying(
             KeymineException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()) {
-      Futures.sleep(Duration.ofMillis(5));
-    }
   }
 }

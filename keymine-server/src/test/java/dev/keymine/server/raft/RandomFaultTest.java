@@ -1,5 +1,6 @@
 package dev.keymine.server.raft;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Futures;
@@ -78,7 +79,7 @@ class RandomFaultTest {
     Collections.shuffle(ids, random);
     cluster.dropCalls(call -> call.involves(ids.getLast()));
     int expectedCount = acknowledgedValues.size() + 1 + random.nextInt(60);
-    TestCluster.waitUntil(
+    waitUntil(
         "writes are acknowledged", () -> acknowledgedValues.size() >= expectedCount);
     List<String> restartedIds = ids.subList(0, 1 + random.nextInt(ids.size()));
     cluster.stop(restartedIds);

@@ -1,6 +1,7 @@
 package dev.keymine.server.raft;
 
-import static dev.keymine.server.raft.TestCluster.waitUntil;
+import static dev.keymine.server.Conditions.pollCondition;
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Futures;
@@ -191,7 +192,7 @@ class RejoinGuardTest {
       cluster.start(wipedId);
       waitUntil("wiped follower has polled", () -> pollingIds.size() == 3);
       receiverIds.add(followerIds.get(1));
-      assertThat(TestCluster.becomesTrue(commit::isDone, Duration.ofMillis(1500)))
+      assertThat(pollCondition(commit::isDone, Duration.ofMillis(1500)))
           .as("committed with two copies")
           .isEqualTo(!reportsRestarts);
       receiverIds.addAll(followerIds);
@@ -251,7 +252,7 @@ class RejoinGuardTest {
 
   private static void assertNoLeader(TestCluster cluster, List<String> ids) {
     assertThat(
-            TestCluster.becomesTrue(
+            pollCondition(
                 () -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
         .as("one of %s is the leader", ids)
         .isFalse();

@@ -1,7 +1,8 @@
 package dev.keymine.server.raft;
 
+import static dev.keymine.server.Conditions.pollCondition;
+import static dev.keymine.server.Conditions.waitUntil;
 import static dev.keymine.server.raft.TestCluster.assertFailsWith;
-import static dev.keymine.server.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
@@ -89,7 +90,7 @@ class ReplicatedFilesTest {
       waitUntil(
           "log is copied", () -> cluster.getState(wipedId).getReferencedFiles().contains(file));
       assertThat(
-              TestCluster.becomesTrue(cluster.getStore(wipedId)::isJoined, Duration.ofMillis(500)))
+              pollCondition(cluster.getStore(wipedId)::isJoined, Duration.ofMillis(500)))
           .isFalse();
       cluster.deliverAllCalls();
       cluster.waitUntilJoined(wipedId);

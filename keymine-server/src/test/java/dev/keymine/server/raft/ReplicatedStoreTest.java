@@ -1,7 +1,7 @@
 package dev.keymine.server.raft;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static dev.keymine.server.raft.TestCluster.assertFailsWith;
-import static dev.keymine.server.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,6 @@
 package dev.keymine.server.raft;
 
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,7 +36,6 @@ import org.apache.ratis.util.FileUtils;
  * Real members in one process, on an in-memory network whose messages a test can drop or change.
  */
 final class TestCluster implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Several election timeouts: long enough for an election that is possible to take place. */
   static final Duration ELECTION_PERIOD = Duration.ofSeconds(3);
@@ -70,21 +70,6 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path root, int memberCount) {
     this.root = root;
     memberIds = IntStream.range(0, memberCount).mapToObj(index -> "member-" + index).toList();
-  }
-
-  static void waitUntil(String description, BooleanSupplier condition) {
-    assertThat(becomesTrue(condition, TIMEOUT)).as(description).isTrue();
-  }
-
-  static boolean becomesTrue(BooleanSupplier condition, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      Futures.sleep(Duration.ofMillis(5));
-    }
-    return true;
   }
 
   static void assertFailsWith(ErrorCode expectedCode, Runnable action) {

@@ -1,6 +1,6 @@
 package dev.keymine.testing.benchmark;
 
-import dev.keymine.testing.reference.FileTrees;
+import org.apache.commons.io.FileUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,7 +136,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
     System.out.println();
     secondsByScript.forEach(
         (script, seconds) -> System.out.println(script + ": whole-process seconds " + seconds));
-    FileTrees.deleteTree(runDirectory);
+    FileUtils.deleteDirectory(runDirectory.toFile());
     return 0;
   }
 }

@@ -1,9 +1,9 @@
 package dev.keymine.testing.benchmark;
 
+import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.testing.benchmark.ProfileRun.Counts;
 import dev.keymine.testing.reference.CheckItemsCommand;
-import dev.keymine.testing.reference.FileTrees;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ItemChecker;
 import java.io.IOException;
@@ -77,7 +77,7 @@ record BenchmarkTable(String kind, String size, List<String> options) {
         launcher.runCommand(arguments, staging.resolve("output"));
         Files.move(output, directory, StandardCopyOption.ATOMIC_MOVE);
       } finally {
-        FileTrees.deleteTree(staging);
+        FileUtils.deleteDirectory(staging.toFile());
       }
     }
     return directory;

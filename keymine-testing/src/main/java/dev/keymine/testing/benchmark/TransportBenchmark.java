@@ -1,5 +1,6 @@
 package dev.keymine.testing.benchmark;
 
+import org.apache.commons.io.FileUtils;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
@@ -10,7 +11,6 @@ import dev.keymine.server.network.SocketTransport;
 import dev.keymine.server.network.TransportConfig;
 import dev.keymine.server.security.CredentialsGenerator;
 import dev.keymine.server.security.NodeCredentials;
-import dev.keymine.testing.reference.FileTrees;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -64,7 +64,7 @@ public final class TransportBenchmark {
         measureOneSecond(nodes.getFirst(), byteCount);
       }
     } finally {
-      FileTrees.deleteTree(directory);
+      FileUtils.deleteDirectory(directory.toFile());
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.keymine.testing.benchmark;
 
+import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.server.json.JsonObject;
-import dev.keymine.testing.reference.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +88,7 @@ public final class WorkerBenchmark implements Callable<Integer> {
       run.stopCluster();
     }
     if (!keepRunDirectory) {
-      FileTrees.deleteTree(run.directory);
+      FileUtils.deleteDirectory(run.directory.toFile());
     }
     return 0;
   }

@@ -1,5 +1,6 @@
 package dev.keymine.testing.history;
 
+import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.testing.history.check.HistoryChecker;
 import dev.keymine.testing.history.check.Promise;
@@ -10,7 +11,6 @@ import dev.keymine.testing.history.fault.FaultSchedule;
 import dev.keymine.testing.history.fault.NamespaceCluster;
 import dev.keymine.testing.history.record.HistoryFile;
 import dev.keymine.testing.history.table.TableCatalog;
-import dev.keymine.testing.reference.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +116,7 @@ public final class HistoryCommand {
     }
     int exitStatus = checkHistory(historyFile);
     if (exitStatus == 0) {
-      FileTrees.deleteTree(directory.resolve("nodes"));
+      FileUtils.deleteDirectory(directory.resolve("nodes").toFile());
     }
     return exitStatus;
   }

@@ -1,5 +1,6 @@
 package dev.keymine.testing.reference;
 
+import org.apache.commons.io.FileUtils;
 import dev.keymine.common.Futures;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -72,7 +73,7 @@ public final class ItemChecker {
                       projections.stream().map(list -> list.get(index)).toList()));
       return faults.stream().flatMap(Optional::stream).toList();
     } finally {
-      FileTrees.deleteTree(directory);
+      FileUtils.deleteDirectory(directory.toFile());
     }
   }
 

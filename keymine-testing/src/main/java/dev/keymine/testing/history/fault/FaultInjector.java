@@ -71,15 +71,15 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
     holdFault("partition of a minority", laggingIds, false, COMMIT_INTERVAL);
     victim.killProcess();
     damageDisk(empty ? NodeFault.EMPTY_DISK : NodeFault.OLD_DISK, victim.getDisk(), random);
-    List<String> forgetfulIds =
+    List<String> staleIds =
         Stream.concat(laggingIds.stream(), Stream.of(victim.getId())).toList();
-    VirtualNetwork.DropRules electionRules = network.isolateNodes(forgetfulIds);
+    VirtualNetwork.DropRules electionRules = network.isolateNodes(staleIds);
     lagRules.removeRules();
     victim.startProcess();
     cluster.waitUntilListening(victim, START_TIMEOUT);
     holdFault(
         "election with an " + (empty ? "empty" : "old") + " disk",
-        forgetfulIds,
+        staleIds,
         false,
         ELECTION_INTERVAL);
     electionRules.removeRules();

@@ -1,6 +1,6 @@
 package dev.keymine.testing.history.fault;
 
-import dev.keymine.testing.reference.FileTrees;
+import org.apache.commons.io.FileUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,7 +125,7 @@ final class SimulatedDisk {
   }
 
   private static void clearDirectory(Path directory) throws IOException {
-    FileTrees.deleteTree(directory);
+    FileUtils.deleteDirectory(directory.toFile());
     Files.createDirectory(directory);
   }
 }

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Map;
 
 /** The outcome of a command that ran as a process. */
-record CommandResult(int status, String output, String errors) {
+record ProcessResult(int status, String output, String errors) {
   static final Path ROOT = Path.of(System.getProperty("keymine.root"));
 
   /** Runs {@code program} in {@code directory}, with {@code arguments} split at spaces. */
-  static CommandResult runCommand(
+  static ProcessResult runCommand(
       Path directory, Map<String, String> variables, Path program, String arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
@@ -27,10 +27,10 @@ record CommandResult(int status, String output, String errors) {
     builder.environment().putAll(variables);
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    return new CommandResult(process.waitFor(), output, Files.readString(errorFile));
+    return new ProcessResult(process.waitFor(), output, Files.readString(errorFile));
   }
 
-  static CommandResult runKeymine(Path directory, String arguments)
+  static ProcessResult runKeymine(Path directory, String arguments)
       throws IOException, InterruptedException {
     return runCommand(
         directory,
