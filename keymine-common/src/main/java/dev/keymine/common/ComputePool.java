@@ -270,12 +270,12 @@ public final class ComputePool implements AutoCloseable {
 
     @Override
     public void submit(Runnable task) {
-      enqueue(task, false);
+      enqueueTask(task, false);
     }
 
     @Override
     public void fork(Runnable task) {
-      enqueue(task, true);
+      enqueueTask(task, true);
     }
 
     @Override
@@ -283,7 +283,7 @@ public final class ComputePool implements AutoCloseable {
       return failure != null;
     }
 
-    private void enqueue(Runnable task, boolean first) {
+    private void enqueueTask(Runnable task, boolean first) {
       lock.lock();
       try {
         Account account =

@@ -39,7 +39,7 @@ final class Blocks {
   }
 
   /** Returns the items whose index {@code predicate} accepts; {@code block} itself if all. */
-  static ItemBlock select(ItemBlock block, IntPredicate predicate) {
+  static ItemBlock selectItems(ItemBlock block, IntPredicate predicate) {
     int[] indexes = new int[block.size()];
     int size = 0;
     for (int i = 0; i < indexes.length; i++) {
@@ -47,11 +47,11 @@ final class Blocks {
         indexes[size++] = i;
       }
     }
-    return size == indexes.length ? block : gather(block, indexes, size);
+    return size == indexes.length ? block : gatherItems(block, indexes, size);
   }
 
   /** Returns the items at {@code indexes[0, size)}. */
-  static ItemBlock gather(ItemBlock block, int[] indexes, int size) {
+  static ItemBlock gatherItems(ItemBlock block, int[] indexes, int size) {
     ItemBlock selected = allocate(block.wordCount(), size);
     for (int word = 0; word < block.wordCount(); word++) {
       for (int i = 0; i < size; i++) {

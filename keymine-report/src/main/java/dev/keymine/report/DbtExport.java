@@ -32,7 +32,7 @@ final class DbtExport {
       if (key.columns().stream().anyMatch(DbtExport::isUnsafe)) {
         notes.add(
             "Omitted, because dbt would evaluate a column name as code: "
-                + Names.displayAll(key.columns()));
+                + Names.formatNames(key.columns()));
       } else if (key.columns().size() == 1) {
         columnTests.append(formatColumnTest(key));
       } else if (!key.columns().isEmpty()) {

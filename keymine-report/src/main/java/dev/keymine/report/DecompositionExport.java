@@ -132,7 +132,7 @@ final class DecompositionExport {
   }
 
   private List<String> listNames(BitSet columns) {
-    return Names.lookUp(reader.getColumnNames(), columns.stream().toArray());
+    return Names.getNames(reader.getColumnNames(), columns.stream().toArray());
   }
 
   private String quoteColumns(BitSet columns) {

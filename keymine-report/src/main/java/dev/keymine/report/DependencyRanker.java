@@ -110,7 +110,7 @@ final class DependencyRanker {
     SubsetIndex index = new SubsetIndex(found);
     for (ItemBlock block :
         items.mapBlocks(
-            all -> Blocks.select(all, i -> findIndex(index, all, i) != SubsetIndex.ABSENT))) {
+            all -> Blocks.selectItems(all, i -> findIndex(index, all, i) != SubsetIndex.ABSENT))) {
       for (int i = 0; i < block.size(); i++) {
         Blocks.copyItems(block, i, found, findIndex(index, block, i), 1);
       }

@@ -101,7 +101,7 @@ final class DiffScanner {
       query.setLhs(chosenClasses, depth);
       for (Part part : rhsParts) {
         tally.addItems(
-            query.judgeItem(part.oracleClass()), new Expansion(chosenColumns, part.columns()));
+            query.classifyItem(part.oracleClass()), new Expansion(chosenColumns, part.columns()));
       }
     }
   }

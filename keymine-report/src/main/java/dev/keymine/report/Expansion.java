@@ -37,7 +37,7 @@ record Expansion(List<int[]> lhsClasses, int[] rhsColumns) {
   void appendItems(List<String> columnNames, long firstIndex, List<ResultItem> items, int limit) {
     long count = countItems();
     for (long index = firstIndex; index < count && items.size() < limit; index++) {
-      List<String> lhs = Names.lookUp(columnNames, getLhsColumns(index));
+      List<String> lhs = Names.getNames(columnNames, getLhsColumns(index));
       int rhsColumn = rhsColumns[(int) (index % rhsColumns.length)];
       items.add(
           rhsColumn == ResultItem.NO_RHS

@@ -102,7 +102,7 @@ final class ItemLister {
   private List<ItemBlock> loadItems(int[] prefix, int fromRank, int toRank) {
     return trie.mapBlocks(block -> {
       TrieCursor cursor = new TrieCursor(trie, block, prefix);
-      return Blocks.select(
+      return Blocks.selectItems(
           block,
           itemIndex -> {
             cursor.entryCount = 0;
@@ -174,6 +174,6 @@ final class ItemLister {
         indexes[size++] = itemIndex;
       }
     }
-    return Blocks.gather(block, indexes, size);
+    return Blocks.gatherItems(block, indexes, size);
   }
 }

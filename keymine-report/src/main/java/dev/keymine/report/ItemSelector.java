@@ -89,7 +89,7 @@ final class ItemSelector implements BlockSource {
   @Override
   public ItemBlock readBlock(int blockIndex) {
     ItemBlock block = source.readBlock(blockIndex);
-    return Blocks.select(block, itemIndex -> narrowItem(block, itemIndex));
+    return Blocks.selectItems(block, itemIndex -> narrowItem(block, itemIndex));
   }
 
   /** Clears the RHS bits that the filter rejects, and returns whether any remains. */

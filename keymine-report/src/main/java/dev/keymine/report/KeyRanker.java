@@ -119,8 +119,8 @@ final class KeyRanker {
     int[] nullable =
         Arrays.stream(key.columns()).filter(i -> columns.get(i).nullCount() > 0).toArray();
     return new Summary.Key(
-        Names.lookUp(reader.getColumnNames(), key.columns()),
-        Names.lookUp(reader.getColumnNames(), nullable),
+        Names.getNames(reader.getColumnNames(), key.columns()),
+        Names.getNames(reader.getColumnNames(), nullable),
         key.averageBytes());
   }
 }

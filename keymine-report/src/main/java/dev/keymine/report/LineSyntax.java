@@ -101,7 +101,7 @@ interface LineSyntax {
       String name = columnNames.get(column);
       boolean startsAsText =
           !name.isEmpty() && (Character.isLetter(name.charAt(0)) || name.charAt(0) == '_');
-      String text = startsAsText ? Names.display(name) : Names.quote(name);
+      String text = startsAsText ? Names.formatName(name) : Names.quote(name);
       return text.replace(";", "\\u003b").replace("\"", "\"\"");
     }
   }

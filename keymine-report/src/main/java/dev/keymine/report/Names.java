@@ -15,7 +15,7 @@ final class Names {
    * Returns a name for people to read: unchanged if it is unambiguous in a list, and otherwise as
    * {@link #quote} returns it. The result is one line, without terminal control sequences.
    */
-  static String display(String name) {
+  static String formatName(String name) {
     boolean plain = !name.isEmpty() && !name.startsWith(" ") && !name.endsWith(" ");
     for (int i = 0; plain && i < name.length(); i++) {
       char character = name.charAt(i);
@@ -24,12 +24,12 @@ final class Names {
     return plain ? name : quote(name);
   }
 
-  static List<String> lookUp(List<String> columnNames, int[] columns) {
+  static List<String> getNames(List<String> columnNames, int[] columns) {
     return Arrays.stream(columns).mapToObj(columnNames::get).toList();
   }
 
-  static String displayAll(List<String> names) {
-    return names.stream().map(Names::display).collect(Collectors.joining(", "));
+  static String formatNames(List<String> names) {
+    return names.stream().map(Names::formatName).collect(Collectors.joining(", "));
   }
 
   /** Returns a string literal that is valid in JSON and YAML, with invisible characters escaped. */

@@ -117,7 +117,7 @@ final class PrefixTrie {
 
   private ItemBlock translateBlock(ItemBlock block) {
     ItemBlock selected =
-        Blocks.select(
+        Blocks.selectItems(
             block,
             kind == ItemKind.KEY
                 ? i -> Blocks.isKey(block, i)

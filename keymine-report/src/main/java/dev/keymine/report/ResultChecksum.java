@@ -34,16 +34,16 @@ final class ResultChecksum {
   }
 
   /** Returns 32 hexadecimal digits. */
-  static String compute(ItemSet items) {
+  static String computeChecksum(ItemSet items) {
     StringBuilder checksum = new StringBuilder();
     for (int pointIndex = 0; pointIndex < POINT_COUNT; pointIndex++) {
-      long value = new ResultChecksum(items.classes(), pointIndex).evaluate(items);
+      long value = new ResultChecksum(items.classes(), pointIndex).evaluateItems(items);
       checksum.append(HexFormat.of().toHexDigits(value));
     }
     return checksum.toString();
   }
 
-  private long evaluate(ItemSet items) {
+  private long evaluateItems(ItemSet items) {
     long sum = sumRhsVariables(items.constantColumns());
     for (int column = 0; column < items.getColumnCount(); column++) {
       long rhsSum = sumRhsVariables(items.equivalentColumns()[column]);

@@ -77,10 +77,10 @@ public record ResultDiff(
     text.append(Phrases.formatCount(unchangedCount, "item is", "items are"))
         .append(" minimal in both results.\n");
     if (!removedColumns.isEmpty()) {
-      text.append("Removed columns: ").append(Names.displayAll(removedColumns)).append('\n');
+      text.append("Removed columns: ").append(Names.formatNames(removedColumns)).append('\n');
     }
     if (!addedColumns.isEmpty()) {
-      text.append("Added columns: ").append(Names.displayAll(addedColumns)).append('\n');
+      text.append("Added columns: ").append(Names.formatNames(addedColumns)).append('\n');
     }
     appendChange(text, "Lost (held before, violated now)", lost);
     appendChange(text, "Gained (violated before, hold now)", gained);

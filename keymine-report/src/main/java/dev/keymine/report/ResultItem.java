@@ -16,7 +16,7 @@ public record ResultItem(String kind, List<String> lhs, @Nullable String rhs) {
 
   /** Returns one line for people, such as {@code key (a, b)} or {@code (a, b) -> c}. */
   public String formatText() {
-    String columns = "(" + Names.displayAll(lhs) + ")";
-    return rhs == null ? "key " + columns : columns + " -> " + Names.display(rhs);
+    String columns = "(" + Names.formatNames(lhs) + ")";
+    return rhs == null ? "key " + columns : columns + " -> " + Names.formatName(rhs);
   }
 }

@@ -88,7 +88,7 @@ final class ResultOracle {
     }
 
     /** Judges the item with an RHS column of {@code rhsClass}, or {@link ItemBlock#KEY_BIT}. */
-    Verdict judgeItem(int rhsClass) {
+    Verdict classifyItem(int rhsClass) {
       boolean searched = rhsClass == ItemBlock.KEY_BIT || !header.keysOnly();
       if (hasUncheckedColumn || rhsClass == UNCHECKED || !searched) {
         return Verdict.UNDECIDED;

@@ -52,7 +52,7 @@ public final class ResultReader implements AutoCloseable {
   /** Returns a checksum that depends only on the set of expanded items. */
   public synchronized String getChecksum() {
     if (checksum == null) {
-      checksum = ResultChecksum.compute(selectItems(ItemFilter.ALL));
+      checksum = ResultChecksum.computeChecksum(selectItems(ItemFilter.ALL));
     }
     return checksum;
   }
@@ -98,9 +98,9 @@ public final class ResultReader implements AutoCloseable {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,
             "Unknown column "
-                + Names.display(names.get(i))
+                + Names.formatName(names.get(i))
                 + "; the columns are "
-                + Names.displayAll(columnNames));
+                + Names.formatNames(columnNames));
       }
     }
     return columns;

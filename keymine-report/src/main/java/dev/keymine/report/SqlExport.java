@@ -41,7 +41,7 @@ final class SqlExport {
       return "-- Omitted, because an index has at most "
           + SqlIdentifiers.MAX_INDEX_COLUMNS
           + " columns: "
-          + Names.displayAll(columns)
+          + Names.formatNames(columns)
           + "\n";
     }
     return "ALTER TABLE "

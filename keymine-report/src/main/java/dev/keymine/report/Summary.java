@@ -73,11 +73,11 @@ public record Summary(
         reader.getCounts().keyCount(),
         reader.getCounts().dependencyCount(),
         new KeyRanker(reader, _ -> true).findTopKeys(top == 0 ? DEFAULT_KEY_COUNT : top),
-        Names.lookUp(names, header.constantColumns()),
+        Names.getNames(names, header.constantColumns()),
         classes.stream()
             .filter(columnClass -> columnClass.length > 1)
             .sorted(Comparator.comparingInt(columnClass -> columnClass[0]))
-            .map(columnClass -> Names.lookUp(names, columnClass))
+            .map(columnClass -> Names.getNames(names, columnClass))
             .toList(),
         DependencyRanker.findTopGroups(reader, top == 0 ? DEFAULT_GROUP_COUNT : top).stream()
             .map(group -> describeGroup(reader, classes, group))
@@ -88,7 +88,7 @@ public record Summary(
       ResultReader reader, List<int[]> classes, DependencyRanker.Group group) {
     Function<int[], List<String>> getRepresentatives =
         classIndexes ->
-            Names.lookUp(
+            Names.getNames(
                 reader.getColumnNames(),
                 Arrays.stream(classIndexes).map(i -> classes.get(i)[0]).sorted().toArray());
     List<String> allRhs = getRepresentatives.apply(group.rhsClasses());

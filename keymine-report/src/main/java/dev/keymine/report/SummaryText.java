@@ -26,7 +26,7 @@ final class SummaryText {
     // Shows at a glance whether the header and the delimiter were read as expected.
     layout.appendList(
         "Columns: ",
-        Names.lookUp(reader.getColumnNames(), reader.getHeader().selectedColumns()),
+        Names.getNames(reader.getColumnNames(), reader.getHeader().selectedColumns()),
         ", ",
         0);
     layout.appendKeys();
@@ -71,11 +71,11 @@ final class SummaryText {
           .append(
               key.columns().isEmpty()
                   ? "(no columns: the table has fewer than two rows)"
-                  : Names.displayAll(key.columns()))
+                  : Names.formatNames(key.columns()))
           .append(
               key.nullableColumns().isEmpty()
                   ? ""
-                  : "  (NULLs in " + Names.displayAll(key.nullableColumns()) + ")")
+                  : "  (NULLs in " + Names.formatNames(key.nullableColumns()) + ")")
           .append('\n');
     }
   }
@@ -124,7 +124,7 @@ final class SummaryText {
           " ".repeat(2 + width - redundancy.length())
               + redundancy
               + "  "
-              + Names.displayAll(group.lhs())
+              + Names.formatNames(group.lhs())
               + " -> ";
       if (fitsScreen) {
         appendList(start, group.rhs(), ", ", group.otherRhs().size());
@@ -147,10 +147,10 @@ final class SummaryText {
    */
   private void appendList(String start, List<String> names, String separator, int omittedCount) {
     int lineStart = text.length();
-    text.append(start).append(Names.display(names.getFirst()));
+    text.append(start).append(Names.formatName(names.getFirst()));
     int shownCount = 1;
     for (; shownCount < names.size(); shownCount++) {
-      String name = Names.display(names.get(shownCount));
+      String name = Names.formatName(names.get(shownCount));
       int remainingCount = names.size() - shownCount - 1 + omittedCount;
       int suffixLength =
           fitsScreen ? formatOmittedCount(remainingCount).length() : separator.length();

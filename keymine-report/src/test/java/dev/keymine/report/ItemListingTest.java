@@ -29,7 +29,7 @@ class ItemListingTest {
       Random random = new Random(seed);
       ProfileResult result =
           TestResults.generateResult(random, COLUMN_COUNTS[seed % 7], random.nextInt(300));
-      String expected = TestResults.formatCanonical(TestResults.expand(result));
+      String expected = TestResults.formatCanonical(TestResults.expandResult(result));
       assertThat(TestResults.format(ResultFormat.CANONICAL, result))
           .as("seed=%d", seed)
           .isEqualTo(expected);
@@ -45,7 +45,7 @@ class ItemListingTest {
   void listsAndPagesResultOfSeveralBlocks() throws IOException {
     ProfileResult result = TestResults.generateResult(new Random(3), 200, 30_000);
     ResultReader reader = ResultReader.of(result);
-    List<Expanded> expected = TestResults.expand(result);
+    List<Expanded> expected = TestResults.expandResult(result);
     assertThat(reader.getBlocks().getBlockCount()).isGreaterThan(1);
     assertThat(
             TestResults.format(ResultFormat.CANONICAL, result)
@@ -74,8 +74,8 @@ class ItemListingTest {
               random.nextBoolean() ? List.of() : drawNames.get(),
               random.nextInt(4) == 0 ? names.get(random.nextInt(names.size())) : null);
       List<Expanded> expected =
-          TestResults.expand(result).stream()
-              .filter(item -> accepts(filter, item.toItem(names)))
+          TestResults.expandResult(result).stream()
+              .filter(item -> acceptsItem(filter, item.toItem(names)))
               .toList();
       assertThat(
               TestResults.format(ResultFormat.CANONICAL, reader, new FormatOptions("t", filter, 0)))
@@ -95,21 +95,23 @@ class ItemListingTest {
 
   @Test
   void listsEmptyKeyOfSingleRow() throws IOException {
-    assertThat(TestResults.format(ResultFormat.CANONICAL, TestTable.parse("a b", "1 2").profile()))
+    assertThat(
+            TestResults.format(
+                ResultFormat.CANONICAL, TestTable.parse("a b", "1 2").computeResult()))
         .isEqualTo("FD ->0\nFD ->1\nUCC \n");
   }
 
   @Test
   void preservesUnusualNamesInJsonLines() throws IOException {
     ProfileResult result =
-        TestTable.createOrderLines().withNames(TestTable.UNUSUAL_NAMES).profile();
+        TestTable.createOrderLines().withNames(TestTable.UNUSUAL_NAMES).computeResult();
     List<ResultItem> parsed = new ArrayList<>();
     for (String line : TestResults.format(ResultFormat.JSONL, result).lines().toList()) {
       parsed.add(new ObjectMapper().readValue(line, ResultItem.class));
     }
     assertThat(parsed)
         .containsExactlyInAnyOrderElementsOf(
-            TestResults.expand(result).stream()
+            TestResults.expandResult(result).stream()
                 .map(item -> item.toItem(TestTable.UNUSUAL_NAMES))
                 .toList());
   }
@@ -117,7 +119,7 @@ class ItemListingTest {
   @Test
   void keepsNamesAsTextInCsv() throws IOException {
     TestTable table = TestTable.parse("=1+1 a,b;c @x id", "1 1 5 1", "1 2 5 2", "2 1 5 3");
-    assertThat(TestResults.format(ResultFormat.CSV, table.profile()).lines())
+    assertThat(TestResults.format(ResultFormat.CSV, table.computeResult()).lines())
         .startsWith("kind,lhs,level,rhs", "fd,\"\",0,\"\"\"@x\"\"\"")
         .contains("fd,\"\"\"=1+1\"\", \"\"a,b\\u003bc\"\"\",2,\"id\"", "key,\"id\",1,");
   }
@@ -139,7 +141,7 @@ class ItemListingTest {
 
   @Test
   void refusesInvalidQueries() {
-    ResultReader reader = ResultReader.of(TestTable.createOrderLines().profile());
+    ResultReader reader = ResultReader.of(TestTable.createOrderLines().computeResult());
     ItemFilter filter = new ItemFilter(null, 0, 9, List.of("nope"), List.of(), null);
     assertThatThrownBy(() -> ResultPage.read(reader, filter, 0, 10))
         .hasMessageContaining("Unknown column nope");
@@ -162,7 +164,7 @@ class ItemListingTest {
     return items;
   }
 
-  private static boolean accepts(ItemFilter filter, ResultItem item) {
+  private static boolean acceptsItem(ItemFilter filter, ResultItem item) {
     return (filter.kind() == null || filter.kind().toString().equals(item.kind()))
         && item.lhs().size() >= filter.minLevel()
         && item.lhs().size() <= filter.maxLevel()

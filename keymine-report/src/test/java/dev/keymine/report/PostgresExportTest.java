@@ -73,7 +73,7 @@ class PostgresExportTest {
       assertThat(
               runExport(table, ResultFormat.SQL, tableName, "SELECT count(*) FROM " + source + ";"))
           .isEqualTo("30\n");
-      if (!Decomposition.create(ResultReader.of(table.profile()), 1).tables().isEmpty()) {
+      if (!Decomposition.create(ResultReader.of(table.computeResult()), 1).tables().isEmpty()) {
         decomposedCount++;
         String compareRows =
             "SELECT viewname AS joined FROM pg_views WHERE schemaname = 'public' \\gset\n"
@@ -93,7 +93,7 @@ class PostgresExportTest {
     TestTable table =
         TestTable.parse("a b", "1 1", "1 2")
             .withNames(List.of("x".repeat(63) + "a", "x".repeat(63) + "b"));
-    assertThatThrownBy(() -> TestResults.format(ResultFormat.SQL, table.profile()))
+    assertThatThrownBy(() -> TestResults.format(ResultFormat.SQL, table.computeResult()))
         .hasMessageContaining("same first 63 bytes");
   }
 
@@ -116,7 +116,7 @@ class PostgresExportTest {
                 .formatted(quoteIdentifier(tableName), columns, rows)
             + TestResults.format(
                 format,
-                ResultReader.of(table.profile()),
+                ResultReader.of(table.computeResult()),
                 new FormatOptions(tableName, ItemFilter.ALL, 0))
             + query);
   }

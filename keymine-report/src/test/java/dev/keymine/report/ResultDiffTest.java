@@ -33,8 +33,8 @@ class ResultDiffTest {
       ResultDiff diff =
           ResultDiff.compare(
               ResultReader.of(before.result()), ResultReader.of(after.result()), 1000);
-      Map<Verdict, List<ResultItem>> forward = judgeItems(before, after);
-      Map<Verdict, List<ResultItem>> backward = judgeItems(after, before);
+      Map<Verdict, List<ResultItem>> forward = classifyItems(before, after);
+      Map<Verdict, List<ResultItem>> backward = classifyItems(after, before);
       assertThat(diff.unchangedCount())
           .as("seed=%d", seed)
           .isEqualTo(forward.getOrDefault(Verdict.MINIMAL, List.of()).size());
@@ -50,9 +50,9 @@ class ResultDiffTest {
   @Test
   void describesLostKey() {
     ResultReader before =
-        ResultReader.of(TestTable.parse("id kind", "1 x", "2 x", "3 y").profile());
+        ResultReader.of(TestTable.parse("id kind", "1 x", "2 x", "3 y").computeResult());
     ResultReader after =
-        ResultReader.of(TestTable.parse("kind id", "x 1", "x 2", "y 3", "y 3").profile());
+        ResultReader.of(TestTable.parse("kind id", "x 1", "x 2", "y 3", "y 3").computeResult());
     ResultDiff diff = ResultDiff.compare(before, after, 10);
     assertThat(diff.hasLostItems()).isTrue();
     assertThat(diff.formatText())
@@ -85,18 +85,18 @@ class ResultDiffTest {
             random.nextInt(4) == 0);
     int maxLevel = random.nextInt(3) == 0 ? random.nextInt(3) : columns.size();
     return new Side(
-        derived, derived.profile(maxLevel, random.nextInt(8) == 0, random.nextInt(4) > 0));
+        derived, derived.computeResult(maxLevel, random.nextInt(8) == 0, random.nextInt(4) > 0));
   }
 
   /** Judges by the rows of {@code other}; an item is undecided only if its columns differ. */
-  private static Map<Verdict, List<ResultItem>> judgeItems(Side source, Side other) {
+  private static Map<Verdict, List<ResultItem>> classifyItems(Side source, Side other) {
     TestTable table = other.table().withNullsDistinct(source.table().nullsDistinct());
     Set<String> listed =
-        TestResults.expand(other.result()).stream()
+        TestResults.expandResult(other.result()).stream()
             .map(item -> normalizeItem(item.toItem(table.names())))
             .collect(Collectors.toSet());
     Map<Verdict, List<ResultItem>> verdicts = new EnumMap<>(Verdict.class);
-    for (TestResults.Expanded expanded : TestResults.expand(source.result())) {
+    for (TestResults.Expanded expanded : TestResults.expandResult(source.result())) {
       ResultItem item = expanded.toItem(source.table().names());
       boolean comparable =
           Stream.concat(item.lhs().stream(), Stream.ofNullable(item.rhs()))
@@ -110,7 +110,7 @@ class ResultDiffTest {
         verdict = Verdict.MINIMAL;
       } else if (comparable) {
         boolean holds =
-            table.holds(
+            table.holdsOnAllRows(
                 item.lhs().stream().map(table.names()::indexOf).toList(),
                 item.rhs() == null ? -1 : table.names().indexOf(item.rhs()));
         verdict = holds ? Verdict.IMPLIED : Verdict.VIOLATED;

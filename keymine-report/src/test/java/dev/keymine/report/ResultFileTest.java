@@ -32,14 +32,14 @@ class ResultFileTest {
       ProfileResult result =
           TestResults.generateResult(
               random, 1 + random.nextInt(200), seed == 0 ? 40_000 : 10 * (seed - 1));
-      List<Expanded> expected = TestResults.expand(result);
+      List<Expanded> expected = TestResults.expandResult(result);
       long keyCount = expected.stream().filter(item -> item.rhs() < 0).count();
       try (ResultReader reader = ResultFile.open(writeFile(result))) {
         assertThat(reader.getCounts())
             .as("seed=%d", seed)
             .isEqualTo(new ItemCounts(keyCount, expected.size() - keyCount))
             .isEqualTo(ItemCounter.count(result));
-        assertThat(ResultChecksum.compute(reader.selectItems(ItemFilter.ALL)))
+        assertThat(ResultChecksum.computeChecksum(reader.selectItems(ItemFilter.ALL)))
             .isEqualTo(reader.getChecksum());
         assertThat(TestResults.format(ResultFormat.CANONICAL, reader, FormatOptions.DEFAULT))
             .isEqualTo(TestResults.formatCanonical(expected));
@@ -49,7 +49,7 @@ class ResultFileTest {
 
   @Test
   void detectsEveryChangedByteAndEveryTruncation() throws IOException {
-    Path file = writeFile(TestTable.createOrderLines().profile());
+    Path file = writeFile(TestTable.createOrderLines().computeResult());
     byte[] original = Files.readAllBytes(file);
     for (int offset = 0; offset < original.length; offset++) {
       byte[] changed = original.clone();
@@ -62,7 +62,7 @@ class ResultFileTest {
 
   @Test
   void opensVersion1File() throws IOException, URISyntaxException {
-    ProfileResult expected = TestTable.createOrderLines().profile();
+    ProfileResult expected = TestTable.createOrderLines().computeResult();
     try (ResultReader reader =
         ResultFile.open(Path.of(getClass().getResource("/version-1.result").toURI()))) {
       assertThat(reader.getChecksum()).isEqualTo(ResultReader.of(expected).getChecksum());
@@ -79,9 +79,9 @@ class ResultFileTest {
     for (int seed = 0; seed < 200; seed++) {
       TestTable table =
           TestTable.generate(new Random(seed), List.of("a", "b", "c", "d", "e"), seed % 9);
-      ProfileResult merged = table.profile();
+      ProfileResult merged = table.computeResult();
       String checksum = ResultReader.of(merged).getChecksum();
-      assertThat(ResultReader.of(table.profile(5, false, false)).getChecksum())
+      assertThat(ResultReader.of(table.computeResult(5, false, false)).getChecksum())
           .as("seed=%d", seed)
           .isEqualTo(checksum);
       String listing = TestResults.format(ResultFormat.CANONICAL, merged);

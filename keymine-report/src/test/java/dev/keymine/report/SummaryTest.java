@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class SummaryTest {
   @Test
   void showsEntitiesAndKeys() throws IOException {
-    assertThat(TestResults.format(ResultFormat.SUMMARY, TestTable.createOrderLines().profile()))
+    assertThat(
+            TestResults.format(ResultFormat.SUMMARY, TestTable.createOrderLines().computeResult()))
         .contains(
             "96 rows, 7 columns: 2 minimal keys",
             "  note  (NULLs in note)\n  order, line\n",
@@ -25,7 +26,7 @@ class SummaryTest {
   void ranksKeysBySizeThenNullsThenWidth() {
     TestTable table =
         TestTable.parse("x y nullable wide narrow", "0 0 - aaa 1", "0 1 1 bbb 2", "1 0 2 ccc 3");
-    assertThat(Summary.create(ResultReader.of(table.profile()), 0).keys())
+    assertThat(Summary.create(ResultReader.of(table.computeResult()), 0).keys())
         .extracting(key -> String.join(",", key.columns()))
         .containsExactly("narrow", "wide", "nullable", "x,y");
   }
@@ -47,7 +48,7 @@ class SummaryTest {
             "0 0 0 0 9 4",
             "0 0 0 0 10 5",
             "0 0 0 0 10 5");
-    ProfileResult result = table.profile();
+    ProfileResult result = table.computeResult();
     assertThat(Summary.create(ResultReader.of(result), 100).dependencies())
         .extracting(group -> group.lhs().size() > 2)
         .contains(false, true)
@@ -60,14 +61,14 @@ class SummaryTest {
   @Test
   void labelsEstimatesAndMissingKey() throws IOException {
     TestTable table = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2");
-    assertThat(TestResults.format(ResultFormat.SUMMARY, table.profile()))
+    assertThat(TestResults.format(ResultFormat.SUMMARY, table.computeResult()))
         .contains("No key exists", "~ marks an estimate", "~1  a, b -> sum");
   }
 
   @Test
   void raisesEstimateToDistinctCountOfDeterminedColumn() {
     ProfileResult result =
-        TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2").profile();
+        TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2").computeResult();
     result
         .lhsStatistics()
         .replaceAll(lhs -> lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), 1, false));
@@ -78,7 +79,7 @@ class SummaryTest {
 
   @Test
   void marksPartialResultInEveryRankedFormat() throws IOException {
-    ProfileResult result = TestTable.createOrderLines().profile(1, false, true);
+    ProfileResult result = TestTable.createOrderLines().computeResult(1, false, true);
     for (ResultFormat format :
         List.of(
             ResultFormat.SUMMARY, ResultFormat.SQL, ResultFormat.DBT, ResultFormat.DECOMPOSITION)) {
@@ -98,7 +99,7 @@ class SummaryTest {
   @Test
   void writesNoControlCharacterInAnyFormat() throws IOException {
     ProfileResult result =
-        TestTable.createOrderLines().withNames(TestTable.UNUSUAL_NAMES).profile();
+        TestTable.createOrderLines().withNames(TestTable.UNUSUAL_NAMES).computeResult();
     for (ResultFormat format : ResultFormat.values()) {
       assertThat(TestResults.format(format, result))
           .as("format=%s", format)
@@ -112,7 +113,7 @@ class SummaryTest {
         List.of(
             TestTable.parse("a"), TestTable.parse("a b", "1 -"), TestTable.parse("a", "1", "1"))) {
       for (ResultFormat format : ResultFormat.values()) {
-        assertThat(TestResults.format(format, table.profile()))
+        assertThat(TestResults.format(format, table.computeResult()))
             .isNotEmpty()
             .doesNotContain("ALTER", "unique");
       }

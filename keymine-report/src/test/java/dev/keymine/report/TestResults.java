@@ -99,7 +99,7 @@ final class TestResults {
     return block;
   }
 
-  static List<Expanded> expand(ProfileResult result) {
+  static List<Expanded> expandResult(ProfileResult result) {
     List<Expanded> items = new ArrayList<>();
     for (int constant : result.constantColumns()) {
       items.add(new Expanded(List.of(), constant));

@@ -82,7 +82,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   }
 
   /** Checks a dependency, or a key if {@code rhs} is -1. */
-  boolean holds(List<Integer> lhs, int rhs) {
+  boolean holdsOnAllRows(List<Integer> lhs, int rhs) {
     return countDistinct(lhs)
         == (rhs < 0
             ? rows.size()
@@ -90,10 +90,10 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   }
 
   boolean isMinimal(List<Integer> lhs, int rhs) {
-    return holds(lhs, rhs)
+    return holdsOnAllRows(lhs, rhs)
         && lhs.stream()
-            .noneMatch(
-                omitted -> holds(lhs.stream().filter(i -> !i.equals(omitted)).toList(), rhs));
+            .noneMatch(omitted ->
+                holdsOnAllRows(lhs.stream().filter(i -> !i.equals(omitted)).toList(), rhs));
   }
 
   private long countDistinct(List<Integer> columns) {
@@ -104,24 +104,24 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
         .count();
   }
 
-  ProfileResult profile() {
-    return profile(names.size(), false, true);
+  ProfileResult computeResult() {
+    return computeResult(names.size(), false, true);
   }
 
-  ProfileResult profile(int maxLevel, boolean keysOnly, boolean mergesColumns) {
+  ProfileResult computeResult(int maxLevel, boolean keysOnly, boolean mergesColumns) {
     List<Integer> constants = new ArrayList<>();
     List<List<Integer>> classes = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       int column = i;
-      if (holds(List.of(), column)) {
+      if (holdsOnAllRows(List.of(), column)) {
         constants.add(column);
       } else {
         classes.stream()
             .filter(other ->
                 mergesColumns
                     && maxLevel > 0
-                    && holds(List.of(column), other.getFirst())
-                    && holds(other, column))
+                    && holdsOnAllRows(List.of(column), other.getFirst())
+                    && holdsOnAllRows(other, column))
             .findFirst()
             .ifPresentOrElse(
                 other -> other.add(column), () -> classes.add(new ArrayList<>(List.of(column))));
@@ -142,7 +142,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
       if (!rhs.isEmpty()) {
         items.put(lhsClasses, rhs);
       }
-      if ((!rhs.isEmpty() || lhs.size() == 1) && !holds(lhs, -1)) {
+      if ((!rhs.isEmpty() || lhs.size() == 1) && !holdsOnAllRows(lhs, -1)) {
         statistics.add(
             new LhsStatistics(lhsClasses.stream().toArray(), countDistinct(lhs), lhs.size() == 1));
       }

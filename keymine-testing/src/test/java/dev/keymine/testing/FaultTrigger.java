@@ -40,17 +40,17 @@ final class FaultTrigger implements Interceptor {
   }
 
   @Override
-  public Object intercept(Message message) {
+  public Object interceptMessage(Message message) {
     if (message.request() instanceof SendRows send) {
       lastStream = send.streams().getFirst();
     }
     boolean matches =
         message.isRemote()
-            && message.involves(workerId)
+            && message.involvesNode(workerId)
             && point.matches(
                 message.request(), FaultPoint.describeStage(cluster.getPhase(), lastStream));
     return matches && remainingCount.decrementAndGet() == 0
-        ? fault.intercept(message)
+        ? fault.interceptMessage(message)
         : cluster.network.deliver(message);
   }
 }

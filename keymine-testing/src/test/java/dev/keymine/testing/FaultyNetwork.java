@@ -31,7 +31,7 @@ final class FaultyNetwork {
   private volatile Interceptor interceptor = this::deliver;
 
   record Message(String sourceId, String targetId, Request<?> request) {
-    boolean involves(String nodeId) {
+    boolean involvesNode(String nodeId) {
       return sourceId.equals(nodeId) || targetId.equals(nodeId);
     }
 
@@ -42,7 +42,7 @@ final class FaultyNetwork {
 
   /** Decides the fate of each message, on a thread of its own. */
   interface Interceptor {
-    Object intercept(Message message);
+    Object interceptMessage(Message message);
   }
 
   private record Call(Message message, CompletableFuture<?> reply, Thread thread) {}
@@ -82,7 +82,7 @@ final class FaultyNetwork {
         pause.join();
       }
     }
-    if (disconnectedIds.stream().anyMatch(message::involves)
+    if (disconnectedIds.stream().anyMatch(message::involvesNode)
         || cutLinks.contains(List.of(message.sourceId, message.targetId))) {
       droppedMessages.add(message);
       throw createFailure(message);
@@ -102,7 +102,7 @@ final class FaultyNetwork {
 
   void disconnect(String nodeId) {
     disconnectedIds.add(nodeId);
-    failActiveCalls(message -> message.involves(nodeId), true);
+    failActiveCalls(message -> message.involvesNode(nodeId), true);
   }
 
   /** Fails the calls to a node. Those calls, and the node's own, are delivered when it resumes. */
@@ -155,7 +155,7 @@ final class FaultyNetwork {
         Thread.ofVirtual()
             .unstarted(() -> {
               try {
-                reply.complete((R) handler.intercept(message));
+                reply.complete((R) handler.interceptMessage(message));
               } catch (RuntimeException | Error e) {
                 reply.completeExceptionally(KeymineException.from(e));
               } finally {

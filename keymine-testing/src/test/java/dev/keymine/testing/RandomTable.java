@@ -106,7 +106,7 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     List<List<String>> columns =
         idColumns.stream().map(ids -> formatValues(random, ids)).collect(Collectors.toList());
     Collections.shuffle(columns, random);
-    List<List<String>> rows = transpose(columns, rowCount);
+    List<List<String>> rows = transposeColumns(columns, rowCount);
     // Duplicates and near-duplicates: the only witnesses against keys that otherwise hold.
     for (int i = random.nextInt(-3, 4); i > 0 && rowCount > 1; i--) {
       List<String> copy = new ArrayList<>(rows.get(random.nextInt(rowCount)));
@@ -207,7 +207,7 @@ public record RandomTable(int columnCount, List<List<String>> rows) {
     return Arrays.stream(ids).mapToObj(id -> id == nullId ? null : format.apply(id)).toList();
   }
 
-  private static List<List<String>> transpose(List<List<String>> columns, int rowCount) {
+  private static List<List<String>> transposeColumns(List<List<String>> columns, int rowCount) {
     return IntStream.range(0, rowCount)
         .mapToObj(row -> columns.stream().map(column -> column.get(row)).toList())
         .collect(Collectors.toList());

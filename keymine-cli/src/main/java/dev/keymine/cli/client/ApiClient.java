@@ -80,7 +80,7 @@ public final class ApiClient {
   }
 
   /** Copies the response to {@code output}. If this returns, the copy is whole. */
-  public void download(ApiRequest request, OutputStream output) {
+  public void downloadResponse(ApiRequest request, OutputStream output) {
     ResumableDownload download = new ResumableDownload(output);
     execute(request, /* streamed= */ true, download::copyBody, download::getWrittenBytes);
   }

@@ -165,7 +165,8 @@ record EngineWarmUp(
       return new Column(
           random.nextBoolean() ? 0 : random.nextInt(index + 1),
           random.nextBoolean() ? 1 : 4,
-          Distribution.zipf(2L << random.nextInt(18)).withNulls(random.nextInt(4) == 0 ? 0.7 : 0),
+          Distribution.createZipf(2L << random.nextInt(18))
+              .withNulls(random.nextInt(4) == 0 ? 0.7 : 0),
           random.nextInt(4));
     }
 

@@ -16,15 +16,15 @@ public record Distribution(
     ZIPF
   }
 
-  public static Distribution uniform(long size) {
+  public static Distribution createUniform(long size) {
     return new Distribution(Shape.UNIFORM, size, 0, 0, 0);
   }
 
-  public static Distribution skewed(long size) {
+  public static Distribution createSkewed(long size) {
     return new Distribution(Shape.SKEWED, size, 0, 0, 0);
   }
 
-  public static Distribution zipf(long size) {
+  public static Distribution createZipf(long size) {
     return new Distribution(Shape.ZIPF, size, StrictMath.log((double) size + 1), 0, 0);
   }
 
@@ -47,7 +47,7 @@ public record Distribution(
       case ZIPF -> {
         // Math.exp may differ between the interpreter and compiled code, which would break rules.
         long rank = (long) StrictMath.exp(toFraction(bits) * logSize);
-        yield Mixing.permute(size, Math.min(rank, size) - 1, size);
+        yield Mixing.permuteValue(size, Math.min(rank, size) - 1, size);
       }
     };
   }

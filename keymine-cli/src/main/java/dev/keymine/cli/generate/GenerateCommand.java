@@ -55,7 +55,7 @@ public final class GenerateCommand {
 
     @Override
     public Integer call() throws IOException {
-      output.validate();
+      output.checkOptions();
       ShardOptions.checkRange(
           "--rows", rowCount, PlantedTable.MINIMUM_ROW_COUNT, PlantedTable.MAXIMUM_ROW_COUNT);
       ShardOptions.checkRange("--heavy-share", heavyShare, 0, 1);
@@ -112,13 +112,14 @@ public final class GenerateCommand {
 
     @Override
     public Integer call() throws IOException {
-      output.validate();
+      output.checkOptions();
       ShardOptions.checkRange("--rows", rowCount, 0, PlantedTable.MAXIMUM_ROW_COUNT);
       ShardOptions.checkRange("--columns", columnCount, 1, MAXIMUM_COLUMN_COUNT);
       ShardOptions.checkRange("--values", valueCount, 1, 1L << 62);
       ShardOptions.checkRange("--heavy-share", heavyShare, 0, 1);
       ShardOptions.checkRange("--heavy-columns", heavyColumnCount, 0, columnCount);
-      Distribution base = zipf ? Distribution.zipf(valueCount) : Distribution.uniform(valueCount);
+      Distribution base =
+          zipf ? Distribution.createZipf(valueCount) : Distribution.createUniform(valueCount);
       List<Distribution> distributions =
           IntStream.range(0, columnCount)
               .mapToObj(index -> index < heavyColumnCount ? base.withValue(0, heavyShare) : base)
@@ -170,7 +171,7 @@ public final class GenerateCommand {
 
     @Override
     public Integer call() throws IOException {
-      options.output.validate();
+      options.output.checkOptions();
       ShardOptions.checkRange("--rows", rowCount, 0, MAXIMUM_ROW_COUNT);
       TpchRows rows = new TpchRows((double) TpchRows.chooseScaleFactor(rowCount));
       options.writeTable("dense", rows, rowCount, true);
@@ -195,7 +196,7 @@ public final class GenerateCommand {
 
     @Override
     public Integer call() throws IOException {
-      options.output.validate();
+      options.output.checkOptions();
       ShardOptions.checkRange("--scale-factor", scaleFactor, 0.001, TpchRows.MAXIMUM_SCALE_FACTOR);
       TpchRows rows = new TpchRows(scaleFactor);
       options.writeTable("lineitem", rows, rows.getLineItemCount(), false);

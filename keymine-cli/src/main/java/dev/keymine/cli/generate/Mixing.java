@@ -17,7 +17,7 @@ public final class Mixing {
   }
 
   /** Applies to {@code value} the permutation of {@code [0, size)} that {@code seed} selects. */
-  static long permute(long seed, long value, long size) {
+  static long permuteValue(long seed, long value, long size) {
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros((size - 1) | 1);
     long mask = -1L >>> -bitCount;
     int shift = (bitCount + 1) / 2;

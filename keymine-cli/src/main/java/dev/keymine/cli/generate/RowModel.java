@@ -122,7 +122,7 @@ final class RowModel {
       for (Column column : source) {
         number = number * column.domainSize() + ids[column.index()];
       }
-      number = Mixing.permute(hashIds(seed, ids, shared), number, capacity);
+      number = Mixing.permuteValue(hashIds(seed, ids, shared), number, capacity);
       for (int i = parts.length - 1; i > 0; i--) {
         ids[parts[i].index()] = number % parts[i].domainSize();
         number /= parts[i].domainSize();

@@ -62,14 +62,14 @@ record RuleSet(int columnCount, List<Rule> rules) {
       for (Rule rule : rules) {
         long candidate = rule.lhs() | (determinants.get(i) & ~rule.rhs());
         if (!containsSubset(determinants, candidate)) {
-          determinants.add(minimize(candidate, target));
+          determinants.add(minimizeDeterminant(candidate, target));
         }
       }
     }
     return determinants;
   }
 
-  private long minimize(long determinant, int target) {
+  private long minimizeDeterminant(long determinant, int target) {
     long minimal = determinant;
     for (int column : streamColumns(determinant).toArray()) {
       long subset = minimal & ~(1L << column);

@@ -58,7 +58,7 @@ final class ShardOptions {
     }
   }
 
-  void validate() {
+  void checkOptions() {
     checkRange("--shards", shardCount, 1, MAXIMUM_SHARD_COUNT);
     checkRange("--threads", threadCount, 1, 1024);
     if (onlyShard != null) {

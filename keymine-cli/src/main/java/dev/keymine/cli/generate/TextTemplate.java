@@ -72,7 +72,7 @@ final class TextTemplate implements ValueFormat.Text {
   }
 
   private static ValueFormat create(boolean capitalized, String prefixes, String... suffixLists) {
-    return ValueFormat.text(new TextTemplate(capitalized, prefixes, suffixLists));
+    return ValueFormat.ofText(new TextTemplate(capitalized, prefixes, suffixLists));
   }
 
   private static int countBits(WordList words) {

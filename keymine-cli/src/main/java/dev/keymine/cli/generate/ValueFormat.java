@@ -25,38 +25,38 @@ record ValueFormat(ValueType type, long firstValue, @Nullable Text text) {
 
   private record Label(WordList words) implements Text {}
 
-  static ValueFormat integer(long firstValue) {
+  static ValueFormat ofInteger(long firstValue) {
     return new ValueFormat(ValueType.INTEGER, firstValue, null);
   }
 
-  static ValueFormat decimal(long firstHundredths) {
+  static ValueFormat ofDecimal(long firstHundredths) {
     return new ValueFormat(ValueType.DECIMAL, firstHundredths, null);
   }
 
-  static ValueFormat date() {
+  static ValueFormat ofDate() {
     return new ValueFormat(ValueType.DATE, FIRST_EPOCH_DAY, null);
   }
 
-  static ValueFormat timestamp() {
+  static ValueFormat ofTimestamp() {
     return new ValueFormat(ValueType.TIMESTAMP, FIRST_EPOCH_DAY * 86_400, null);
   }
 
   /** A prefix and at least {@code digitCount} digits. */
-  static ValueFormat code(String prefix, int digitCount) {
-    return text(new Code(new WordList(prefix), digitCount));
+  static ValueFormat ofCode(String prefix, int digitCount) {
+    return ofText(new Code(new WordList(prefix), digitCount));
   }
 
   /** Thirteen random-looking letters and digits. */
-  static ValueFormat token() {
-    return text(new Token());
+  static ValueFormat ofToken() {
+    return ofText(new Token());
   }
 
   /** One of the space-separated {@code labels}; an id beyond them gets a numeric suffix. */
-  static ValueFormat label(String labels) {
-    return text(new Label(new WordList(labels)));
+  static ValueFormat ofLabel(String labels) {
+    return ofText(new Label(new WordList(labels)));
   }
 
-  static ValueFormat text(Text text) {
+  static ValueFormat ofText(Text text) {
     return new ValueFormat(ValueType.TEXT, 0, text);
   }
 

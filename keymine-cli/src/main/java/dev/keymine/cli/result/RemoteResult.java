@@ -12,7 +12,7 @@ import java.io.OutputStream;
 public record RemoteResult(ApiClient client, String jobId) implements ResultSource {
   @Override
   public void writeFormat(ResultFormat format, FormatOptions options, OutputStream output) {
-    client.download(
+    client.downloadResponse(
         createRequest("result", options.filter())
             .withParameter("format", format)
             .withParameter("table", options.tableName())
@@ -22,7 +22,7 @@ public record RemoteResult(ApiClient client, String jobId) implements ResultSour
 
   @Override
   public void writeFile(OutputStream output) {
-    client.download(ApiRequest.create("GET", "jobs", jobId, "file"), output);
+    client.downloadResponse(ApiRequest.create("GET", "jobs", jobId, "file"), output);
   }
 
   @Override

@@ -162,7 +162,7 @@ class ApiClientTest {
   void resumesATruncatedDownloadWithoutRepeatingBytes() throws IOException {
     String crashing = startServer(exchange -> sendTruncated(exchange, "FD 0->1\nFD"));
     String leader = startServer(exchange -> sendJson(exchange, 200, "FD 0->1\nFD 0->2\n"));
-    createClient(crashing, leader).download(LIST_JOBS, output);
+    createClient(crashing, leader).downloadResponse(LIST_JOBS, output);
     assertThat(requestBodies).hasSize(2);
     assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("FD 0->1\nFD 0->2\n");
   }
@@ -170,7 +170,8 @@ class ApiClientTest {
   @Test
   void failsADownloadThatStaysTruncated() throws IOException {
     ApiClient client = createClient(startServer(exchange -> sendTruncated(exchange, "FD 0->1\n")));
-    assertThatThrownBy(() -> client.download(LIST_JOBS, output)).hasMessageContaining("truncated");
+    assertThatThrownBy(() -> client.downloadResponse(LIST_JOBS, output))
+        .hasMessageContaining("truncated");
     assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("FD 0->1\n");
   }
 
@@ -178,7 +179,7 @@ class ApiClientTest {
   void failsADownloadWhoseRepetitionDiffers() throws IOException {
     String crashing = startServer(exchange -> sendTruncated(exchange, "FD 0->1\n"));
     String leader = startServer(exchange -> sendJson(exchange, 200, "FD 0->2\nFD 0->3\n"));
-    assertThatThrownBy(() -> createClient(crashing, leader).download(LIST_JOBS, output))
+    assertThatThrownBy(() -> createClient(crashing, leader).downloadResponse(LIST_JOBS, output))
         .hasMessageContaining("differs");
   }
 

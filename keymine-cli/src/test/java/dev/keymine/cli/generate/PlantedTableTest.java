@@ -157,7 +157,7 @@ class PlantedTableTest {
   void permutesEveryRange(long size) {
     assertThat(
             LongStream.range(0, size)
-                .map(value -> Mixing.permute(-size, value, size))
+                .map(value -> Mixing.permuteValue(-size, value, size))
                 .sorted()
                 .toArray())
         .isEqualTo(LongStream.range(0, size).toArray());

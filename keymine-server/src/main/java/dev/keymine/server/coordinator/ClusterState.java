@@ -204,7 +204,7 @@ final class ClusterState implements ReplicatedState {
       case Command.CommitResult(var driver, var result, var timeMillis) ->
           jobs.commitResult(driver, result, timeMillis);
       case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
-          jobs.putJob(jobs.getCurrentJob(driver).fail(reason, message, timeMillis));
+          jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
       case Command.CancelJob(var caller, var jobId, var timeMillis) ->
           jobs.cancelJob(caller, jobId, timeMillis);
       case Command.DeleteJob(var caller, var jobId) -> jobs.deleteJob(caller, jobId);

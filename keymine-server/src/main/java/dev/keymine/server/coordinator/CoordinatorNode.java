@@ -58,7 +58,7 @@ public final class CoordinatorNode implements AutoCloseable {
       CoordinatorConfig config, NodeCredentials credentials, NodeLifetime lifetime) {
     String adminToken = credentials.readAdminToken();
     Signal changeSignal = new Signal();
-    ClusterState state = new ClusterState(changeSignal::raise);
+    ClusterState state = new ClusterState(changeSignal::notifyWaiter);
     RequestRouter router = new RequestRouter();
     DeferredTransport transport = new DeferredTransport();
     List<String> memberIds = config.members().stream().map(CoordinatorConfig.Member::id).toList();
@@ -69,8 +69,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 state,
                 transport,
                 router,
-                _ -> changeSignal.raise()));
-    var _ = store.getFailure().thenAccept(lifetime::fail);
+                _ -> changeSignal.notifyWaiter()));
+    var _ = store.getFailure().thenAccept(lifetime::reportFailure);
     LeaderLoop leaderLoop =
         lifetime.addResource(new LeaderLoop(state, store, transport, changeSignal));
     leaderLoop.start(router);

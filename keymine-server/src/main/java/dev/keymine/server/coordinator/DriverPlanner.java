@@ -106,7 +106,7 @@ final class DriverPlanner {
       JobRecord job = next.job();
       List<Object> jobClass =
           List.of(getOwner(job), hasHighPriority(job), job.execution().needsLargeShare());
-      if (!blockedClasses.contains(jobClass) && !planner.placeJob(next)) {
+      if (!blockedClasses.contains(jobClass) && !planner.assignDriver(next)) {
         blockedClasses.add(jobClass);
       }
     }
@@ -136,7 +136,7 @@ final class DriverPlanner {
     return sorted;
   }
 
-  private boolean placeJob(WaitingJob waiting) {
+  private boolean assignDriver(WaitingJob waiting) {
     JobRecord job = waiting.job();
     // Half of the slots stay free for other users, whose jobs then start without a preemption.
     if (!hasHighPriority(job)

@@ -40,7 +40,7 @@ record JobRecord(
         submission, JobState.RUNNING, execution.startDriver(placement), result, null, null, 0);
   }
 
-  JobRecord requeue(JobExecution.WithdrawalCause cause, @Nullable StoredResult interimResult) {
+  JobRecord requeueJob(JobExecution.WithdrawalCause cause, @Nullable StoredResult interimResult) {
     return new JobRecord(
         submission,
         JobState.QUEUED,
@@ -51,14 +51,14 @@ record JobRecord(
         0);
   }
 
-  JobRecord finish(StoredResult finalResult, long timeMillis) {
+  JobRecord finishJob(StoredResult finalResult, long timeMillis) {
     String partialReason = finalResult.summary().partialReason();
     JobState target = partialReason == null ? JobState.COMPLETE : JobState.PARTIAL;
     return new JobRecord(
         submission, target, execution, finalResult, partialReason, null, timeMillis);
   }
 
-  JobRecord fail(String failureReason, String failureMessage, long timeMillis) {
+  JobRecord failJob(String failureReason, String failureMessage, long timeMillis) {
     return new JobRecord(
         submission, JobState.FAILED, execution, null, failureReason, failureMessage, timeMillis);
   }

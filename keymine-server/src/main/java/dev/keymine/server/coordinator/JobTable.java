@@ -94,7 +94,7 @@ final class JobTable {
       checkQueueLimits(submission.owner());
     } else {
       StoredResult result = Objects.requireNonNull(getJob(equalJobIds.first()).result());
-      job = job.finish(result, submission.submitTimeMillis());
+      job = job.finishJob(result, submission.submitTimeMillis());
     }
     putJob(job);
     return job.getId();
@@ -112,14 +112,14 @@ final class JobTable {
     if (job == null) {
       return;
     }
-    JobRecord requeued = job.requeue(withdrawal.cause(), null);
+    JobRecord requeued = job.requeueJob(withdrawal.cause(), null);
     if (requeued.execution().lostDriverCount() < MAX_LOST_DRIVER_COUNT) {
       putJob(requeued);
     } else {
       String message =
           "The job lost %d drivers, the last one because %s"
               .formatted(MAX_LOST_DRIVER_COUNT, withdrawal.description());
-      putJob(job.fail("driver_lost", message, timeMillis));
+      putJob(job.failJob("driver_lost", message, timeMillis));
     }
   }
 
@@ -132,15 +132,15 @@ final class JobTable {
     if (result.isLimitedByMemory()
         && job.state() == JobState.RUNNING
         && !job.getPlacement().large()) {
-      putJob(job.requeue(JobExecution.WithdrawalCause.SHARE_EXHAUSTED, result));
+      putJob(job.requeueJob(JobExecution.WithdrawalCause.SHARE_EXHAUSTED, result));
       return;
     }
-    putJob(job.finish(result, timeMillis));
+    putJob(job.finishJob(result, timeMillis));
     if (result.allowsReuse()) {
       for (JobRecord other : listActiveJobs()) {
         if (other.state() == JobState.QUEUED
             && other.submission().resultKey().equals(job.submission().resultKey())) {
-          putJob(other.finish(result, timeMillis));
+          putJob(other.finishJob(result, timeMillis));
         }
       }
     }

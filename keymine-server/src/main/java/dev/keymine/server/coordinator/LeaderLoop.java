@@ -118,7 +118,7 @@ final class LeaderLoop implements AutoCloseable {
       Leadership leadership = store.getLeadership();
       if (leadership.isLeader()) {
         TermLog log = new TermLog(store, leadership.term());
-        term = LeaderTerm.start(state, log, transport, changeSignal::raise);
+        term = LeaderTerm.start(state, log, transport, changeSignal::notifyWaiter);
         LOGGER.log(Level.INFO, "Scheduling as the leader of term " + leadership.term());
       }
     }

@@ -11,17 +11,17 @@ final class Permissions {
   private Permissions() {}
 
   static void checkAdmin(User caller) {
-    check(caller.admin(), "User '" + caller.name() + "' is not an administrator");
+    checkAllowed(caller.admin(), "User '" + caller.name() + "' is not an administrator");
   }
 
   static void checkOwner(User caller, String owner, String subject) {
-    check(
+    checkAllowed(
         isOwnerOrAdmin(caller, owner),
         "%s belongs to user '%s', not to '%s'".formatted(subject, owner, caller.name()));
   }
 
   static void checkPriority(User caller, JobOptions.Priority priority) {
-    check(
+    checkAllowed(
         priority != JobOptions.Priority.HIGH || allowsHighPriority(caller),
         "User '" + caller.name() + "' may not submit jobs with high priority");
   }
@@ -40,7 +40,7 @@ final class Permissions {
     return caller.admin() || caller.name().equals(owner);
   }
 
-  private static void check(boolean allowed, String message) {
+  private static void checkAllowed(boolean allowed, String message) {
     if (!allowed) {
       throw new KeymineException(ErrorCode.PERMISSION_DENIED, message);
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class Signal {
   private final Semaphore permits = new Semaphore(0);
 
-  void raise() {
+  void notifyWaiter() {
     if (permits.availablePermits() == 0) {
       permits.release();
     }

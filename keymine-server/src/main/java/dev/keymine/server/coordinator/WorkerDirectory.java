@@ -139,7 +139,7 @@ final class WorkerDirectory {
     for (Session session : sessions.values()) {
       String incarnation = session.registration.incarnation();
       if (!Objects.equals(previous.get(incarnation), assignmentsByIncarnation.get(incarnation))) {
-        session.replySignal.raise();
+        session.replySignal.notifyWaiter();
       }
     }
   }
@@ -159,7 +159,7 @@ final class WorkerDirectory {
       if (announcedSequence != sequence
           && session.lastHeartbeat != null
           && session.lastHeartbeat.membershipVersion() != null) {
-        session.replySignal.raise();
+        session.replySignal.notifyWaiter();
       }
     }
     announcedSequence = sequence;

@@ -17,7 +17,7 @@ public final class NodeLifetime implements AutoCloseable {
   }
 
   /** Makes {@link #awaitTermination} throw {@code failure}, unless the node is closed. */
-  public void fail(Throwable failure) {
+  public void reportFailure(Throwable failure) {
     termination.completeExceptionally(failure);
   }
 

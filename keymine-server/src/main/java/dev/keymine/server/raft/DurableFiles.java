@@ -34,7 +34,7 @@ final class DurableFiles {
   }
 
   /** Atomically replaces {@code target} with {@code temporaryFile}. */
-  static void publish(Path temporaryFile, Path target) throws IOException {
+  static void publishFile(Path temporaryFile, Path target) throws IOException {
     sync(temporaryFile);
     Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
     // Without this sync, a power loss can undo the rename.
@@ -42,7 +42,7 @@ final class DurableFiles {
   }
 
   static void writeString(Path target, String content) throws IOException {
-    publish(
+    publishFile(
         Files.writeString(target.resolveSibling(target.getFileName() + ".tmp"), content), target);
   }
 

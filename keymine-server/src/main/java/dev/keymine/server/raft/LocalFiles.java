@@ -112,7 +112,7 @@ final class LocalFiles {
       }
       FileReference file = new FileReference(id, channel.size(), output.checksum.getValue());
       beforePublish.accept(file);
-      DurableFiles.publish(temporaryFile, getPath(file));
+      DurableFiles.publishFile(temporaryFile, getPath(file));
       return file;
     } catch (IOException | UncheckedIOException e) {
       throw DurableFiles.classifyFailure(directory, e);

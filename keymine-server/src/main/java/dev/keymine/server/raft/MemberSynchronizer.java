@@ -56,7 +56,7 @@ final class MemberSynchronizer implements Runnable {
         if (joined) {
           maintainFiles();
         } else {
-          rejoin();
+          rejoinGroup();
         }
       } catch (IOException | RuntimeException e) {
         reportFailure(KeymineException.from(e));
@@ -65,7 +65,7 @@ final class MemberSynchronizer implements Runnable {
     }
   }
 
-  private void rejoin() throws IOException {
+  private void rejoinGroup() throws IOException {
     parts.guard().updateFence();
     if (parts.guard().getPhase() == RejoinPhase.POLLING) {
       return;

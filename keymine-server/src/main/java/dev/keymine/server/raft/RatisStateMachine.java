@@ -168,7 +168,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     MD5Hash checksum = MD5FileUtil.computeMd5ForFile(temporaryFile.toFile());
     MD5FileUtil.saveMD5File(file.toFile(), checksum);
-    DurableFiles.publish(temporaryFile, file);
+    DurableFiles.publishFile(temporaryFile, file);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file, checksum), lastApplied));
     return lastApplied.getIndex();

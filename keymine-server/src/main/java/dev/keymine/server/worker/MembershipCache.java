@@ -31,7 +31,7 @@ final class MembershipCache {
     this.fetchChanges = fetchChanges;
   }
 
-  /** Returns null until the first {@link #refresh}. */
+  /** Returns null until the first {@link #refreshMembership}. */
   synchronized @Nullable MembershipVersion getVersion() {
     return version;
   }
@@ -48,7 +48,7 @@ final class MembershipCache {
       fetchLock.lock();
       try {
         if (!isAlive(workerId)) {
-          refresh();
+          refreshMembership();
         }
       } finally {
         fetchLock.unlock();
@@ -59,7 +59,7 @@ final class MembershipCache {
   }
 
   /** Fetches the latest changes. Without a leader, the cached entries stay in use. */
-  void refresh() {
+  void refreshMembership() {
     try {
       applyChanges(fetchChanges.apply(new FetchMembership(subscribe())));
     } catch (KeymineException e) {

@@ -137,7 +137,7 @@ public final class WorkerNode implements AutoCloseable {
         Thread.ofPlatform()
             .daemon()
             .name("heartbeat")
-            .uncaughtExceptionHandler((_, failure) -> lifetime.fail(failure))
+            .uncaughtExceptionHandler((_, failure) -> lifetime.reportFailure(failure))
             .start(agent::sendHeartbeats);
     lifetime.addResource(() -> {
       thread.interrupt();
@@ -167,7 +167,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private static Explanation explainItem(
       WorkerContext context, MembershipCache membership, ExplainItem request) {
-    membership.refresh();
+    membership.refreshMembership();
     JobListener listener =
         new JobListener() {
           @Override

@@ -126,7 +126,7 @@ class DriverPlannerTest {
     addRunning(createJob("j1", "dee", 10, Priority.NORMAL), 0, false, false);
     addWaiting(
         createJob("large", "ana", 10, Priority.NORMAL)
-            .requeue(JobExecution.WithdrawalCause.SHARE_EXHAUSTED, null));
+            .requeueJob(JobExecution.WithdrawalCause.SHARE_EXHAUSTED, null));
     addWaiting(createJob("small", "ben", 10, Priority.NORMAL));
     assertThat(planDrivers(1, 0).starts()).isEmpty();
     running.removeLast();
@@ -157,7 +157,7 @@ class DriverPlannerTest {
           assertThat(jobs.get(victim.jobId()).getDriverId()).as("seed=%d", seed).isEqualTo(victim);
           jobs.compute(
               victim.jobId(),
-              (_, job) -> job.requeue(JobExecution.WithdrawalCause.PREEMPTED, null));
+              (_, job) -> job.requeueJob(JobExecution.WithdrawalCause.PREEMPTED, null));
         }
         for (Command.DriverStart start : plan.starts()) {
           jobs.compute(start.queued().jobId(), (_, job) -> job.start(start.placement()));

@@ -1,9 +1,7 @@
 package dev.keymine.server.coordinator;
 
 import static dev.keymine.server.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.common.Futures;
 import dev.keymine.engine.search.JobDriver;
 import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.server.network.TransportConfig;
@@ -18,12 +16,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Coordinators and workers in this process, over loopback sockets. */

@@ -77,10 +77,9 @@ class RandomFaultTest {
       TestCluster cluster, Random random, Queue<String> acknowledgedValues) throws IOException {
     List<String> ids = new ArrayList<>(cluster.getMemberIds());
     Collections.shuffle(ids, random);
-    cluster.dropCalls(call -> call.involves(ids.getLast()));
+    cluster.dropCalls(call -> call.involvesMember(ids.getLast()));
     int expectedCount = acknowledgedValues.size() + 1 + random.nextInt(60);
-    waitUntil(
-        "writes are acknowledged", () -> acknowledgedValues.size() >= expectedCount);
+    waitUntil("writes are acknowledged", () -> acknowledgedValues.size() >= expectedCount);
     List<String> restartedIds = ids.subList(0, 1 + random.nextInt(ids.size()));
     cluster.stop(restartedIds);
     for (int i = 0; i < restartedIds.size(); i++) {

@@ -229,8 +229,8 @@ class RejoinGuardTest {
     }
     // For an empty disk the lagging member has no commit, because Ratis's own check covers the
     // rest.
-    cluster.dropCalls(
-        call -> call.involves(laggingId) && call.request() instanceof MemberMessages.RaftCall);
+    cluster.dropCalls(call ->
+        call.involvesMember(laggingId) && call.request() instanceof MemberMessages.RaftCall);
     cluster.getMemberIds().forEach(cluster::start);
     String holderId = cluster.waitForLeader(activeIds);
     cluster.submit(holderId, "x");
@@ -238,7 +238,7 @@ class RejoinGuardTest {
     String lostDiskId = activeIds.get(1 - activeIds.indexOf(holderId));
     loseDisk(cluster, lostDiskId, loss);
     cluster.dropCalls(
-        call -> call.involves(holderId) && call.request() instanceof MemberMessages.RaftCall);
+        call -> call.involvesMember(holderId) && call.request() instanceof MemberMessages.RaftCall);
     cluster.getMemberIds().forEach(cluster::start);
     return new Roles(holderId, lostDiskId, laggingId);
   }
@@ -252,8 +252,7 @@ class RejoinGuardTest {
 
   private static void assertNoLeader(TestCluster cluster, List<String> ids) {
     assertThat(
-            pollCondition(
-                () -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
+            pollCondition(() -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
         .as("one of %s is the leader", ids)
         .isFalse();
   }

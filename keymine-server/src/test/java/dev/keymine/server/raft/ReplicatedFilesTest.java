@@ -36,7 +36,7 @@ class ReplicatedFilesTest {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       String leaderId = cluster.startAll();
       String laggingId = cluster.getOtherIds(leaderId).getFirst();
-      cluster.dropCalls(call -> call.involves(laggingId));
+      cluster.dropCalls(call -> call.involvesMember(laggingId));
       FileReference file = commitFile(cluster, leaderId, CONTENT);
       FileReference emptyFile = commitFile(cluster, leaderId, new byte[0]);
       cluster
@@ -89,8 +89,7 @@ class ReplicatedFilesTest {
       cluster.start(wipedId);
       waitUntil(
           "log is copied", () -> cluster.getState(wipedId).getReferencedFiles().contains(file));
-      assertThat(
-              pollCondition(cluster.getStore(wipedId)::isJoined, Duration.ofMillis(500)))
+      assertThat(pollCondition(cluster.getStore(wipedId)::isJoined, Duration.ofMillis(500)))
           .isFalse();
       cluster.deliverAllCalls();
       cluster.waitUntilJoined(wipedId);

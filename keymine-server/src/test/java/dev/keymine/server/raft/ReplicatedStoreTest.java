@@ -76,7 +76,7 @@ class ReplicatedStoreTest {
       long oldTerm = oldLeader.awaitReadBarrier();
       waitUntil(
           "election is reported", () -> cluster.getNotifications(oldLeaderId).getLast().isLeader());
-      cluster.dropCalls(call -> call.involves(oldLeaderId));
+      cluster.dropCalls(call -> call.involvesMember(oldLeaderId));
       assertFailsWith(ErrorCode.UNAVAILABLE, oldLeader::awaitReadBarrier);
       assertFailsWith(ErrorCode.UNAVAILABLE, () -> cluster.submit(oldLeaderId, "uncommitted"));
       String newLeaderId = cluster.waitForLeader(cluster.getOtherIds(oldLeaderId));
@@ -138,7 +138,7 @@ class ReplicatedStoreTest {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       cluster.setSnapshotEntryCount(8);
       String oldLeaderId = cluster.startAll();
-      cluster.dropCalls(call -> call.involves(oldLeaderId));
+      cluster.dropCalls(call -> call.involvesMember(oldLeaderId));
       Futures.mapConcurrently(
           Collections.nCopies(60, "uncommitted"),
           60,

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.RequestRouter;
@@ -26,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +40,7 @@ final class TestCluster implements AutoCloseable {
 
   /** One request on the network. */
   record Call(String sourceId, String targetId, Request<?> request) {
-    boolean involves(String memberId) {
+    boolean involvesMember(String memberId) {
       return sourceId.equals(memberId) || targetId.equals(memberId);
     }
 
@@ -151,7 +149,7 @@ final class TestCluster implements AutoCloseable {
           @Override
           public <R> CompletableFuture<R> send(String targetId, Request<R> request) {
             return CompletableFuture.supplyAsync(
-                () -> deliver(router, id, targetId, request), Thread::startVirtualThread);
+                () -> deliverRequest(router, id, targetId, request), Thread::startVirtualThread);
           }
         };
     members.put(
@@ -229,7 +227,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   @SuppressWarnings("unchecked") // Reply mappers keep the type of a reply.
-  private <R> R deliver(
+  private <R> R deliverRequest(
       RequestRouter sourceRouter, String sourceId, String targetId, Request<R> request) {
     Call call = new Call(sourceId, targetId, request);
     Member target = members.get(targetId);

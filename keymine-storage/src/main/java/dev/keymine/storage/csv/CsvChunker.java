@@ -26,7 +26,7 @@ final class CsvChunker implements AutoCloseable {
   static final class OversizedRecordException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    KeymineException locate(Path file, long precedingLineCount) {
+    KeymineException createLocatedError(Path file, long precedingLineCount) {
       return new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "%s: line %d: a quoted field is unclosed, or the row exceeds the limit of %d MiB"

@@ -46,7 +46,8 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
           try {
             fields = scanner.readRecord();
           } catch (MalformedRecordException e) {
-            return new CsvSample(delimiter, rows, e.locate(file, chunk.data(), chunkLineIndex));
+            return new CsvSample(
+                delimiter, rows, e.createLocatedError(file, chunk.data(), chunkLineIndex));
           }
           if (!fields.isEmpty()) {
             rows.add(new Row(fields, lineIndex, afterBlankLine));
@@ -61,7 +62,7 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
       }
       return new CsvSample(delimiter, rows, null);
     } catch (OversizedRecordException e) {
-      return new CsvSample(delimiter, rows, e.locate(file, lineIndex));
+      return new CsvSample(delimiter, rows, e.createLocatedError(file, lineIndex));
     }
   }
 

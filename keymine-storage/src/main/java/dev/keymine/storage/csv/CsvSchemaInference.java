@@ -98,11 +98,11 @@ public final class CsvSchemaInference {
 
   private static CsvSample chooseDelimiter(Path file, int skipLineCount) {
     CsvSample best = CsvSample.readSample(file, CANDIDATE_DELIMITERS[0], skipLineCount);
-    int bestRating = rateSample(best);
+    int bestRating = scoreSample(best);
     CsvSample rival = null;
     for (int i = 1; i < CANDIDATE_DELIMITERS.length; i++) {
       CsvSample sample = CsvSample.readSample(file, CANDIDATE_DELIMITERS[i], skipLineCount);
-      int rating = rateSample(sample);
+      int rating = scoreSample(sample);
       if (rating > bestRating) {
         best = sample;
         bestRating = rating;
@@ -123,7 +123,7 @@ public final class CsvSchemaInference {
   }
 
   /** Rates how well a delimiter divides the records; 0 if it does not divide them. */
-  private static int rateSample(CsvSample sample) {
+  private static int scoreSample(CsvSample sample) {
     int fieldCount = sample.findUsualFieldCount();
     if (fieldCount < 2) {
       // A delimiter in the header alone still wins over none, so that the short rows are reported.

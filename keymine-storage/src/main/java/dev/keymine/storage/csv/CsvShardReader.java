@@ -61,7 +61,7 @@ public final class CsvShardReader implements ShardReader {
     } catch (RuntimeException e) {
       chunker.close();
       throw e instanceof OversizedRecordException oversized
-          ? oversized.locate(file, headerLineCount)
+          ? oversized.createLocatedError(file, headerLineCount)
           : e;
     }
   }
@@ -80,7 +80,7 @@ public final class CsvShardReader implements ShardReader {
           complete = matchHeader(scanner);
         }
       } catch (MalformedRecordException e) {
-        throw e.locate(file, chunk.data(), headerLineCount);
+        throw e.createLocatedError(file, chunk.data(), headerLineCount);
       }
       headerLineCount += CsvBytes.countLineBreaks(chunk.data(), 0, scanner.getOffset());
       if (complete) {
@@ -200,12 +200,12 @@ public final class CsvShardReader implements ShardReader {
         try {
           workspace.parser().parse(chunk, _ -> {});
         } catch (MalformedRecordException e) {
-          return e.locate(file, chunk.data(), lineCount);
+          return e.createLocatedError(file, chunk.data(), lineCount);
         }
         lineCount += CsvBytes.countLineBreaks(chunk.data(), 0, chunk.end());
       }
     } catch (OversizedRecordException e) {
-      return e.locate(file, lineCount);
+      return e.createLocatedError(file, lineCount);
     }
     return new KeymineException(ErrorCode.SHARD_UNAVAILABLE, file + " changed while it was read");
   }

@@ -16,7 +16,7 @@ final class MalformedRecordException extends RuntimeException {
   }
 
   /** Returns the error for users, given the line breaks that precede {@code data} in the file. */
-  KeymineException locate(Path file, byte[] data, long precedingLineCount) {
+  KeymineException createLocatedError(Path file, byte[] data, long precedingLineCount) {
     long lineNumber = precedingLineCount + CsvBytes.countLineBreaks(data, 0, offset) + 1;
     return InputErrors.createInvalidInput(file, "line " + lineNumber + ": " + getMessage());
   }

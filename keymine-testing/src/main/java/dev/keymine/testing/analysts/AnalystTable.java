@@ -51,7 +51,8 @@ record AnalystTable(String name, int rowCount, List<AnalystColumn> columns) {
   }
 
   private static AnalystColumn createForeignKey(Random random, int rowCount) {
-    Distribution distribution = Distribution.zipf(Math.max(2, rowCount >> random.nextInt(2, 10)));
+    Distribution distribution =
+        Distribution.createZipf(Math.max(2, rowCount >> random.nextInt(2, 10)));
     return new AnalystColumn(
         random.nextLong(),
         List.of(random.nextBoolean() ? 0 : ORDER_COLUMN),
@@ -69,28 +70,28 @@ record AnalystTable(String name, int rowCount, List<AnalystColumn> columns) {
       case 1 -> new AnalystColumn(seed, entity, null, random.nextInt(10, 200), Format.CODE);
       case 2, 3 ->
           new AnalystColumn(
-              seed, entity, Distribution.zipf(random.nextInt(5, 300)), 1, Format.NAME);
+              seed, entity, Distribution.createZipf(random.nextInt(5, 300)), 1, Format.NAME);
       case 4 ->
           new AnalystColumn(
-              seed, fact, Distribution.skewed(random.nextInt(365, 2_000)), 1, Format.DATE);
+              seed, fact, Distribution.createSkewed(random.nextInt(365, 2_000)), 1, Format.DATE);
       case 5 ->
           new AnalystColumn(
-              seed, fact, Distribution.zipf(1_000_000).withNulls(0.05), 1, Format.AMOUNT);
+              seed, fact, Distribution.createZipf(1_000_000).withNulls(0.05), 1, Format.AMOUNT);
       case 6 ->
           new AnalystColumn(
               seed,
               List.of(entity.getFirst(), foreignKeys.getFirst()),
-              Distribution.uniform(100_000),
+              Distribution.createUniform(100_000),
               1,
               Format.AMOUNT);
       case 7 ->
           new AnalystColumn(
-              seed, fact, Distribution.zipf(random.nextInt(10, 100)), 1, Format.NUMBER);
+              seed, fact, Distribution.createZipf(random.nextInt(10, 100)), 1, Format.NUMBER);
       default ->
           new AnalystColumn(
               seed,
               fact,
-              Distribution.uniform(random.nextInt(2, 7)).withValue(0, 0.8),
+              Distribution.createUniform(random.nextInt(2, 7)).withValue(0, 0.8),
               1,
               Format.CODE);
     };

@@ -25,7 +25,7 @@ record ExpectedResults(Map<String, String> digestsByTable) {
 
   /** Returns the table's name, the digest of the reference result, and its number of items. */
   static String computeLine(AnalystTable table) {
-    List<Item> items = RefiningProfiler.profile(table.computeValueNumbers());
+    List<Item> items = RefiningProfiler.profileTable(table.computeValueNumbers());
     String canonical = items.stream().map(item -> item + "\n").collect(Collectors.joining());
     return "%s %s %d"
         .formatted(

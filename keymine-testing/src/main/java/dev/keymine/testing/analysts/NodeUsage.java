@@ -20,7 +20,7 @@ record NodeUsage(
     long heapBytes, long threadCount, long socketCount, long openFileCount, long diskBytes) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
 
-  static NodeUsage measure(LocalCluster.Node node) throws IOException {
+  static NodeUsage measureUsage(LocalCluster.Node node) throws IOException {
     String pid = Objects.requireNonNull(node.pid(), node.id() + " is not running").toString();
     Process jcmd =
         new ProcessBuilder(

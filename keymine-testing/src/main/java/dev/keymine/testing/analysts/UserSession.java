@@ -100,7 +100,7 @@ record UserSession(String name, ClientConfig config) {
     }
     ByteArrayOutputStream result = new ByteArrayOutputStream();
     createClient()
-        .download(
+        .downloadResponse(
             ApiRequest.create("GET", "jobs", status.getString("id"), "result")
                 .withParameter("format", "canonical"),
             result);

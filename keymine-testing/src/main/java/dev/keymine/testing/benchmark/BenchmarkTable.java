@@ -1,6 +1,5 @@
 package dev.keymine.testing.benchmark;
 
-import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.testing.benchmark.ProfileRun.Counts;
 import dev.keymine.testing.reference.CheckItemsCommand;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /**
  * A generated table that is cached on disk, and the check of its result.

@@ -1,6 +1,5 @@
 package dev.keymine.testing.benchmark;
 
-import org.apache.commons.io.FileUtils;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.apache.commons.io.FileUtils;
 
 /**
  * Sends slices all-to-all among the nodes of one process over loopback. Each second it prints the

@@ -1,6 +1,5 @@
 package dev.keymine.testing.benchmark;
 
-import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.server.json.JsonObject;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -1,6 +1,5 @@
 package dev.keymine.testing.history;
 
-import org.apache.commons.io.FileUtils;
 import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.testing.history.check.HistoryChecker;
 import dev.keymine.testing.history.check.Promise;
@@ -19,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

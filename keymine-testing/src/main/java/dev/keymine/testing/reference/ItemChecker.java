@@ -1,6 +1,5 @@
 package dev.keymine.testing.reference;
 
-import org.apache.commons.io.FileUtils;
 import dev.keymine.common.Futures;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +91,11 @@ public final class ItemChecker {
   }
 
   private Optional<String> checkItem(Item item, List<Projection> projections) throws IOException {
-    if (!holds(item, -1, projections)) {
+    if (!holdsOnAllRows(item, -1, projections)) {
       return Optional.of(item + " does not hold");
     }
     for (int omitted = 0; omitted < item.lhs().size(); omitted++) {
-      if (holds(item, omitted, projections)) {
+      if (holdsOnAllRows(item, omitted, projections)) {
         return Optional.of(
             item + " is not minimal: it holds without column " + item.lhs().get(omitted));
       }
@@ -104,7 +104,8 @@ public final class ItemChecker {
   }
 
   /** Returns whether the item holds without its LHS column at {@code omitted}, or -1 for none. */
-  private boolean holds(Item item, int omitted, List<Projection> projections) throws IOException {
+  private boolean holdsOnAllRows(Item item, int omitted, List<Projection> projections)
+      throws IOException {
     long tableBytes = 1;
     for (Projection projection : projections) {
       tableBytes += Files.size(projection.file()) + projection.rowCount() * ENTRY_OVERHEAD_BYTES;

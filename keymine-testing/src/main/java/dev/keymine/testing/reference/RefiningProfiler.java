@@ -44,7 +44,7 @@ public final class RefiningProfiler {
   }
 
   /** Returns the items in canonical order. {@code columns[column][row]} is non-negative. */
-  public static List<Item> profile(int[][] columns) {
+  public static List<Item> profileTable(int[][] columns) {
     return new RefiningProfiler(columns).findItems();
   }
 

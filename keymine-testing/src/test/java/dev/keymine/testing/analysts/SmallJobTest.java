@@ -102,7 +102,7 @@ class SmallJobTest {
               });
       ItemCounts counts = ItemCounter.count(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
-          .isEqualTo(RefiningProfiler.profile(TABLE.computeValueNumbers()).size());
+          .isEqualTo(RefiningProfiler.profileTable(TABLE.computeValueNumbers()).size());
     }
   }
 

@@ -69,7 +69,7 @@ class ReferenceProfilerTest {
           if (!lhs.contains(rhs)
               && expected.stream()
                   .noneMatch(other -> other.rhs() == item.rhs() && lhs.containsAll(other.lhs()))
-              && holds(item, table.rows(), nullsDistinct)) {
+              && holdsOnAllRows(item, table.rows(), nullsDistinct)) {
             expected.add(item);
           }
         }
@@ -80,7 +80,7 @@ class ReferenceProfilerTest {
     }
   }
 
-  private static boolean holds(Item item, List<List<String>> rows, boolean nullsDistinct) {
+  private static boolean holdsOnAllRows(Item item, List<List<String>> rows, boolean nullsDistinct) {
     for (int i = 0; i < rows.size(); i++) {
       List<String> first = rows.get(i);
       for (List<String> second : rows.subList(0, i)) {

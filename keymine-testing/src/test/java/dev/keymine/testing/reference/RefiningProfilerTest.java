@@ -25,7 +25,7 @@ class RefiningProfilerTest {
                       .<@Nullable String>map(column -> String.valueOf(column[row]))
                       .toList())
               .toList();
-      assertThat(RefiningProfiler.profile(columns))
+      assertThat(RefiningProfiler.profileTable(columns))
           .as("seed=%d", seed)
           .isEqualTo(
               ReferenceProfiler.profile(

@@ -13,7 +13,7 @@ final class Violations {
   /** Records a violation of {@code promise} by {@code event} unless {@code condition} holds. */
   void require(boolean condition, Promise promise, Event event, String problem) {
     if (!condition) {
-      violations.add(new Violation(promise, event.describe() + ": " + problem));
+      violations.add(new Violation(promise, event.describeEvent() + ": " + problem));
     }
   }
 

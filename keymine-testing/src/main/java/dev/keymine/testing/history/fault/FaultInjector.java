@@ -71,8 +71,7 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
     holdFault("partition of a minority", laggingIds, false, COMMIT_INTERVAL);
     victim.killProcess();
     damageDisk(empty ? NodeFault.EMPTY_DISK : NodeFault.OLD_DISK, victim.getDisk(), random);
-    List<String> staleIds =
-        Stream.concat(laggingIds.stream(), Stream.of(victim.getId())).toList();
+    List<String> staleIds = Stream.concat(laggingIds.stream(), Stream.of(victim.getId())).toList();
     VirtualNetwork.DropRules electionRules = network.isolateNodes(staleIds);
     lagRules.removeRules();
     victim.startProcess();

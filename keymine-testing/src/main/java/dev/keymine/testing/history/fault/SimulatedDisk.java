@@ -1,11 +1,11 @@
 package dev.keymine.testing.history.fault;
 
-import org.apache.commons.io.FileUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
 
 /**
  * A node's state directory, with a record of what has been synced in it. {@code record_syncs.c}

@@ -74,7 +74,7 @@ public record Event(
     return state.equals(response.findString("state"));
   }
 
-  public String describe() {
+  public String describeEvent() {
     return "%s %s by %s at %s (status %d)"
         .formatted(operation, subject, actor, Instant.EPOCH.plusNanos(startMicros * 1000), status);
   }
