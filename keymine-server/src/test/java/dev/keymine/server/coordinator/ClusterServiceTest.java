@@ -381,9 +381,10 @@ class ClusterServiceTest {
       return JobDriver.runJob(context, specification, listener);
     });
     assertCompletes(submitJob(JobOptions.DEFAULT));
-    // The scan of one worker waits until its compute threads are released.
+    // The scan of one worker waits until its compute threads are released. The blockers belong to
+    // the same user, because overflow threads would serve any other.
     Compute compute =
-        driverContext.join().getCompute(new JobTag("blocker", 1, "ben", Priority.NORMAL));
+        driverContext.join().getCompute(new JobTag("blocker", 1, ANA.name(), Priority.NORMAL));
     CountDownLatch blockedThreads = new CountDownLatch(compute.getThreadCount());
     Compute.TaskGroup blockers = compute.createGroup();
     for (int i = 0; i < compute.getThreadCount(); i++) {
