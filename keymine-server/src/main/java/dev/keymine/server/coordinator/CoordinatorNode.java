@@ -78,7 +78,7 @@ public final class CoordinatorNode implements AutoCloseable {
         lifetime.addResource(
             SocketTransport.start(
                 config.transport(),
-                credentials,
+                credentials.toCoordinator(),
                 router,
                 nodeId -> resolveAddress(config, state, nodeId))));
     return new ReplicatedClusterService(config, adminToken, state, store, leaderLoop);

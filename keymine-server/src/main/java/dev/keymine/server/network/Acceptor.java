@@ -8,7 +8,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Accepts connections on an event loop, and authenticates each on a virtual thread. */
 final class Acceptor implements EventLoop.Handler {
@@ -17,7 +17,7 @@ final class Acceptor implements EventLoop.Handler {
 
   private final ServerSocketChannel listener;
   private final Handshake handshake;
-  private final Supplier<ServerConnection> connectionFactory;
+  private final Function<Handshake.Peer, ServerConnection> connectionFactory;
   private final AtomicInteger handshakeCount = new AtomicInteger();
   private final AtomicBoolean mayLogRefusal = new AtomicBoolean(true);
   private final SelectionKey key;
@@ -26,7 +26,7 @@ final class Acceptor implements EventLoop.Handler {
       EventLoop loop,
       ServerSocketChannel listener,
       Handshake handshake,
-      Supplier<ServerConnection> connectionFactory)
+      Function<Handshake.Peer, ServerConnection> connectionFactory)
       throws IOException {
     this.listener = listener;
     this.handshake = handshake;
@@ -78,8 +78,8 @@ final class Acceptor implements EventLoop.Handler {
 
   private void finishHandshake(SocketChannel channel, byte[] greeting) {
     try {
-      TlsSession session = handshake.acceptChannel(channel, greeting);
-      connectionFactory.get().attachChannel(channel, session);
+      Handshake.Peer peer = handshake.acceptChannel(channel, greeting);
+      connectionFactory.apply(peer).attachChannel(channel, peer.session());
     } catch (IOException | RuntimeException | Error e) {
       if (!(e instanceof EOFException) && mayLogRefusal.getAndSet(false)) {
         TransportLog.logWarning("Refused " + channel.socket().getRemoteSocketAddress() + ": " + e);

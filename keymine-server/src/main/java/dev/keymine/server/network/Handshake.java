@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The server sends a greeting: a magic number, the wire version and a nonce.
  *   <li>The client sends a nonce, the node id that it expects, whether TLS follows, and an HMAC of
- *       all this and the greeting.
+ *       all this and the greeting. A coordinator adds a second HMAC under the coordinators' key,
+ *       and a worker zeros.
  *   <li>The server sends its verdict and an HMAC of the whole exchange.
  *   <li>Off loopback, a mutual TLS handshake follows. It is bound to the server's HMAC, so that a
  *       relay cannot pass the session on to another node of the cluster.
@@ -51,6 +53,9 @@ final class Handshake {
   private final TransportConfig config;
   private final NodeCredentials credentials;
   private final int timeoutMillis;
+
+  /** An authenticated client. {@code session} is null without TLS. */
+  record Peer(@Nullable TlsSession session, boolean isCoordinator) {}
 
   Handshake(TransportConfig config, NodeCredentials credentials) {
     this.config = config;
@@ -83,9 +88,16 @@ final class Handshake {
     boolean usesTls = requiresTls(socket);
     byte[] hello = encodeHello(createNonce(), nodeId, usesTls);
     byte[] proof = credentials.computeMac(CLIENT_LABEL, greeting, hello);
+    byte[] roleProof =
+        Objects.requireNonNullElse(credentials.computeCoordinatorMac(proof), new byte[MAC_BYTES]);
     socket
         .getOutputStream()
-        .write(ByteBuffer.allocate(hello.length + MAC_BYTES).put(hello).put(proof).array());
+        .write(
+            ByteBuffer.allocate(hello.length + 2 * MAC_BYTES)
+                .put(hello)
+                .put(proof)
+                .put(roleProof)
+                .array());
 
     int verdict = input.readUnsignedByte();
     byte[] serverProof = readBytes(input, MAC_BYTES);
@@ -103,7 +115,7 @@ final class Handshake {
   }
 
   /** Authenticates a client that has been sent {@code greeting}. */
-  @Nullable TlsSession acceptChannel(SocketChannel channel, byte[] greeting) throws IOException {
+  Peer acceptChannel(SocketChannel channel, byte[] greeting) throws IOException {
     Socket socket = channel.socket();
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(SILENCE_TIMEOUTS_AFTER_GREETING * timeoutMillis);
@@ -112,6 +124,7 @@ final class Handshake {
     String expectedNodeId = input.readUTF();
     boolean usesTls = input.readBoolean();
     byte[] proof = readBytes(input, MAC_BYTES);
+    byte[] roleProof = readBytes(input, MAC_BYTES);
 
     byte[] hello = encodeHello(nonce, expectedNodeId, usesTls);
     if (!MessageDigest.isEqual(proof, credentials.computeMac(CLIENT_LABEL, greeting, hello))) {
@@ -129,7 +142,9 @@ final class Handshake {
     if (verdict != ACCEPTED) {
       throw new ProtocolException("The client expects node " + expectedNodeId + ", TLS=" + usesTls);
     }
-    return usesTls ? startTls(socket, input, false, serverProof) : null;
+    return new Peer(
+        usesTls ? startTls(socket, input, false, serverProof) : null,
+        MessageDigest.isEqual(roleProof, credentials.computeCoordinatorMac(proof)));
   }
 
   private boolean requiresTls(Socket socket) {

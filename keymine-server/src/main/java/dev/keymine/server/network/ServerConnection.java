@@ -6,10 +6,12 @@ import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.server.network.codec.EncodedMessage;
 import dev.keymine.server.network.codec.RequestCodec;
+import dev.keymine.server.security.CoordinatorOnly;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The end of a connection that runs handlers. It answers any received byte within two ticks, so a
@@ -18,13 +20,17 @@ import java.util.Map;
 final class ServerConnection extends Connection {
   private final TransportConfig config;
   private final RequestRouter router;
+  private final boolean peerIsCoordinator;
   private final Map<Long, Thread> handlerThreads = new HashMap<>();
+  private final AtomicBoolean refusalLogged = new AtomicBoolean();
   private long silentTicks;
 
-  ServerConnection(EventLoop loop, TransportConfig config, RequestRouter router) {
+  ServerConnection(
+      EventLoop loop, TransportConfig config, RequestRouter router, boolean peerIsCoordinator) {
     super(loop);
     this.config = config;
     this.router = router;
+    this.peerIsCoordinator = peerIsCoordinator;
   }
 
   @Override
@@ -73,6 +79,9 @@ final class ServerConnection extends Connection {
     try {
       Request<?> request =
           RequestCodec.decodeRequest(message.getMessage(), router.getRequestTypes());
+      if (request instanceof CoordinatorOnly && !peerIsCoordinator) {
+        throw refuseRequest(request);
+      }
       return RequestCodec.forType(request.getClass()).encodeReply(router.handle(request));
     } catch (RuntimeException | Error e) {
       KeymineException failure = KeymineException.from(e);
@@ -81,6 +90,19 @@ final class ServerConnection extends Connection {
       }
       return RequestCodec.encodeFailure(failure);
     }
+  }
+
+  /**
+   * Logs the first refusal, since Raft retries silently and the cluster would just lack a leader.
+   */
+  private KeymineException refuseRequest(Request<?> request) {
+    String message =
+        "Node %s accepts %s only from a coordinator with the same admin.token"
+            .formatted(config.nodeId(), request.getClass().getSimpleName());
+    if (!refusalLogged.getAndSet(true)) {
+      TransportLog.logWarning(message);
+    }
+    return new KeymineException(ErrorCode.PERMISSION_DENIED, message);
   }
 
   /** Interrupting a thread that is in a file channel waits for its I/O, which the loop must not. */

@@ -113,11 +113,12 @@ public final class SocketTransport implements Transport, AutoCloseable {
             acceptLoop,
             listener,
             handshake,
-            () ->
+            peer ->
                 new ServerConnection(
                     loops.get(Math.floorMod(acceptedCount.getAndIncrement(), loopCount)),
                     config,
-                    router));
+                    router,
+                    peer.isCoordinator()));
     acceptLoop.submitTask(() -> {
       acceptLoop.addHandler(acceptor);
       acceptor.handleTick();

@@ -3,6 +3,7 @@ package dev.keymine.server.raft;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.ByteSlice;
 import dev.keymine.engine.transport.Request;
+import dev.keymine.server.security.CoordinatorOnly;
 import java.util.List;
 
 /** The requests that members send to each other. */
@@ -32,7 +33,7 @@ public final class MemberMessages {
 
   /** Announces {@code sender}, and asks for the receiver's status. */
   public record GetStatus(Incarnation sender, IncarnationCursor cursor)
-      implements Request<MemberStatus> {}
+      implements Request<MemberStatus>, CoordinatorOnly {}
 
   /**
    * The Raft state of a member.
@@ -55,7 +56,7 @@ public final class MemberMessages {
 
   /** Carries a serialized Ratis request. */
   public record RaftCall(RaftMethod method, byte[] payload, IncarnationCursor cursor)
-      implements Request<RaftReply> {}
+      implements Request<RaftReply>, CoordinatorOnly {}
 
   /** Carries a serialized Ratis reply. */
   public record RaftReply(byte[] payload, IncarnationUpdate update) {}
@@ -63,16 +64,18 @@ public final class MemberMessages {
   /**
    * Asks the receiver to copy {@code file} from {@code sourceId}, and to reply once it is durable.
    */
-  public record CopyFile(FileReference file, String sourceId) implements Request<Acknowledgement> {}
+  public record CopyFile(FileReference file, String sourceId)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
 
   /** Reads the chunk of {@code file} that starts at byte {@code offset}. */
-  public record ReadFileChunk(FileReference file, long offset) implements Request<FileChunk> {}
+  public record ReadFileChunk(FileReference file, long offset)
+      implements Request<FileChunk>, CoordinatorOnly {}
 
   /** A range of a file. */
   public record FileChunk(ByteSlice content) {}
 
   /** Asks the leader which files are referenced or about to be referenced. */
-  public record GetLiveFiles() implements Request<LiveFiles> {}
+  public record GetLiveFiles() implements Request<LiveFiles>, CoordinatorOnly {}
 
   /** The live files and the leader's commit index, both read after the request was sent. */
   public record LiveFiles(List<FileReference> files, long commitIndex) {}

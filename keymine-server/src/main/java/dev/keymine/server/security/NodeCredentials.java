@@ -3,6 +3,7 @@ package dev.keymine.server.security;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -27,12 +28,14 @@ public final class NodeCredentials {
 
   private final Path directory;
   private final SecretKeySpec macKey;
+  private final @Nullable SecretKeySpec coordinatorKey;
 
   // Guarded by this.
   private @Nullable SSLContext sslContext;
 
-  private NodeCredentials(Path directory) {
+  private NodeCredentials(Path directory, @Nullable SecretKeySpec coordinatorKey) {
     this.directory = directory;
+    this.coordinatorKey = coordinatorKey;
     byte[] nodeKey = CredentialFiles.readPem(directory.resolve(CredentialFiles.NODE_KEY));
     if (nodeKey.length < 32) {
       throw new KeymineException(
@@ -44,7 +47,14 @@ public final class NodeCredentials {
 
   /** Loads a directory that {@link CredentialsGenerator} wrote. */
   public static NodeCredentials load(Path directory) {
-    return new NodeCredentials(directory);
+    return new NodeCredentials(directory, null);
+  }
+
+  /** Returns credentials that also prove the coordinator role, with the admin token as the key. */
+  public NodeCredentials toCoordinator() {
+    return new NodeCredentials(
+        directory,
+        new SecretKeySpec(readAdminToken().getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
   }
 
   /** Returns a key manager that presents the node certificate, as server and as client. */
@@ -113,9 +123,18 @@ public final class NodeCredentials {
 
   /** Returns the HMAC of the concatenated {@code parts}, which only this cluster can compute. */
   public byte[] computeMac(byte[]... parts) {
+    return computeMacWithKey(macKey, parts);
+  }
+
+  /** Returns an HMAC that only coordinators can compute, or null without {@link #toCoordinator}. */
+  public byte @Nullable [] computeCoordinatorMac(byte[]... parts) {
+    return coordinatorKey == null ? null : computeMacWithKey(coordinatorKey, parts);
+  }
+
+  private static byte[] computeMacWithKey(SecretKeySpec key, byte[]... parts) {
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(macKey);
+      mac.init(key);
       for (byte[] part : parts) {
         mac.update(part);
       }

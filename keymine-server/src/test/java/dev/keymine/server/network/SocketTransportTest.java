@@ -14,6 +14,7 @@ import dev.keymine.engine.transport.ByteSlice;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.server.network.codec.RequestCodec;
+import dev.keymine.server.security.CoordinatorOnly;
 import dev.keymine.server.security.CredentialsGenerator;
 import dev.keymine.server.security.NodeCredentials;
 import java.io.DataInputStream;
@@ -73,6 +74,8 @@ final class SocketTransportTest {
   record Greet(String name) implements Request<String> {}
 
   record Spin() implements Request<Acknowledgement> {}
+
+  record Vote() implements Request<Acknowledgement>, CoordinatorOnly {}
 
   record Unregistered() implements Request<Acknowledgement> {}
 
@@ -371,6 +374,19 @@ final class SocketTransportTest {
       session.runHandshake(new DataInputStream(socket.getInputStream()), socket.getOutputStream());
       return session;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsCoordinatorOnlyRequestsFromCoordinatorsAlone(boolean tls) {
+    router.register(Vote.class, _ -> Acknowledgement.INSTANCE);
+    startNode("server", credentials.toCoordinator(), tls);
+    SocketTransport coordinator = startNode("coordinator", credentials.toCoordinator(), tls);
+    SocketTransport worker = startNode("worker", credentials, tls);
+
+    assertThat(coordinator.call("server", new Vote())).isEqualTo(Acknowledgement.INSTANCE);
+    assertThat(worker.call("server", new Greet("a"))).isEqualTo("a1");
+    assertFailure(worker.send("server", new Vote()), ErrorCode.PERMISSION_DENIED, "admin.token");
   }
 
   private SocketTransport startNode(String nodeId) {
