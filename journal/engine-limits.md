@@ -67,9 +67,15 @@ profiled exactly in 159 s.
 | One shard of `planted-2m`, `--timeout 30s` | 1 GiB | `timeout` after 33 s with levels 0-3; on an overloaded machine, 36 s and levels 0-2 |
 | The same without a timeout | 1 GiB | Stopped by hand after 20 minutes. It had fallen back to single levels and reached level 3, with at most 407 MB live |
 | `uniprot-223` without a timeout | 1 GiB | Stopped by hand after 20 minutes at pivot 102 of 190, with at most 238 MB live |
+| The same | 96 MiB | `result_too_large` after 268 s with levels 0-3 |
+| One shard of `planted-2m` without a timeout, 18 threads | 128 MiB | `OutOfMemoryError` after 184 s, at pivot 25 of 58 |
 | 100 random rows of 60 columns | 256 MiB | `result_too_large` after 206 s with levels 0-5 |
 | The same on 2 workers | 128 MiB each | `result_too_large` after 60 s with levels 0-5 |
 | 60 random rows of 150 columns | 256 MiB | `result_too_large` after 189 s with levels 0-4 |
 
 Without a timeout only memory ends a search, and filling it can take hours. `uniprot-223` has 1,000 rows
 in a few large groups, whose pairs one thread checks against the trie of candidates.
+
+The `OutOfMemoryError` is open. The likely cause is that validation copies large groups, on every thread
+and at every depth of the trie, without a reservation. That run exited at the error by its JVM option, so
+it does not show whether the retry with a smaller wave would have recovered.
