@@ -58,7 +58,7 @@ it takes many waves: the last run spent 94 of its 105 s sending 325 later waves.
 partitioned records once would remove that, at the price of disk writes in every large shuffle.
 
 One gzip shard of 4,300,000,001 rows and two columns, whose last row alone breaks both dependencies, was
-profiled exactly in 159 s.
+profiled exactly in 159 s, and `explain` named that row, number 4,300,000,001, as its witness.
 
 ## Searches that cannot finish
 
