@@ -60,10 +60,9 @@ public final class HistoryChecker {
           event,
           "a crash or a hang");
       if (!isDocumentedStatus(event)) {
-        boolean lost = "state_lost".equals(event.response().getObject("error").findString("code"));
         violations.require(
             false,
-            lost ? Promise.DURABLE : Promise.DOCUMENTED_ERRORS,
+            event.showsLostResult() ? Promise.DURABLE : Promise.DOCUMENTED_ERRORS,
             event,
             event.response().format());
       }

@@ -54,7 +54,13 @@ public record Event(
 
   /** Returns whether the request may take effect at any later time, or never. */
   public boolean isIndeterminate() {
-    return status == NO_RESPONSE || status == UNAVAILABLE;
+    return status == NO_RESPONSE || (status == UNAVAILABLE && !showsLostResult());
+  }
+
+  /** Returns whether the service said that no coordinator has the result, which is also a 503. */
+  public boolean showsLostResult() {
+    return operation == Operation.GET_RESULT
+        && "state_lost".equals(response.getObject("error").findString("code"));
   }
 
   public boolean isRetryable() {

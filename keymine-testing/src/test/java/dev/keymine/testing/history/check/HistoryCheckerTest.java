@@ -80,6 +80,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void findsALostResult() {
+    addRequest(
+        Operation.GET_RESULT,
+        Event.UNAVAILABLE,
+        new JsonObject().set("error", new JsonObject().set("code", "state_lost")));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
   void acceptsALateEffectOfAnUnansweredDelete() {
     addRequest(Operation.DELETE_JOB, Event.NO_RESPONSE, EMPTY);
     addRequest(Operation.GET_JOB, Event.OK, createStatus("complete"));
