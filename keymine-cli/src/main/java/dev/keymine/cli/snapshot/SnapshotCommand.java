@@ -124,7 +124,7 @@ public final class SnapshotCommand {
       } else {
         getEnvironment()
             .printMessage(
-                "Created snapshot %s: %s rows, %s columns, %s shards"
+                "Created snapshot %s (rows: %s, columns: %s, shards: %s)"
                     .formatted(
                         name,
                         TextTable.formatCount(snapshot.getLong("row_count")),
