@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,6 +65,11 @@ public final class Main {
 
   /** Runs one command line and returns its exit status. */
   public static int execute(ProcessEnvironment environment, String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      return execute(
+          environment,
+          Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     CommandLine commandLine = new CommandLine(new Main(environment));
     Map<String, Supplier<Object>> subcommands = listSubcommands();
     // Picocli inspects each registered command by reflection, so only the named one is registered.

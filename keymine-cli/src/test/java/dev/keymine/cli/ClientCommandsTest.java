@@ -101,6 +101,10 @@ class ClientCommandsTest {
                 .assertSuccess())
         .contains("Does not hold", "only to the snapshot's owner")
         .doesNotContain("Oslo", "Bergen");
+    assertThat(
+            run("explain", "--snapshot", "after", "--duplicates", "--config", config)
+                .assertSuccess())
+        .startsWith("Holds on all");
     run("user", "list", "--config", config).assertFailure(1, "admin");
     run("user", "revoke", "ana").assertSuccess();
     run("job", "submit", "before", "--config", config).assertFailure(1, "revoked");

@@ -162,6 +162,22 @@ class LocalCommandsTest {
   }
 
   @Test
+  void findsDuplicateRows() throws IOException {
+    Path file = Files.writeString(directory.resolve("repeated.csv"), "a,b\n1,2\n1,3\n1,2\n");
+    assertThat(run("profile", file).assertSuccess()).contains("explain --duplicates");
+    assertThat(run("explain", file, "--duplicates").assertSuccess())
+        .contains("Does not hold: key (a, b)", "Rows to remove: 1 of 3", "row 1 of", "row 3 of");
+    run("explain", file).assertFailure(2, "--lhs");
+    run("explain", file, "--duplicates", "--rhs", "b").assertFailure(2, "--duplicates");
+  }
+
+  @Test
+  void acceptsHelpAsACommand() {
+    assertThat(run("help", "job", "submit").assertSuccess())
+        .isEqualTo(run("job", "submit", "--help").assertSuccess());
+  }
+
+  @Test
   void showsAnExampleInTheHelpOfEveryCommand() {
     Main.listSubcommands()
         .forEach((name, factory) -> assertExamples(List.of(name), new CommandLine(factory.get())));

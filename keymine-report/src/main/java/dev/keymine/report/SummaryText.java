@@ -60,6 +60,8 @@ final class SummaryText {
   private void appendKeys() {
     if (summary.keys().isEmpty()) {
       text.append('\n').append(Phrases.describeMissingKey(summary.complete())).append('\n');
+      text.append(
+          summary.complete() ? "To see two equal rows: keymine explain --duplicates\n" : "");
       return;
     }
     text.append("\nKeys (")

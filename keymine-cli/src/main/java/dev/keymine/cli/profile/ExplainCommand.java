@@ -2,8 +2,10 @@ package dev.keymine.cli.profile;
 
 import dev.keymine.cli.BaseCommand;
 import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ApiClient;
 import dev.keymine.cli.client.ApiRequest;
 import dev.keymine.cli.client.ClientOptions;
+import dev.keymine.cli.client.RemoteSnapshots;
 import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.OptionChecks;
@@ -29,7 +31,10 @@ import picocli.CommandLine.Parameters;
       "The exit status is 0 whether or not it holds, unless --check is given."
     },
     sortOptions = false,
-    customSynopsis = "keymine explain (PATH... | --snapshot NAME) --lhs A,B [--rhs C] [OPTIONS]",
+    customSynopsis = {
+      "keymine explain (PATH... | --snapshot NAME) --lhs A,B [--rhs C] [OPTIONS]",
+      "   or: keymine explain (PATH... | --snapshot NAME) --duplicates [OPTIONS]"
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  keymine explain shipments.csv --lhs order_id,line_number",
@@ -44,7 +49,6 @@ public final class ExplainCommand extends BaseCommand {
 
   @Option(
       names = "--lhs",
-      required = true,
       paramLabel = "A,B",
       description =
           "The key, or the left-hand side ('' for a constant column). Quote a name with a comma as in CSV: '\"a,b\",c'.")
@@ -55,6 +59,9 @@ public final class ExplainCommand extends BaseCommand {
       paramLabel = "C",
       description = "The determined column. Omit it to check a key.")
   private @Nullable String rhs;
+
+  @Option(names = "--duplicates", description = "Check all columns as the key, to find equal rows.")
+  private boolean duplicates;
 
   @Option(
       names = "--nulls",
@@ -71,36 +78,53 @@ public final class ExplainCommand extends BaseCommand {
   @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
+  private record CheckedItem(List<String> lhs, JsonObject explanation) {}
+
   @Override
   public Integer call() throws IOException {
     OptionChecks.require(
         patterns.isEmpty() != (snapshotName == null), "Give either PATH... or --snapshot NAME");
+    OptionChecks.require(
+        duplicates ? lhsLists.isEmpty() && rhs == null : !lhsLists.isEmpty(),
+        "Give either --lhs A,B [--rhs C] or --duplicates");
     List<String> lhs = ColumnLists.parseLists(lhsLists);
-    JsonObject explanation;
+    CheckedItem item;
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
-      explanation =
+      item =
           snapshotName == null ? explainFiles(lhs, reporter) : explainSnapshot(snapshotName, lhs);
     }
+    JsonObject explanation = item.explanation();
     getEnvironment()
-        .printLine(json ? explanation.format() : ExplanationText.format(explanation, lhs, rhs));
+        .printLine(
+            json ? explanation.format() : ExplanationText.format(explanation, item.lhs(), rhs));
     return check && !explanation.getBoolean("holds") ? ExitStatus.DIFFERENT : ExitStatus.SUCCESS;
   }
 
-  private JsonObject explainFiles(List<String> lhs, JobReporter reporter) throws IOException {
+  private CheckedItem explainFiles(List<String> givenLhs, JobReporter reporter) throws IOException {
     InputFiles.checkNoStreams(patterns);
     try (LocalTable table = LocalTable.open(patterns, inputOptions, reporter)) {
-      return ExplanationJson.encodeExplanation(
-          table.explain(lhs, rhs, nulls == NullSemantics.DISTINCT));
+      List<String> lhs = duplicates ? table.getColumnNames() : givenLhs;
+      return new CheckedItem(
+          lhs,
+          ExplanationJson.encodeExplanation(
+              table.explain(lhs, rhs, nulls == NullSemantics.DISTINCT)));
     }
   }
 
-  private JsonObject explainSnapshot(String name, List<String> lhs) throws IOException {
+  private CheckedItem explainSnapshot(String name, List<String> givenLhs) throws IOException {
     OptionChecks.require(
         inputOptions.toInputOptions().equals(InputOptions.DEFAULT),
         "Input options apply to PATH; a snapshot has recorded its own");
+    ApiClient client = clientOptions.createClient(getEnvironment());
+    List<String> lhs =
+        duplicates
+            ? new RemoteSnapshots(client)
+                .getSnapshot(name).getObjects("columns").stream()
+                    .map(column -> column.getString("name"))
+                    .toList()
+            : givenLhs;
     JsonObject body = new JsonObject().set("lhs", lhs).set("rhs", rhs).set("nulls", nulls);
-    return clientOptions
-        .createClient(getEnvironment())
-        .send(ApiRequest.create("POST", "snapshots", name, "explain").withBody(body));
+    return new CheckedItem(
+        lhs, client.send(ApiRequest.create("POST", "snapshots", name, "explain").withBody(body)));
   }
 }

@@ -12,6 +12,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.storage.CsvDialect;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.TableColumn;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -84,6 +85,10 @@ final class LocalTable implements AutoCloseable {
         Thread.interrupted();
       }
     }
+  }
+
+  List<String> getColumnNames() {
+    return snapshot.schema().columns().stream().map(TableColumn::name).toList();
   }
 
   Explanation explain(List<String> lhs, @Nullable String rhs, boolean nullsDistinct) {
