@@ -33,16 +33,31 @@ final class Scheduler {
    */
   private static final long RELOCATION_MILLIS = 15_000;
 
-  /** A held job that yielded its slot is not restarted sooner, or held jobs would evict in turn. */
+  /**
+   * A held job that yielded its slot is not restarted sooner, unless the workers change, or held
+   * jobs would evict in turn.
+   */
   private static final long HELD_RETRY_MILLIS = 10_000;
+
+  /** A held driver keeps its slot this long, so that a worker's restart preempts nothing. */
+  private static final long HOLD_GRACE_MILLIS = 5_000;
 
   private static final System.Logger LOGGER = System.getLogger(Scheduler.class.getName());
 
   /** The jobs that have no driver: their position from 1, or the shards that they wait for. */
   record QueueStatus(Map<String, Integer> positions, Map<String, List<String>> unreachableShards) {}
 
-  /** A driver's report that it cannot reach shards. */
-  private record Hold(DriverId driver, String workerId, List<String> shardIds, long sinceMillis) {}
+  /**
+   * A driver's report that it cannot reach shards.
+   *
+   * @param sinceMillis since when the leader reaches those shards, but the driver does not
+   */
+  private record Hold(
+      DriverId driver,
+      String workerId,
+      List<String> shardIds,
+      long firstMillis,
+      long sinceMillis) {}
 
   private record Availability(List<String> unreachableShards, Set<String> shardWorkerIds) {}
 
@@ -82,6 +97,10 @@ final class Scheduler {
     holds.keySet().retainAll(activeIds);
     retryTimesMillis.values().removeIf(timeMillis -> timeMillis <= nowMillis);
     MembershipVersion membershipVersion = directory.getVersion();
+    if (!membershipVersion.equals(availabilityVersion)) {
+      // The worker that a held job waits for may have returned.
+      retryTimesMillis.clear();
+    }
     if (!membershipVersion.equals(availabilityVersion) || active.version() != stateVersion) {
       availabilityBySnapshotId.clear();
       availabilityVersion = membershipVersion;
@@ -103,7 +122,7 @@ final class Scheduler {
         } else if (remainingMillis < -TIMEOUT_GRACE_MILLIS) {
           expireJob.accept(job, hold == null ? List.of() : hold.shardIds());
         } else {
-          running.add(new RunningJob(job, hold != null));
+          running.add(new RunningJob(job, hold != null && isLasting(hold, job, nowMillis)));
         }
         continue;
       }
@@ -186,10 +205,20 @@ final class Scheduler {
             job.getDriverId(),
             job.getPlacement().workerId(),
             progress.unreachableShards(),
+            previous != null && continues ? previous.firstMillis() : nowMillis,
             // Only the time for which the leader reaches the shards counts towards a relocation.
             previous != null && continues && !getAvailability(job).shardWorkerIds().isEmpty()
                 ? previous.sinceMillis()
                 : nowMillis));
+  }
+
+  /**
+   * Returns false just after the shards have left or returned, when the driver is about to resume.
+   */
+  private boolean isLasting(Hold hold, JobRecord job, long nowMillis) {
+    boolean leaderReachesShards = !getAvailability(job).shardWorkerIds().isEmpty();
+    return nowMillis - (leaderReachesShards ? hold.sinceMillis() : hold.firstMillis())
+        >= HOLD_GRACE_MILLIS;
   }
 
   /** Returns why the driver of {@code job} must be replaced, or null if it may go on. */

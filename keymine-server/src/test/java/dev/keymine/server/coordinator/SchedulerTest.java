@@ -64,10 +64,7 @@ class SchedulerTest {
   void movesAHeldDriverWhoseShardsTheLeaderReaches() {
     DriverId first = startJob(0);
     assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-0");
-    JobProgress held =
-        new JobProgress(
-            "encode", List.of("s0"), 0, 0, -1, 0, 0, -1, JobViews.createEmptyStatistics(5));
-    sendHeartbeat(0, List.of(new Heartbeat.Driver(first, held)));
+    reportHold(first);
 
     scheduler.runRound(1_000);
     scheduler.runRound(15_999);
@@ -95,6 +92,35 @@ class SchedulerTest {
                     Fixtures.createWorker(0), false, null, 0, List.of(), List.of(JOB_ID))))
         .returns(List.of(), Heartbeat.Reply::assignments)
         .returns(List.of(JOB_ID), Heartbeat.Reply::finishedJobIds);
+  }
+
+  @Test
+  void aBrieflyHeldDriverKeepsItsSlotAndAPreemptedOneResumesWhenTheWorkersChange() {
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
+    DriverId first = startJob(0);
+    for (int i = 0; i < DriverPlanner.SLOTS_PER_HOST; i++) {
+      log.submitCommand(
+          new Command.SubmitJob(
+              JobSubmission.create(
+                  "other-" + i, "user-" + i, null, SNAPSHOT, JobOptions.DEFAULT, 0)));
+    }
+    reportHold(first);
+    scheduler.runRound(1_000);
+    scheduler.runRound(5_999);
+    assertThat(getJob().getDriverId()).isEqualTo(first);
+    scheduler.runRound(6_000);
+    assertThat(getJob().state()).isEqualTo(JobState.QUEUED);
+
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", false));
+    scheduler.runRound(6_001);
+    assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+  }
+
+  private void reportHold(DriverId driver) {
+    JobProgress held =
+        new JobProgress(
+            "encode", List.of("s0"), 0, 0, -1, 0, 0, -1, JobViews.createEmptyStatistics(5));
+    sendHeartbeat(0, List.of(new Heartbeat.Driver(driver, held)));
   }
 
   /** Submits the job and starts its driver, both at time 0. */
