@@ -70,6 +70,9 @@ final class ClusterSession {
   private boolean stale = true;
   private boolean holding = true;
 
+  /** Whether the job is held for an absent worker, and not for a changed file. */
+  private boolean heldForWorkers;
+
   ClusterSession(
       WorkerContext context,
       JobTag tag,
@@ -110,6 +113,7 @@ final class ClusterSession {
           throw new KeymineException(
               ErrorCode.SHARD_UNAVAILABLE, "No reachable copy of shards " + e.getShardIds(), e);
         }
+        heldForWorkers = !coversAllShards(workers) || !coversAllShards(listReachableWorkers());
         meter.setUnreachableShards(e.getShardIds());
       } catch (KeymineException e) {
         waitingForWorkers =
@@ -308,8 +312,22 @@ final class ClusterSession {
     return reachable;
   }
 
+  private boolean coversAllShards(List<WorkerCapacity> candidates) {
+    Set<String> workerIds = new HashSet<>();
+    candidates.forEach(worker -> workerIds.add(worker.workerId()));
+    return snapshot.shards().stream()
+        .allMatch(shard ->
+            shard.locations().stream()
+                .anyMatch(location -> workerIds.contains(location.workerId())));
+  }
+
   private void refresh() {
     workers = listReachableWorkers();
+    // Encoding again can take minutes, and the leader would replace a driver that stays held.
+    if (heldForWorkers && coversAllShards(workers)) {
+      heldForWorkers = false;
+      meter.setUnreachableShards(List.of());
+    }
     Encoding previous = encoding;
     Encoding current = EncodingDriver.ensureEncoded(transport, tag, snapshot, workers);
     Map<String, IntStream.Builder> builders = new TreeMap<>();

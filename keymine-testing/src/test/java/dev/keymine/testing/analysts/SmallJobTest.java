@@ -40,6 +40,11 @@ class SmallJobTest {
 
   private final Set<String> reducerIds = ConcurrentHashMap.newKeySet();
   private final Set<String> ownerIds = ConcurrentHashMap.newKeySet();
+  private final Set<Boolean> heldDuringEncoding = ConcurrentHashMap.newKeySet();
+  private volatile boolean held;
+
+  /** A worker that is not live until the job is held. */
+  private volatile String absentId = "";
 
   @Test
   void usesAtMostEightReducersAndEightDictionaryOwnersOfThirtyTwoWorkers() {
@@ -53,6 +58,13 @@ class SmallJobTest {
     runJob(3, "worker-1");
     assertThat(reducerIds).containsExactlyInAnyOrder("worker-0", "worker-2");
     assertThat(ownerIds).containsExactlyInAnyOrder("worker-0", "worker-2");
+  }
+
+  @Test
+  void aHoldEndsWhenTheWorkerReturnsAndNotOnlyAfterTheEncoding() {
+    absentId = "worker-1";
+    runJob(3, "");
+    assertThat(heldDuringEncoding).containsExactly(false);
   }
 
   private void runJob(int workerCount, String drainingId) {
@@ -94,11 +106,18 @@ class SmallJobTest {
               new JobListener() {
                 @Override
                 public List<WorkerCapacity> listLiveWorkers() {
-                  return workers;
+                  return workers.stream()
+                      .filter(worker -> !worker.workerId().equals(absentId))
+                      .toList();
                 }
 
                 @Override
-                public void reportProgress(JobProgress progress) {}
+                public void reportProgress(JobProgress progress) {
+                  held = !progress.unreachableShards().isEmpty();
+                  if (held) {
+                    absentId = "";
+                  }
+                }
               });
       ItemCounts counts = ItemCounter.count(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
@@ -115,6 +134,7 @@ class SmallJobTest {
         } else if (request instanceof EncodingProtocol.AddValues
             || request instanceof EncodingProtocol.AddTemplates) {
           ownerIds.add(nodeId);
+          heldDuringEncoding.add(held);
         }
         return network.send(nodeId, request);
       }
