@@ -13,9 +13,13 @@ import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOptions.Priority;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.engine.search.JobDriver;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.worker.FinishJob;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
@@ -354,7 +358,9 @@ class ClusterServiceTest {
             SearchConfig.DEFAULT.validation(),
             Duration.ZERO);
     cluster.setRunner((context, specification, listener) -> {
-      JobOutcome outcome = JobDriver.runJob(context, specification, listener, checkpointEveryPivot);
+      JobOutcome outcome =
+          JobDriver.runJob(
+              orderFinishAfterSave(context), specification, listener, checkpointEveryPivot);
       startedDrivers.add(specification.tag());
       if (specification.tag().epoch() == 1) {
         Futures.await(driversReleased.copy());
@@ -435,6 +441,32 @@ class ClusterServiceTest {
         shardCount,
         SnapshotDefinition.EqualFiles.REFUSE,
         InputOptions.DEFAULT);
+  }
+
+  /** Both requests are asynchronous, and a worker refuses a checkpoint after the job's finish. */
+  private static WorkerContext orderFinishAfterSave(WorkerContext context) {
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    Transport ordered =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            if (request instanceof FinishJob finish && finish.tag().epoch() == 1) {
+              saved.join();
+            }
+            CompletableFuture<R> reply = context.transport().send(nodeId, request);
+            if (request instanceof Checkpoint.Save) {
+              var _ = reply.thenRun(() -> saved.complete(true));
+            }
+            return reply;
+          }
+        };
+    return new WorkerContext(
+        context.config(),
+        ordered,
+        context.dataRoot(),
+        context.computePool(),
+        context.memory(),
+        context.jobs());
   }
 
   private static long countReservedBytes(ClusterService service) {
