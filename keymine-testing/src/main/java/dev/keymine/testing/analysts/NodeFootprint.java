@@ -1,11 +1,11 @@
 package dev.keymine.testing.analysts;
 
 import dev.keymine.cli.cluster.LocalCluster;
+import dev.keymine.testing.benchmark.NodeUsage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,11 +16,15 @@ import org.apache.commons.io.FileUtils;
  * The resources of a node on this machine. {@code heapBytes} are those that survive a full
  * collection.
  */
-record NodeUsage(
+record NodeFootprint(
     long heapBytes, long threadCount, long socketCount, long openFileCount, long diskBytes) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
 
-  static NodeUsage measureUsage(LocalCluster.Node node) throws IOException {
+  /** Dead space that the collector did not compact. */
+  private static final Pattern HISTOGRAM_FILLER =
+      Pattern.compile("(\\d+) +\\S*jdk.internal.vm.Filler");
+
+  static NodeFootprint measureUsage(LocalCluster.Node node) throws IOException {
     String pid = Objects.requireNonNull(node.pid(), node.id() + " is not running").toString();
     Process jcmd =
         new ProcessBuilder(
@@ -34,13 +38,17 @@ record NodeUsage(
     if (!total.find()) {
       throw new IOException("jcmd returned no histogram for pid=" + pid + ": " + histogram);
     }
-    List<Path> descriptors = listDirectory(Path.of("/proc", pid, "fd"));
-    long socketCount = descriptors.stream().filter(NodeUsage::isSocket).count();
-    return new NodeUsage(
-        Long.parseLong(total.group(1)),
-        listDirectory(Path.of("/proc", pid, "task")).size(),
-        socketCount,
-        descriptors.size() - socketCount,
+    NodeUsage usage = NodeUsage.read(node.id(), Long.parseLong(pid));
+    return new NodeFootprint(
+        Long.parseLong(total.group(1))
+            - HISTOGRAM_FILLER
+                .matcher(histogram)
+                .results()
+                .mapToLong(filler -> Long.parseLong(filler.group(1)))
+                .sum(),
+        usage.threadCount(),
+        usage.socketCount(),
+        countDescriptors(pid) - usage.socketCount(),
         FileUtils.sizeOfDirectory(node.stateDirectory().toFile()));
   }
 
@@ -49,17 +57,9 @@ record NodeUsage(
         .formatted(heapBytes / 1e6, threadCount, socketCount, openFileCount, diskBytes / 1e6);
   }
 
-  private static List<Path> listDirectory(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.toList();
-    }
-  }
-
-  private static boolean isSocket(Path descriptor) {
-    try {
-      return Files.readSymbolicLink(descriptor).toString().startsWith("socket:");
-    } catch (IOException closed) {
-      return false;
+  private static long countDescriptors(String pid) throws IOException {
+    try (Stream<Path> entries = Files.list(Path.of("/proc", pid, "fd"))) {
+      return entries.count();
     }
   }
 }

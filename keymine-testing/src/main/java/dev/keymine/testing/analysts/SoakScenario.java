@@ -80,7 +80,7 @@ final class SoakScenario extends ClusterScenario {
     for (LocalCluster.Node node : LocalCluster.open(clusterDirectory).listNodes()) {
       System.out.printf(
           "after %5d jobs %-14s %s%n",
-          finishedCount, node.id(), NodeUsage.measureUsage(node).formatColumns());
+          finishedCount, node.id(), NodeFootprint.measureUsage(node).formatColumns());
     }
   }
 }

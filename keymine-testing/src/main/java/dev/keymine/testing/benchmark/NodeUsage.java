@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.List;
 
 /** What Linux reports of a running node. {@code peakResidentBytes} includes shared pages. */
-record NodeUsage(String id, long peakResidentBytes, long threadCount, long socketCount) {
-  static NodeUsage read(String id, long pid) throws IOException {
+public record NodeUsage(String id, long peakResidentBytes, long threadCount, long socketCount) {
+  public static NodeUsage read(String id, long pid) throws IOException {
     Path directory = Path.of("/proc", Long.toString(pid));
     List<String> status = Files.readAllLines(directory.resolve("status"));
     return new NodeUsage(
