@@ -65,9 +65,7 @@ public final class JobReporter implements AutoCloseable {
 
   public synchronized void showActivity(String text) {
     if (progressEnabled) {
-      environment
-          .standardError()
-          .print(ERASE_LINE + text.substring(0, Math.min(text.length(), MAX_LINE_LENGTH)));
+      environment.standardError().print(ERASE_LINE + truncateLine(text));
       environment.standardError().flush();
       lineVisible = true;
       lastDrawNanos = System.nanoTime();
@@ -120,6 +118,15 @@ public final class JobReporter implements AutoCloseable {
   @Override
   public synchronized void close() {
     eraseLine();
+  }
+
+  /** Drops whole trailing parts, because a truncated number would be misread. */
+  private static String truncateLine(String text) {
+    if (text.length() <= MAX_LINE_LENGTH) {
+      return text;
+    }
+    int separatorIndex = text.lastIndexOf(", ", MAX_LINE_LENGTH);
+    return text.substring(0, separatorIndex < 0 ? MAX_LINE_LENGTH : separatorIndex);
   }
 
   /** {@code pivotCount} is 0 until the search begins. */

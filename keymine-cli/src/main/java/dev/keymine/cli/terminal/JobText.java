@@ -56,14 +56,13 @@ public final class JobText {
               + "/"
               + progress.getLong("pivot_count"));
     }
+    if (progress.hasValue("remaining_seconds")) {
+      parts.add("~" + formatSeconds(Math.ceil(progress.getDouble("remaining_seconds"))) + " left");
+    }
     if (!progress.getList("levels_checked").isEmpty()) {
       parts.add("levels " + formatLevels(progress));
       parts.add(formatCount(progress.getLong("key_count")) + " keys");
       parts.add(formatCount(progress.getLong("dependency_count")) + " FDs");
-    }
-    if (progress.hasValue("remaining_seconds")) {
-      parts.add(
-          "about " + formatSeconds(Math.ceil(progress.getDouble("remaining_seconds"))) + " left");
     }
     return parts.toString();
   }
