@@ -1,0 +1,45 @@
+# Checking the promises on real processes
+
+**Problem.** P1 to P5 must hold while processes, networks and disks fail, and the check has to run on one machine, in CI.
+
+## Choices
+
+| Need | Chosen | Rejected without a trial, and why |
+|---|---|---|
+| Partitions | A network namespace per node, and `ip rule ... blackhole` in a router between them. The nodes use TLS, as in production. | `cluster start` puts all nodes on one address, so neither a proxy nor a port filter knows the sender. |
+| Power loss | A preloaded library copies a file or a directory listing at each `fsync`. | A loop device needs root, and on ext4 one `fsync` tends to commit other directory changes too, which would hide a missing directory sync. |
+| Expected results of a million rows | Copies of one block, so that the quadratic reference needs only two of them. | Using the engine's own one-process run would share its mistakes. |
+| The checker | Per object: created once, final once, deleted once, in real-time order. | A general linearizability search adds nothing for such objects. |
+
+## Runs
+
+Five coordinators, five workers, seed 1, on 18 cores that other work oversubscribed throughout. Times include the build.
+
+| Run | Load average | Jobs | Faults | Jobs hit by a fault / held / with several drivers | Time | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 55-100 | 634 | 200 | 379 / 158 / 119 | 12 min 4 s | none |
+| 2, with compaction, changed sources and corrupt results | up to 450 | 47 | 10 | 23 / 11 / 12 | stopped | `RECOVERY`, see below |
+| 3, the same test and product | 85-580 | 557 | 200 | 368 / 225 / 149 | 13 min 26 s | none |
+
+A run with three coordinators and seed 2 had 330 jobs, 72 faults and no violation.
+
+## Findings
+
+**No leader lasts on a starved machine (not fixed).** In run 2 no coordinator was ready 90 s after a power cut. The five logged
+over 100 stalls in 95 s, of up to 4.5 s, and the leaders of terms 11 to 21 each stepped down within 6 s. A concurrent run with three
+coordinators timed out in the same minutes. No answer was wrong. The election timeout is fixed at 0.4 to 0.7 s. A longer one slows
+every failover, and such stalls also approach the transport's 5 s, so both would have to adapt. The limit is in
+`docs/guarantees.md`, and the test's timeout is unchanged.
+
+**The mutants found three faults in the test itself.**
+
+- `old-disk-votes` passed at first. The restarted coordinator needed 8 s of the 9 s partition to start. The interval now begins
+  when it listens.
+- `skip-result-fsync` at first looked like a hang of the product, in which a coordinator never caught up. The guess was a lost
+  reply in the transport. The cause was the patch, whose rename no longer replaced a damaged file. It did show that a coordinator
+  treats a failed local write as an unreachable peer, and retries without a log line.
+- Then the results were really lost, but `state_lost` has status 503. The clients retried it, and the checker reported a hang
+  instead of a loss.
+
+**Run 1 never compacted the log.** A snapshot is taken every 4,096 entries, and after 150 faults the log had about 3,000. A client
+that only adds entries brought run 3 past index 12,000.
