@@ -218,15 +218,16 @@ public final class LocalCluster {
       }
     }
     try {
-      Process process =
+      ProcessHandle process =
           node.launchProcess(
               arguments,
-              isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator());
+              isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator(),
+              isWorker && settings.workerCount() > Runtime.getRuntime().availableProcessors());
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
       while (node.readAddress().isEmpty()) {
-        checkProgress(node, process.isAlive(), deadlineNanos);
+        checkProgress(node, NodeProcess.holdsResources(process), deadlineNanos);
       }
-      return process.toHandle();
+      return process;
     } catch (IOException e) {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "Cannot start " + node.id() + ": " + e, e);
     }

@@ -21,6 +21,14 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
 
   private static final int REPORTED_LOG_LINES = 3;
 
+  /**
+   * Starts a command at low priority in its own process group, and writes its pid to the file $0.
+   * Linux shares the CPU among sessions before it looks at priorities, so the command stays in the
+   * caller's session. In a session each, hundreds of workers would starve the coordinators.
+   */
+  private static final String LOW_PRIORITY_SCRIPT =
+      "set -m; nice nohup \"$@\" & echo -n $! >\"$0\"";
+
   Path getStateDirectory() {
     return clusterDirectory.resolve("nodes").resolve(id);
   }
@@ -28,8 +36,8 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
   /** Returns the process in the pid file, unless it has exited or the pid has been reused. */
   Optional<ProcessHandle> findProcess() {
     String stateDirectory = getStateDirectory().toString();
-    return readFile(getPidFile())
-        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
+    return readPid()
+        .flatMap(ProcessHandle::of)
         .filter(process ->
             process.info().arguments().map(List::of).orElse(List.of()).contains(stateDirectory));
   }
@@ -47,13 +55,19 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
     return readFile(getAddressFile());
   }
 
-  /** Starts the process in a session of its own, so that it survives the terminal. */
-  Process launchProcess(List<String> arguments, List<String> javaOptions) throws IOException {
+  /** Starts the process so that it survives the terminal. */
+  ProcessHandle launchProcess(List<String> arguments, List<String> javaOptions, boolean lowPriority)
+      throws IOException {
     String launcher =
         Objects.requireNonNull(
             System.getProperty("keymine.launcher"),
             "The property keymine.launcher must name bin/keymine");
-    List<String> command = new ArrayList<>(List.of("setsid", launcher, role, "--id", id));
+    List<String> command =
+        new ArrayList<>(
+            lowPriority
+                ? List.of("bash", "-c", LOW_PRIORITY_SCRIPT, getPidFile().toString())
+                : List.of("setsid"));
+    command.addAll(List.of(launcher, role, "--id", id));
     command.addAll(List.of("--state-directory", getStateDirectory().toString()));
     command.addAll(arguments);
     Files.createDirectories(getLogFile().resolveSibling(""));
@@ -73,8 +87,12 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
     // By default, glibc keeps freed memory in one arena for each thread.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "1");
     Process process = builder.start();
+    if (lowPriority) {
+      process.onExit().join();
+      return readPid().flatMap(ProcessHandle::of).orElseThrow(() -> createStartFailure("exited"));
+    }
     Files.writeString(getPidFile(), Long.toString(process.pid()));
-    return process;
+    return process.toHandle();
   }
 
   KeymineException createStartFailure(String problem) {
@@ -85,6 +103,10 @@ record NodeProcess(Path clusterDirectory, String role, String id) {
     return new KeymineException(
         ErrorCode.UNAVAILABLE,
         "%s %s; %s ends with: %s".formatted(id, problem, getLogFile(), tail));
+  }
+
+  private Optional<Long> readPid() {
+    return readFile(getPidFile()).map(Long::valueOf);
   }
 
   private Path getLogFile() {
