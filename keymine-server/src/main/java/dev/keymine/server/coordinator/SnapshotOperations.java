@@ -10,6 +10,7 @@ import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.storage.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
@@ -159,9 +160,14 @@ final class SnapshotOperations {
             Permissions.allowsHighPriority(caller)
                 ? JobOptions.Priority.HIGH
                 : JobOptions.Priority.NORMAL);
-    List<String> workerIds =
-        state.listWorkers().stream().map(worker -> worker.registration().getWorkerId()).toList();
-    Snapshot snapshot = SnapshotBuilder.build(transport, workerIds, tag, definition);
+    List<WorkerRegistration> workers =
+        state.listWorkers().stream().map(WorkerRecord::registration).toList();
+    Snapshot snapshot =
+        SnapshotBuilder.build(
+            new HostLimitedTransport(transport, workers),
+            workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+            tag,
+            definition);
     SnapshotView view =
         new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
     log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));
