@@ -39,8 +39,8 @@ class EnginePropertyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds",
-    "NARROW, narrow_checks suspect_checks later_waves split_batches",
+    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds relayed_waves",
+    "NARROW, narrow_checks suspect_checks later_waves split_batches relayed_waves",
     "CHEAPEST, wide_shuffles narrow_checks"
   })
   void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.search.SearchConfig.ShuffleMode;
+import dev.keymine.engine.transport.Routing;
 import dev.keymine.engine.validation.ValidationLimits;
 import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.lattice.LhsStatistics;
@@ -24,7 +25,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** The settings of one run of the engine that must not change its result. */
+/**
+ * The settings of one run of the engine that must not change its result. An even {@code shardCount}
+ * also selects two-hop routing.
+ */
 record EngineScenario(
     int workerCount,
     int shardCount,
@@ -99,7 +103,8 @@ record EngineScenario(
                     directory.resolve("cache-" + i),
                     Long.MAX_VALUE,
                     persistCache,
-                    hashBits))
+                    hashBits,
+                    shardCount % 2 == 0 ? Routing.TWO_HOP : Routing.DIRECT))
             .toList();
     return new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
   }

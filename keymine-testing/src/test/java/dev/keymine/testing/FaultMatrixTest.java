@@ -10,6 +10,7 @@ import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.Explainer;
 import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.transport.Routing;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.storage.Snapshot;
@@ -90,15 +91,18 @@ class FaultMatrixTest {
       this.point = point;
       this.random = random;
       // With three workers each peer of the driver gets its checkpoints; seven give the tree an
-      // inner node.
+      // inner node, and the relay grid an incomplete row.
       workerCount =
           point == FaultPoint.CHECKPOINT
               ? 3
-              : point == FaultPoint.VALIDATION_TREE ? 7 : random.nextInt(3, 5);
+              : point == FaultPoint.VALIDATION_TREE || point.routing == Routing.TWO_HOP
+                  ? 7
+                  : random.nextInt(3, 5);
       victimIndex = random.nextInt(1, workerCount);
       victimId = FaultyCluster.getWorkerId(victimIndex);
       delayMillis = random.nextInt(10, 60);
-      cluster = new FaultyCluster(directory, workerCount, FaultyCluster.Resources.DEFAULT);
+      cluster =
+          new FaultyCluster(directory, workerCount, FaultyCluster.Resources.DEFAULT, point.routing);
     }
 
     void run() throws IOException {

@@ -5,17 +5,20 @@ import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.ScanShard;
 import dev.keymine.engine.search.Checkpoint;
 import dev.keymine.engine.shuffle.CloseExchange;
 import dev.keymine.engine.shuffle.FindRows;
 import dev.keymine.engine.shuffle.OpenExchange;
 import dev.keymine.engine.shuffle.PushBlock;
+import dev.keymine.engine.shuffle.RelayBlocks;
 import dev.keymine.engine.shuffle.SampleRows;
 import dev.keymine.engine.shuffle.SendRows;
 import dev.keymine.engine.shuffle.StreamPlan;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.Routing;
 import dev.keymine.engine.validation.CheckFingerprints;
 import dev.keymine.engine.validation.ValidateRows;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +46,24 @@ enum FaultPoint {
   RANK(SendRows.class, "rank"),
   EXPLAIN_SEND(SendRows.class, "explain"),
   EXPLAIN_FIND_ROWS(FindRows.class, "explain"),
-  EXPLAIN_READ_ROW(ReadRow.class, "explain");
+  EXPLAIN_READ_ROW(ReadRow.class, "explain"),
+  DICTIONARY_FIRST_HOP(RelayToOwner.class, "encode", Routing.TWO_HOP),
+  DICTIONARY_SECOND_HOP(AddValues.class, "encode", Routing.TWO_HOP),
+  NARROW_FIRST_HOP(RelayBlocks.class, "seed/narrow", Routing.TWO_HOP),
+  NARROW_SECOND_HOP(PushBlock.class, "seed/narrow", Routing.TWO_HOP),
+  WIDE_FIRST_HOP(RelayBlocks.class, "search/wide", Routing.TWO_HOP),
+  WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP);
 
+  final Routing routing;
   private final Class<?> requestType;
   private final String stagePrefix;
 
   FaultPoint(Class<?> requestType, String stagePrefix) {
+    this(requestType, stagePrefix, Routing.DIRECT);
+  }
+
+  FaultPoint(Class<?> requestType, String stagePrefix, Routing routing) {
+    this.routing = routing;
     this.requestType = requestType;
     this.stagePrefix = stagePrefix;
   }

@@ -19,6 +19,7 @@ import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.transport.Routing;
 import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.engine.worker.FinishJob;
 import dev.keymine.engine.worker.MemoryPool;
@@ -52,6 +53,7 @@ final class FaultyCluster implements AutoCloseable {
   final FaultyNetwork network = new FaultyNetwork();
   private final Path directory;
   private final Resources resources;
+  private final Routing routing;
   private final List<String> workerIds;
   private final Map<String, Worker> workers = new ConcurrentHashMap<>();
   private volatile @Nullable JobProgress progress;
@@ -64,6 +66,11 @@ final class FaultyCluster implements AutoCloseable {
   private record Worker(WorkerEngine engine, AtomicBoolean alive) {}
 
   FaultyCluster(Path directory, int workerCount, Resources resources) {
+    this(directory, workerCount, resources, Routing.DIRECT);
+  }
+
+  FaultyCluster(Path directory, int workerCount, Resources resources, Routing routing) {
+    this.routing = routing;
     this.directory = directory;
     this.resources = resources;
     workerIds = IntStream.range(0, workerCount).mapToObj(FaultyCluster::getWorkerId).toList();
@@ -111,7 +118,8 @@ final class FaultyCluster implements AutoCloseable {
             directory.resolve(workerId),
             resources.cacheBytes,
             true,
-            Long.SIZE);
+            Long.SIZE,
+            routing);
     WorkerEngine engine =
         new WorkerEngine(
             config,

@@ -21,6 +21,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.EncodingProtocol.ReadShardFile;
 import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
 import dev.keymine.engine.job.JobTag;
@@ -88,6 +89,7 @@ public final class EncodingOperators implements AutoCloseable {
     router.register(AddValues.class, request -> getRun(request.tag()).addValues(request));
     router.register(
         CloseDictionaries.class, request -> getRun(request.tag()).closeDictionaries(request));
+    router.register(RelayToOwner.class, request -> getRun(request.tag()).forwardRequest(request));
     router.register(CommitShard.class, this::commitShard);
   }
 

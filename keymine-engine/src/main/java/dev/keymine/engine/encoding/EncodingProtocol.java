@@ -61,6 +61,13 @@ public final class EncodingProtocol {
 
   public record ShardSummary(List<ColumnSummary> columns) {}
 
+  /** A request of a shard's holder to the owner of templates or of a dictionary partition. */
+  public sealed interface OwnerRequest extends Request<PackedLongs> {}
+
+  /** Makes a relay pass {@code request} to an owner, and return the owner's reply. */
+  public record RelayToOwner(JobTag tag, int ownerIndex, OwnerRequest request)
+      implements Request<PackedLongs> {}
+
   /** A column whose digit templates are merged by one owner. */
   public record TemplatePlan(int columnIndex, int ownerIndex) {}
 
@@ -75,14 +82,14 @@ public final class EncodingProtocol {
    * Merges templates, with the minimum and the maximum number of each, and returns their indexes.
    */
   public record AddTemplates(JobTag tag, int columnIndex, PackedValues templates, long[] bounds)
-      implements Request<PackedLongs> {}
+      implements OwnerRequest {}
 
   /** Assigns code ranges. The result is -1 if the column needs a dictionary instead. */
   public record SealTemplates(JobTag tag, int columnIndex) implements Request<MaxCode> {}
 
   /** Returns the code bases of the templates with the given bit-packed indexes. */
   public record GetTemplateBases(JobTag tag, int columnIndex, PackedLongs indexes)
-      implements Request<PackedLongs> {}
+      implements OwnerRequest {}
 
   /** Writes the codes of the columns that need no dictionary. */
   public record EncodeDirectColumns(
@@ -96,7 +103,7 @@ public final class EncodingProtocol {
   /** Returns the index of each value in one dictionary partition, adding those that are new. */
   public record AddValues(
       JobTag tag, DictionaryWave wave, int partitionIndex, CompressedValues values)
-      implements Request<PackedLongs> {}
+      implements OwnerRequest {}
 
   /**
    * Releases the receiver's partitions of some waves, and returns the largest code of each wave.

@@ -18,6 +18,7 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
@@ -39,15 +40,13 @@ import java.util.stream.IntStream;
  * Leads one attempt to encode a snapshot. Any failure ends it, and the next attempt has a new id.
  */
 final class EncodingRun {
-  /** Every shard's step is in flight at once, up to this many shards. */
-  private static final int SHARD_CONCURRENCY = 2048;
-
   /** A small snapshot has few owners, since each costs every holder a connection. */
   private static final long SNAPSHOT_BYTES_PER_OWNER = 2 << 20;
 
   private static final int MIN_PREFERRED_OWNER_COUNT = 8;
 
   private final Transport transport;
+  private final int callConcurrency;
   private final Snapshot snapshot;
   private final EncodingInventory inventory;
   private final JobTag tag;
@@ -61,8 +60,9 @@ final class EncodingRun {
   private final long[] maxCodes;
 
   EncodingRun(
-      Transport transport, JobTag requester, Snapshot snapshot, EncodingInventory inventory) {
-    this.transport = transport;
+      WorkerContext context, JobTag requester, Snapshot snapshot, EncodingInventory inventory) {
+    transport = context.transport();
+    callConcurrency = context.config().getCallConcurrency();
     this.snapshot = snapshot;
     this.inventory = inventory;
     // Ids sort by age.
@@ -134,7 +134,7 @@ final class EncodingRun {
             snapshot, snapshot.shards().stream().map(inventory::listLiveLocations).toList());
     List<Boolean> prepared =
         Futures.mapConcurrently(
-            shardIndexes, SHARD_CONCURRENCY, i -> prepareShard(i, locations.get(i)));
+            shardIndexes, callConcurrency, i -> prepareShard(i, locations.get(i)));
     List<String> unreachableIds = new ArrayList<>();
     for (int shardIndex : shardIndexes) {
       if (!prepared.get(shardIndex)) {
@@ -272,7 +272,7 @@ final class EncodingRun {
   private void callShards(IntFunction<Request<Acknowledgement>> createRequest) {
     Futures.mapConcurrently(
         shardIndexes,
-        SHARD_CONCURRENCY,
+        callConcurrency,
         i -> transport.call(shardWorkerIds[i], createRequest.apply(i)));
   }
 }

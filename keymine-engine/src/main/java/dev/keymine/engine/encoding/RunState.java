@@ -8,13 +8,14 @@ import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.worker.JobRegistry;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ final class RunState implements JobRegistry.Resource {
   private final BlockCache blockCache;
   private final Compute compute;
   private final ValueHasher hasher;
+  private final OwnerRouter ownerRouter;
   private final long stateId = ThreadLocalRandom.current().nextLong();
   private final AtomicLong receivedBytes = new AtomicLong();
   private final MemoryAccount templateMemory;
@@ -67,6 +69,7 @@ final class RunState implements JobRegistry.Resource {
     this.blockCache = blockCache;
     compute = context.getCompute(run.tag());
     hasher = ValueHasher.withBits(context.config().hashBits());
+    ownerRouter = new OwnerRouter(context, run);
     templateMemory = new MemoryAccount(context.memory());
     long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
@@ -110,12 +113,16 @@ final class RunState implements JobRegistry.Resource {
     return new RunStatus(stateId, receivedBytes.get());
   }
 
-  PackedLongs callOwner(int ownerIndex, Request<PackedLongs> request) {
-    PackedLongs reply = context.transport().call(run.ownerIds().get(ownerIndex), request);
+  PackedLongs callOwner(int ownerIndex, OwnerRequest request) {
+    PackedLongs reply = ownerRouter.callOwner(ownerIndex, request);
     if (!isLocal(ownerIndex)) {
       receivedBytes.addAndGet(reply.block().length);
     }
     return reply;
+  }
+
+  PackedLongs forwardRequest(RelayToOwner request) {
+    return ownerRouter.forwardRequest(request);
   }
 
   long getMaxSegmentBytes() {

@@ -83,9 +83,7 @@ final class SharedRuns implements AutoCloseable {
           EncodingInventory.collect(context.transport(), request.snapshot(), request.liveWorkers());
       Encoding encoding = inventory.findCompleteEncoding();
       if (encoding == null) {
-        encoding =
-            new EncodingRun(context.transport(), request.tag(), request.snapshot(), inventory)
-                .execute();
+        encoding = new EncodingRun(context, request.tag(), request.snapshot(), inventory).execute();
       }
       return new RunOutcome(encoding, List.of());
     } catch (ShardsUnreachableException e) {

@@ -238,7 +238,7 @@ final class ClusterSession {
   <R> List<R> callAll(List<String> workerIds, Function<String, Request<R>> createRequest) {
     return Futures.mapConcurrently(
         workerIds,
-        workerIds.size(),
+        context.config().getCallConcurrency(),
         workerId -> transport.call(workerId, createRequest.apply(workerId)));
   }
 
@@ -247,7 +247,7 @@ final class ClusterSession {
     Map<String, R> replies = new ConcurrentHashMap<>();
     Futures.mapConcurrently(
         workerIds,
-        workerIds.size(),
+        context.config().getCallConcurrency(),
         workerId -> {
           try {
             return !transport.isSilent(workerId)

@@ -8,6 +8,7 @@ import dev.keymine.engine.shuffle.Exchange;
 import dev.keymine.engine.shuffle.OpenExchange;
 import dev.keymine.engine.shuffle.SendRows;
 import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.transport.RelayGrid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs shuffles as waves that fit the reducers' memory. A fault repeats only the current wave. */
 final class Shuffler {
@@ -171,10 +174,12 @@ final class Shuffler {
                         getWaveCapacityBytes(),
                         assignment.reducerBytes()[reducerIds.indexOf(id)])));
     Map<String, int[]> shardIndexes = session.getShardIndexesByWorker();
-    List<SendRows.Receipt> receipts =
+    Function<String, SendRows.@Nullable Relays> relaysBySender = planRelays(reducerIds);
+    ReceiptTotals receipts = new ReceiptTotals(streams.size(), reducerIds.size());
+    List<Long> senderAttemptIds =
         Futures.mapConcurrently(
             List.copyOf(shardIndexes.entrySet()),
-            shardIndexes.size(),
+            session.context.config().getCallConcurrency(),
             sender -> {
               SendRows.Receipt receipt =
                   session
@@ -188,51 +193,43 @@ final class Shuffler {
                               sender.getValue(),
                               streams,
                               assignment.reducerByBucket(),
-                              reducerIds));
+                              reducerIds,
+                              relaysBySender.apply(sender.getKey())));
               if (receipt.failedReducerId() != null) {
                 throw session.excludeReducer(receipt.failedReducerId());
               }
-              return receipt;
+              receipts.addReceipts(receipt.streams());
+              return receipt.attemptId();
             });
-    long[] attemptIds = new long[receipts.size()];
-    Arrays.setAll(attemptIds, i -> receipts.get(i).attemptId());
-    List<SendRows.StreamReceipt> totals = new ArrayList<>();
+    long[] attemptIds = new long[senderAttemptIds.size()];
+    Arrays.setAll(attemptIds, senderAttemptIds::get);
+    List<SendRows.StreamReceipt> totals = receipts.verifyTotals(session.rowCount);
     for (int stream = 0; stream < streams.size(); stream++) {
-      SendRows.StreamReceipt total = addReceipts(receipts, stream, reducerIds.size());
       for (int reducer = 0; reducer < reducerIds.size(); reducer++) {
         session.meter.countReceivedBytes(
             reducerIds.get(reducer),
-            total.recordCounts()[reducer] * streams.get(stream).layout().getByteCount());
+            totals.get(stream).recordCounts()[reducer]
+                * streams.get(stream).layout().getByteCount());
       }
-      totals.add(total);
     }
     return new Wave(exchangeId, attemptIds, reducerIds, streams, totals);
   }
 
-  /** Adds up the senders' receipts, which must account for exactly the snapshot's rows. */
-  private SendRows.StreamReceipt addReceipts(
-      List<SendRows.Receipt> receipts, int stream, int reducerCount) {
-    long[] recordCounts = new long[reducerCount];
-    long sentRowCount = 0;
-    long skippedRowCount = 0;
-    long nullRowCount = 0;
-    boolean truncated = false;
-    for (SendRows.Receipt sender : receipts) {
-      SendRows.StreamReceipt receipt = sender.streams().get(stream);
-      for (int reducer = 0; reducer < reducerCount; reducer++) {
-        recordCounts[reducer] += receipt.recordCounts()[reducer];
-        sentRowCount += receipt.recordCounts()[reducer];
-      }
-      skippedRowCount += receipt.skippedRowCount();
-      nullRowCount += receipt.nullRowCount();
-      truncated |= receipt.truncated();
+  /**
+   * Returns each sender's relays. The grid holds all workers that can reduce, not only this wave's
+   * reducers, so that later waves reuse the connections. A relay that fails is excluded from it.
+   */
+  private Function<String, SendRows.@Nullable Relays> planRelays(List<String> reducerIds) {
+    int peerCount = Math.max(session.getShardIndexesByWorker().size(), reducerIds.size());
+    if (!session.context.config().routing().usesRelays(peerCount, session.getWorkerMemoryBytes())) {
+      return _ -> null;
     }
-    if (sentRowCount + skippedRowCount + nullRowCount != session.rowCount) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "The receipts account for %d rows, but the snapshot has rowCount=%d"
-              .formatted(sentRowCount + skippedRowCount + nullRowCount, session.rowCount));
+    session.meter.count("relayed_waves", 1);
+    RelayGrid grid = new RelayGrid(session.listReducerIds().stream().sorted().toList());
+    short[] relayByReducer = new short[reducerIds.size()];
+    for (int reducer = 0; reducer < relayByReducer.length; reducer++) {
+      relayByReducer[reducer] = (short) grid.getColumnIndex(reducerIds.get(reducer));
     }
-    return new SendRows.StreamReceipt(recordCounts, skippedRowCount, nullRowCount, truncated);
+    return senderId -> new SendRows.Relays(grid.listRelayIds(senderId), relayByReducer);
   }
 }

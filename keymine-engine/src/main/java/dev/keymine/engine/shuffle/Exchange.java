@@ -24,7 +24,7 @@ public final class Exchange implements JobRegistry.Resource {
   private final Map<Integer, StreamSlot> partitionedStreams = new ConcurrentHashMap<>();
 
   // Guarded by this.
-  private final Map<BlockId, PushBlock> blocks = new HashMap<>();
+  private final Map<BlockId, ByteSlice> blocks = new HashMap<>();
   private long receivedBytes;
   private long reservedBytes;
   private boolean released;
@@ -43,10 +43,13 @@ public final class Exchange implements JobRegistry.Resource {
   }
 
   // Generated equals and hashCode methods would cost tens of milliseconds at startup.
-  private record BlockId(long attemptId, int sequence) {
+  private record BlockId(long attemptId, int sequence, int streamIndex) {
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof BlockId id && id.attemptId == attemptId && id.sequence == sequence;
+      return other instanceof BlockId id
+          && id.attemptId == attemptId
+          && id.sequence == sequence
+          && id.streamIndex == streamIndex;
     }
 
     @Override
@@ -78,7 +81,9 @@ public final class Exchange implements JobRegistry.Resource {
 
   synchronized void add(PushBlock block) {
     reserve(receivedBytes + block.records().length());
-    if (blocks.put(new BlockId(block.attemptId(), block.sequence()), block) == null) {
+    // Only the records are kept, because the rest of a message can be larger than they are.
+    BlockId id = new BlockId(block.attemptId(), block.sequence(), block.streamIndex());
+    if (blocks.put(id, block.records()) == null) {
       receivedBytes += block.records().length();
     }
   }
@@ -117,14 +122,15 @@ public final class Exchange implements JobRegistry.Resource {
     LongIndex acceptedAttempts = new LongIndex(input.attemptIds());
     List<ByteSlice> accepted = new ArrayList<>();
     long recordCount = 0;
-    for (Iterator<PushBlock> iterator = blocks.values().iterator(); iterator.hasNext(); ) {
-      PushBlock block = iterator.next();
-      if (block.streamIndex() == input.streamIndex()) {
-        iterator.remove();
-        if (acceptedAttempts.find(block.attemptId()) >= 0) {
-          accepted.add(block.records());
-          recordCount += block.records().length() / input.layout().getByteCount();
+    for (Iterator<Map.Entry<BlockId, ByteSlice>> iterator = blocks.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<BlockId, ByteSlice> block = iterator.next();
+      if (block.getKey().streamIndex() == input.streamIndex()) {
+        if (acceptedAttempts.find(block.getKey().attemptId()) >= 0) {
+          accepted.add(block.getValue());
+          recordCount += block.getValue().length() / input.layout().getByteCount();
         }
+        iterator.remove();
       }
     }
     if (recordCount != expectedRecordCount) {

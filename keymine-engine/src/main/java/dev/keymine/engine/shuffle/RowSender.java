@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -133,7 +134,7 @@ final class RowSender {
 
   private Acknowledgement runLane(int laneIndex) {
     RowSelection selection = new RowSelection(chunks);
-    Deque<Map<String, Future<Acknowledgement>>> inFlight = new ArrayDeque<>();
+    Deque<Map<String, Future<?>>> inFlight = new ArrayDeque<>();
     for (int i = 0; i < streams.size(); i++) {
       // Lanes start on different streams, so that fewer merge caches see each stream.
       int streamIndex =
@@ -210,8 +211,11 @@ final class RowSender {
     return nullRowCount;
   }
 
-  private Map<String, Future<Acknowledgement>> pushBlocks(int streamIndex, ByteSlice[] slices) {
-    Map<String, Future<Acknowledgement>> inFlight = new HashMap<>();
+  /** Returns the pending reply of each worker that is a first hop. */
+  private Map<String, Future<?>> pushBlocks(int streamIndex, ByteSlice[] slices) {
+    Map<String, Future<?>> inFlight = new HashMap<>();
+    Map<String, RelayBlocks> requestsByRelay = new LinkedHashMap<>();
+    SendRows.Relays relays = request.relays();
     StreamState stream = streams.get(streamIndex);
     // A random first reducer keeps the senders from converging on one.
     int first = ThreadLocalRandom.current().nextInt(slices.length);
@@ -229,21 +233,40 @@ final class RowSender {
                 nextSequence.getAndIncrement(),
                 streamIndex,
                 slices[reducer]);
-        inFlight.put(reducerId, context.transport().send(reducerId, block));
+        if (relays == null) {
+          inFlight.put(reducerId, context.transport().send(reducerId, block));
+        } else {
+          RelayBlocks relayed =
+              requestsByRelay.computeIfAbsent(
+                  relays.relayIds().get(relays.relayByReducer()[reducer]),
+                  _ -> new RelayBlocks(request.tag(), new ArrayList<>(), new ArrayList<>()));
+          relayed.reducerIds().add(reducerId);
+          relayed.blocks().add(block);
+        }
       }
+    }
+    for (Map.Entry<String, RelayBlocks> entry : requestsByRelay.entrySet()) {
+      inFlight.put(entry.getKey(), context.transport().send(entry.getKey(), entry.getValue()));
     }
     return inFlight;
   }
 
-  private void awaitBlocks(Map<String, Future<Acknowledgement>> inFlight) {
-    for (Map.Entry<String, Future<Acknowledgement>> entry : inFlight.entrySet()) {
+  private void awaitBlocks(Map<String, Future<?>> inFlight) {
+    for (Map.Entry<String, Future<?>> entry : inFlight.entrySet()) {
+      Object reply;
       try {
-        Futures.await(entry.getValue());
+        reply = Futures.await(entry.getValue());
       } catch (KeymineException e) {
         if (e.getCode() == ErrorCode.UNAVAILABLE) {
           failedReducerId = entry.getKey();
         }
         throw e;
+      }
+      if (reply instanceof RelayBlocks.Reply relayed && relayed.failedReducerId() != null) {
+        failedReducerId = relayed.failedReducerId();
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "Reducer " + failedReducerId + " did not answer relay " + entry.getKey());
       }
     }
   }

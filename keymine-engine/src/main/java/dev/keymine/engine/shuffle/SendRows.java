@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a worker send the rows of its shards to the reducers.
  *
  * @param reducerByBucket indexes into {@code reducerIds}, or -1 for buckets outside the wave
+ * @param relays null to send each block directly to its reducer
  */
 public record SendRows(
     JobTag tag,
@@ -17,12 +18,16 @@ public record SendRows(
     int[] shardIndexes,
     List<StreamPlan> streams,
     short[] reducerByBucket,
-    List<String> reducerIds)
+    List<String> reducerIds,
+    @Nullable Relays relays)
     implements Request<SendRows.Receipt> {
+  /** The first hop of each reducer's blocks: {@code relayIds[relayByReducer[reducerIndex]]}. */
+  public record Relays(List<String> relayIds, short[] relayByReducer) {}
+
   /**
    * What one execution did. Only the blocks of an attempt whose receipt the driver holds count.
    *
-   * @param failedReducerId a reducer that did not answer, which voids the attempt; or null
+   * @param failedReducerId a reducer or relay that did not answer, which voids the attempt; or null
    */
   public record Receipt(
       long attemptId, List<StreamReceipt> streams, @Nullable String failedReducerId) {}

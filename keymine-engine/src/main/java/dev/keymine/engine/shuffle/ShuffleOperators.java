@@ -25,6 +25,7 @@ public final class ShuffleOperators {
     router.register(OpenExchange.class, this::openExchange);
     router.register(SendRows.class, this::sendRows);
     router.register(PushBlock.class, this::receiveBlock);
+    router.register(RelayBlocks.class, request -> request.forwardBlocks(context.transport()));
     router.register(CloseExchange.class, this::closeExchange);
     router.register(SampleRows.class, this::sampleRows);
     router.register(FindRows.class, this::findRows);

@@ -1,5 +1,6 @@
 package dev.keymine.engine.worker;
 
+import dev.keymine.engine.transport.Routing;
 import java.nio.file.Path;
 
 /**
@@ -17,4 +18,35 @@ public record EngineConfig(
     Path cacheDirectory,
     long cacheBytes,
     boolean persistCache,
-    int hashBits) {}
+    int hashBits,
+    Routing routing) {
+  /** The heap that one outstanding call may need for its thread, its request and its reply. */
+  private static final long BYTES_PER_CALL = 128 << 10;
+
+  private static final int MIN_CALL_CONCURRENCY = 64;
+  private static final int MAX_CALL_CONCURRENCY = 2048;
+
+  public EngineConfig(
+      String workerId,
+      int threadCount,
+      long memoryBytes,
+      Path cacheDirectory,
+      long cacheBytes,
+      boolean persistCache,
+      int hashBits) {
+    this(
+        workerId,
+        threadCount,
+        memoryBytes,
+        cacheDirectory,
+        cacheBytes,
+        persistCache,
+        hashBits,
+        Routing.DEFAULT);
+  }
+
+  /** Returns how many workers this one calls at a time in one step of a job that it leads. */
+  public int getCallConcurrency() {
+    return Math.clamp(memoryBytes / BYTES_PER_CALL, MIN_CALL_CONCURRENCY, MAX_CALL_CONCURRENCY);
+  }
+}
