@@ -2,6 +2,7 @@ package dev.keymine.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.server.network.TransportConfig;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -80,6 +81,18 @@ public record ClusterSettings(
 
   Path getDataRoot(String workerId) {
     return dataRootShared ? dataRoot : dataRoot.resolve(workerId);
+  }
+
+  int countWorkersPerCore() {
+    return Math.ceilDiv(workerCount, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** A collector's pause, in which a node answers nothing, grows with the workers on its core. */
+  long computeSilenceTimeoutSeconds() {
+    return Math.clamp(
+        countWorkersPerCore(),
+        TransportConfig.DEFAULT_SILENCE_TIMEOUT.toSeconds(),
+        NodeCommand.MAX_SILENCE_TIMEOUT.toSeconds());
   }
 
   int computeWorkerThreadCount() {

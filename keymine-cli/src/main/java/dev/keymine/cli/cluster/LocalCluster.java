@@ -207,6 +207,7 @@ public final class LocalCluster {
     List<String> arguments = new ArrayList<>(extraArguments);
     arguments.addAll(List.of("--coordinators", CoordinatorAddress.formatList(file.coordinators())));
     arguments.addAll(List.of("--credentials", getCredentialsDirectory().toString()));
+    arguments.add("--silence-timeout=" + settings.computeSilenceTimeoutSeconds() + "s");
     if (settings.tlsOnLoopback()) {
       arguments.add("--tls-on-loopback");
     }
@@ -222,7 +223,7 @@ public final class LocalCluster {
           node.launchProcess(
               arguments,
               isWorker ? NodeJavaOptions.forWorker(settings) : NodeJavaOptions.forCoordinator(),
-              isWorker && settings.workerCount() > Runtime.getRuntime().availableProcessors());
+              isWorker && settings.countWorkersPerCore() > 1);
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
       while (node.readAddress().isEmpty()) {
         checkProgress(node, NodeProcess.holdsResources(process), deadlineNanos);

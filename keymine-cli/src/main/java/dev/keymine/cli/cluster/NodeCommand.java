@@ -2,6 +2,7 @@ package dev.keymine.cli.cluster;
 
 import dev.keymine.cli.BaseCommand;
 import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.server.network.TransportConfig;
 import dev.keymine.server.security.CredentialFiles;
@@ -11,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,9 @@ import picocli.CommandLine.Option;
 abstract class NodeCommand extends BaseCommand {
   /** Written to the state directory once the node listens. */
   static final String ADDRESS_FILE = "node.address";
+
+  /** Below the lease of a job's state on a worker. */
+  static final Duration MAX_SILENCE_TIMEOUT = Duration.ofSeconds(25);
 
   private static final int MIN_CARRIER_THREADS = 4;
 
@@ -65,6 +70,14 @@ abstract class NodeCommand extends BaseCommand {
       description = "Use TLS between nodes on loopback too. Set it on all nodes or on none.")
   boolean tlsOnLoopback;
 
+  @Option(
+      names = "--silence-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "When a silent peer's requests fail: 5s (default) to 25s. Raise it on all nodes if workers share cores.")
+  Duration silenceTimeout = TransportConfig.DEFAULT_SILENCE_TIMEOUT;
+
   @Option(names = "--exit-with-process", hidden = true)
   @Nullable Long ownerPid;
 
@@ -76,7 +89,8 @@ abstract class NodeCommand extends BaseCommand {
 
   final TransportConfig createTransportConfig(int port) {
     return new TransportConfig(nodeId, new InetSocketAddress(bindAddress, port))
-        .withTlsOnLoopback(tlsOnLoopback);
+        .withTlsOnLoopback(tlsOnLoopback)
+        .withSilenceTimeout(silenceTimeout);
   }
 
   @Override
@@ -85,6 +99,10 @@ abstract class NodeCommand extends BaseCommand {
     OptionChecks.require(
         nodeId.matches(CoordinatorAddress.ID_PATTERN),
         "--id '" + nodeId + "' must be 1 to 64 letters, digits, dots, underscores or hyphens");
+    OptionChecks.require(
+        silenceTimeout.compareTo(TransportConfig.DEFAULT_SILENCE_TIMEOUT) >= 0
+            && silenceTimeout.compareTo(MAX_SILENCE_TIMEOUT) <= 0,
+        "--silence-timeout must be 5s to 25s: " + silenceTimeout.toMillis() + "ms");
     List<CoordinatorAddress> coordinators = CoordinatorAddress.parseList(coordinatorList);
     checkBindAddress(coordinators);
     NodeCredentials credentials = NodeCredentials.load(credentialsDirectory);

@@ -17,12 +17,18 @@ public record TransportConfig(
     boolean tlsOnLoopback,
     Duration silenceTimeout,
     Duration idleTimeout) {
+  public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
   public TransportConfig(String nodeId, InetSocketAddress bindAddress) {
-    this(nodeId, bindAddress, false, Duration.ofSeconds(5), Duration.ofSeconds(60));
+    this(nodeId, bindAddress, false, DEFAULT_SILENCE_TIMEOUT, Duration.ofSeconds(60));
   }
 
   public TransportConfig withTlsOnLoopback(boolean enabled) {
     return new TransportConfig(nodeId, bindAddress, enabled, silenceTimeout, idleTimeout);
+  }
+
+  public TransportConfig withSilenceTimeout(Duration timeout) {
+    return new TransportConfig(nodeId, bindAddress, tlsOnLoopback, timeout, idleTimeout);
   }
 
   long getIdleTimeoutTicks() {
