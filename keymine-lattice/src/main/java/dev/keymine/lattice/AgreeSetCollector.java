@@ -64,7 +64,7 @@ public final class AgreeSetCollector {
       sets.add(set);
       slots[slot] = (long) hash << 32 | sets.size();
       if (sets.size() * 2 > slots.length) {
-        grow();
+        growTable();
       }
       return true;
     }
@@ -82,7 +82,7 @@ public final class AgreeSetCollector {
       return true;
     }
 
-    private void grow() {
+    private void growTable() {
       long[] entries = slots;
       slots = new long[entries.length * 4];
       for (long entry : entries) {

@@ -7,7 +7,7 @@ package dev.keymine.lattice;
  * it would lower the threshold of its whole subtree. But every pair that refutes it has the
  * anomaly, and adding the anomaly's weight on both sides restores the threshold.
  *
- * @param weight the surprise of the difference given the agreement, in the unit of {@link
+ * @param weight the surprisal of the difference given the agreement, in the unit of {@link
  *     ColumnWeights}
  */
 public record Anomaly(int equalColumn, int differentColumn, int weight) {

@@ -43,7 +43,7 @@ public final class CandidateEnumerator {
    * Returns the candidates of a region with required columns, or some of them if over {@code
    * limit}.
    */
-  public static Candidates enumerate(
+  public static Candidates enumerateCandidates(
       NegativeCover cover, Region region, long limit, Compute compute) {
     int wordCount = cover.getRhs().words().length;
     CandidateEnumerator enumerator =
@@ -176,26 +176,26 @@ public final class CandidateEnumerator {
         node = node.getChild();
       }
       if (open) {
-        expand(node);
+        expandNode(node);
       }
-      finish();
+      finishEnumeration();
     }
 
-    void resume(Node node) {
+    void resumeNode(Node node) {
       if (itemCount.get() <= limit) {
-        expand(node);
-        finish();
+        expandNode(node);
+        finishEnumeration();
       } else {
         truncated = true;
       }
     }
 
-    private void finish() {
+    private void finishEnumeration() {
       itemCount.addAndGet(lhs.size());
       finishedTasks.add(this);
     }
 
-    private void expand(Node node) {
+    private void expandNode(Node node) {
       int edge;
       do {
         // The right-hand sides that this set refutes need a column that it lacks.
@@ -210,7 +210,7 @@ public final class CandidateEnumerator {
             int column = w * Long.SIZE + Long.numberOfTrailingZeros(rest);
             if (evaluateChild(node, column, true)) {
               if (buildChild(node, column)) {
-                descend(node.getChild());
+                visitChildren(node.getChild());
               }
               node.childAllowed[w] |= 1L << column;
             }
@@ -233,13 +233,13 @@ public final class CandidateEnumerator {
       return SetList.countMissing(node.sets, edge, node.rhs) >= MIN_SHARING_FRACTION * rhsCount;
     }
 
-    private void descend(Node node) {
+    private void visitChildren(Node node) {
       work += node.listEnds[node.depth] + 32;
       if (work > TASK_WORK && (node.listEnds[0] >= MIN_FORK_SET_COUNT || work > 4L * TASK_WORK)) {
         Node copy = node.copy();
-        tasks.fork(() -> new Task().resume(copy));
+        tasks.fork(() -> new Task().resumeNode(copy));
       } else {
-        expand(node);
+        expandNode(node);
       }
     }
 

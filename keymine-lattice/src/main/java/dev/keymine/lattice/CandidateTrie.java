@@ -113,7 +113,7 @@ public final class CandidateTrie {
     this.wordCount = pathClosure.words().length;
     this.column = column;
     this.pathClosure = pathClosure;
-    this.pathWeight = weights.weigh(pathClosure);
+    this.pathWeight = weights.sumWeights(pathClosure);
     this.sets = new long[3 * wordCount];
     int stride = getStride(wordCount);
     int end = items.length;

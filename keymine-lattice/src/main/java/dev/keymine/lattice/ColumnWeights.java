@@ -36,7 +36,7 @@ public record ColumnWeights(int[] weights, List<ColumnSet> closures, long[] plan
     return new ColumnWeights(weights, closures, planes);
   }
 
-  /** Returns the weight that is nearest to a surprise of {@code bits}. */
+  /** Returns the weight that is nearest to a surprisal of {@code bits}. */
   public static int toWeight(double bits) {
     int weight = LEVELS[0];
     for (int level : LEVELS) {
@@ -60,7 +60,7 @@ public record ColumnWeights(int[] weights, List<ColumnSet> closures, long[] plan
         + 16 * Long.bitCount(word & planes[offset + 4]);
   }
 
-  public int weigh(ColumnSet columns) {
+  public int sumWeights(ColumnSet columns) {
     int weight = 0;
     for (int w = 0; w < columns.words().length; w++) {
       weight += weighWord(columns.words()[w], w);

@@ -24,17 +24,17 @@ public final class ItemCounter {
   }
 
   /** Counts a whole result, with its constant columns and the dependencies within classes. */
-  public static ItemCounts count(ProfileResult result) {
+  public static ItemCounts countItems(ProfileResult result) {
     ItemCounter counter = new ItemCounter(result.columnClasses(), result.keysOnly());
     ItemCounts counts = counter.countImplicitItems(result.constantColumns().length);
     for (ItemBlock block : result.items()) {
-      counts = counts.add(counter.count(block));
+      counts = counts.add(counter.countItems(block));
     }
     return counts;
   }
 
   /** Counts the items of {@code block} alone. */
-  public ItemCounts count(ItemBlock block) {
+  public ItemCounts countItems(ItemBlock block) {
     long keyCount = 0;
     long dependencyCount = 0;
     for (int i = 0; i < block.size(); i++) {

@@ -82,14 +82,15 @@ public final class MaximalSetFilter {
       int[] group = groups[bit];
       if (group != null && group.length >= MIN_FORK_QUERY_COUNT) {
         tasks.fork(() ->
-            descend(group, targets, targetCount, bit, new long[sets.length][targetCount + 1]));
+            visitPartition(
+                group, targets, targetCount, bit, new long[sets.length][targetCount + 1]));
       } else if (group != null) {
-        descend(group, targets, targetCount, bit, scratch);
+        visitPartition(group, targets, targetCount, bit, scratch);
       }
     }
   }
 
-  private void descend(
+  private void visitPartition(
       int[] queries, long[][] targets, int targetCount, int bit, long[][] scratch) {
     if (bit == ItemBlock.KEY_BIT || queries.length == 1) {
       markRedundant(queries, targets, targetCount, 0);

@@ -29,12 +29,12 @@ public final class NegativeCover {
     version++;
     sets.addAll(agreeSets, agreeSets[0].length);
     if (sets.size() >= Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize)) {
-      compact(compute);
+      compactSets(compute);
     }
   }
 
   /** Removes the sets that refute nothing that the others do not. */
-  public void compact(Compute compute) {
+  public void compactSets(Compute compute) {
     AgreeSetCollector distinct = new AgreeSetCollector(rhs.words().length);
     distinct.addAll(sets.getWords(), sets.size());
     long[][] maximal = MaximalSetFilter.retainMaximal(distinct.toArrays(), rhs, compute);

@@ -13,7 +13,7 @@ public record Region(ColumnSet required, ColumnSet allowed, int maxSize) {
    * same part or an earlier one, so the supersets of a refuted candidate never reopen a finished
    * part.
    */
-  public List<Region> split() {
+  public List<Region> splitRegion() {
     List<Region> parts = new ArrayList<>();
     parts.add(new Region(required, allowed.below(0), maxSize));
     if (required.size() < maxSize) {
@@ -28,7 +28,7 @@ public record Region(ColumnSet required, ColumnSet allowed, int maxSize) {
    * Splits the region in two, in the same order of subsets, by the column that divides {@code
    * candidates} most evenly. The region must be splittable.
    */
-  public List<Region> bisect(ItemBlock candidates) {
+  public List<Region> bisectRegion(ItemBlock candidates) {
     int bestBit = 0;
     long bestImbalance = Long.MAX_VALUE;
     for (int bit : allowed.toArray()) {

@@ -14,8 +14,8 @@ class ItemCounterTest {
         List.of(new int[0], new int[] {0, 1}, new int[] {2, 3, 4}, new int[] {5, 6});
     // One item: classes 1 and 2 are a key and determine class 3.
     ItemBlock block = new ItemBlock(new long[][] {{0b0110}}, new long[][] {{0b1001}});
-    assertThat(new ItemCounter(classes, false).count(block)).isEqualTo(new ItemCounts(6, 12));
-    assertThat(new ItemCounter(classes, true).count(block)).isEqualTo(new ItemCounts(6, 0));
+    assertThat(new ItemCounter(classes, false).countItems(block)).isEqualTo(new ItemCounts(6, 12));
+    assertThat(new ItemCounter(classes, true).countItems(block)).isEqualTo(new ItemCounts(6, 0));
     ProfileResult result =
         new ProfileResult(
             List.of(),
@@ -28,7 +28,7 @@ class ItemCounterTest {
             List.of(block),
             8,
             List.of());
-    assertThat(ItemCounter.count(result)).isEqualTo(new ItemCounts(6, 12 + 1 + 2 + 6 + 2));
+    assertThat(ItemCounter.countItems(result)).isEqualTo(new ItemCounts(6, 12 + 1 + 2 + 6 + 2));
   }
 
   @Test
@@ -36,7 +36,7 @@ class ItemCounterTest {
     List<int[]> classes = new ArrayList<>(Collections.nCopies(128, new int[4]));
     classes.set(0, new int[0]);
     ItemBlock block = new ItemBlock(new long[][] {{-2, -4}, {0, 0}}, new long[][] {{1, 1}, {1, 1}});
-    assertThat(new ItemCounter(classes, false).count(block))
+    assertThat(new ItemCounter(classes, false).countItems(block))
         .isEqualTo(new ItemCounts(Long.MAX_VALUE, Long.MAX_VALUE));
   }
 }

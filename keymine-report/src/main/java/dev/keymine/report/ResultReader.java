@@ -41,7 +41,7 @@ public final class ResultReader implements AutoCloseable {
     if (counts == null) {
       ItemCounter counter = new ItemCounter(header.columnClasses(), header.keysOnly());
       ItemCounts total = counter.countImplicitItems(header.constantColumns().length);
-      for (ItemCounts blockCounts : selectItems(ItemFilter.ALL).mapBlocks(counter::count)) {
+      for (ItemCounts blockCounts : selectItems(ItemFilter.ALL).mapBlocks(counter::countItems)) {
         total = total.add(blockCounts);
       }
       counts = total;

@@ -67,7 +67,7 @@ class PostgresExportTest {
   void appliesExportsOfRandomTablesWithUnusualNamesLosslessly() throws IOException {
     int decomposedCount = 0;
     for (int seed = 0; seed < 40; seed++) {
-      TestTable table = TestTable.generate(new Random(seed), TestTable.UNUSUAL_NAMES, 30);
+      TestTable table = TestTable.generateTable(new Random(seed), TestTable.UNUSUAL_NAMES, 30);
       String tableName = seed % 2 == 0 ? "my \"table\"\n" : "é".repeat(40);
       String source = quoteIdentifier(tableName);
       assertThat(

@@ -27,7 +27,8 @@ class ResultDiffTest {
     for (int seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);
       TestTable table =
-          TestTable.generate(random, List.of("a", "b", "c", "d", "e", "f"), 2 + random.nextInt(10));
+          TestTable.generateTable(
+              random, List.of("a", "b", "c", "d", "e", "f"), 2 + random.nextInt(10));
       Side before = deriveSide(random, table);
       Side after = deriveSide(random, table);
       ResultDiff diff =

@@ -38,7 +38,7 @@ class ResultFileTest {
         assertThat(reader.getCounts())
             .as("seed=%d", seed)
             .isEqualTo(new ItemCounts(keyCount, expected.size() - keyCount))
-            .isEqualTo(ItemCounter.count(result));
+            .isEqualTo(ItemCounter.countItems(result));
         assertThat(ResultChecksum.computeChecksum(reader.selectItems(ItemFilter.ALL)))
             .isEqualTo(reader.getChecksum());
         assertThat(TestResults.format(ResultFormat.CANONICAL, reader, FormatOptions.DEFAULT))
@@ -78,7 +78,7 @@ class ResultFileTest {
     Map<String, String> listingsByChecksum = new HashMap<>();
     for (int seed = 0; seed < 200; seed++) {
       TestTable table =
-          TestTable.generate(new Random(seed), List.of("a", "b", "c", "d", "e"), seed % 9);
+          TestTable.generateTable(new Random(seed), List.of("a", "b", "c", "d", "e"), seed % 9);
       ProfileResult merged = table.computeResult();
       String checksum = ResultReader.of(merged).getChecksum();
       assertThat(ResultReader.of(table.computeResult(5, false, false)).getChecksum())

@@ -56,7 +56,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   }
 
   /** Returns a table in which some columns are functions of earlier ones. */
-  static TestTable generate(Random random, List<String> names, int rowCount) {
+  static TestTable generateTable(Random random, List<String> names, int rowCount) {
     String[][] values = new String[rowCount][names.size()];
     for (int column = 0; column < names.size(); column++) {
       int source = column > 0 && random.nextBoolean() ? random.nextInt(column) : -1;

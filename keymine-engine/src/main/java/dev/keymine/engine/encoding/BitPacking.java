@@ -132,7 +132,7 @@ final class BitPacking {
     return values;
   }
 
-  static void gather(byte[] block, int[] indexes, int count, long[] values) {
+  static void gatherValues(byte[] block, int[] indexes, int count, long[] values) {
     int width = block[0];
     long minimum = Words.get(block, 1);
     long mask = width == 0 ? 0 : -1L >>> -width;

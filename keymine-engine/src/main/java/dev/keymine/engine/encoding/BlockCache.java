@@ -72,7 +72,7 @@ final class BlockCache {
     // The surplus covers what other threads reserve before the caller does.
     long remainingBytes = bytes + pool.getCapacityBytes() / 32;
     for (Candidate candidate : candidates) {
-      remainingBytes -= candidate.store().evict(remainingBytes);
+      remainingBytes -= candidate.store().evictBlocks(remainingBytes);
     }
   }
 }

@@ -161,7 +161,7 @@ final class BlockStore {
   }
 
   /** Moves blocks out of memory until {@code bytes} are free, and returns the bytes freed. */
-  long evict(long bytes) {
+  long evictBlocks(long bytes) {
     long freedBytes = 0;
     while (freedBytes < bytes) {
       Block block;
@@ -172,7 +172,7 @@ final class BlockStore {
         break;
       }
       if (block.position == NOT_WRITTEN) {
-        spill(block);
+        spillBlock(block);
       }
       block.data = null;
       cache.release(block.getResidentBytes());
@@ -181,7 +181,7 @@ final class BlockStore {
     return freedBytes;
   }
 
-  private void spill(Block block) {
+  private void spillBlock(Block block) {
     try {
       write(block, Objects.requireNonNull(block.data));
     } catch (KeymineException e) {

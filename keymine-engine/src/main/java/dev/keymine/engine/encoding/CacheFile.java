@@ -93,7 +93,7 @@ final class CacheFile {
   }
 
   /** Gives the complete file its final name. */
-  synchronized void publish(String fileName) {
+  synchronized void publishFile(String fileName) {
     checkOpen();
     Path source = Objects.requireNonNull(path);
     try {

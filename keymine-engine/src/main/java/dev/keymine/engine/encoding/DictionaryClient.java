@@ -23,7 +23,7 @@ final class DictionaryClient {
   }
 
   /** Gives every value of {@code inputs} its index in the owner's partition. */
-  static void resolve(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
+  static void resolveCodes(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
     List<Integer> partitionIndexes = new ArrayList<>();
     for (int i = 0; i < wave.partitionCount(); i++) {
       partitionIndexes.add(i);
@@ -45,11 +45,13 @@ final class DictionaryClient {
       MemoryAccount.retryWhileExhausted(() ->
           compute.runAll(
               1,
-              _ -> partitions.update(partitionIndex, table -> addInputs(table, partitionIndex))));
+              _ ->
+                  partitions.updatePartition(
+                      partitionIndex, table -> addInputs(table, partitionIndex))));
     } else if (inputs.stream().anyMatch(input -> input.getCount(partitionIndex) > 0)) {
       CompressedValues distinct =
-          compute.call(
-              () -> CompressedValues.compress(deduplicate(partitionIndex), run.getWorkerCount()));
+          compute.call(() ->
+              CompressedValues.compress(deduplicateValues(partitionIndex), run.getWorkerCount()));
       EncodingProtocol.PackedLongs reply =
           run.callOwner(ownerIndex, new AddValues(run.getTag(), wave, partitionIndex, distinct));
       compute.runAll(
@@ -61,7 +63,7 @@ final class DictionaryClient {
     }
   }
 
-  private PackedValues deduplicate(int partitionIndex) {
+  private PackedValues deduplicateValues(int partitionIndex) {
     ValueTable table = new ValueTable(run.getHasher(), Long.MAX_VALUE, _ -> {});
     addInputs(table, partitionIndex);
     return table.getEntries().pack();
@@ -74,7 +76,7 @@ final class DictionaryClient {
       valueCount += input.getCount(partitionIndex);
       valueBytes += input.countBytes(partitionIndex);
     }
-    table.presize(
+    table.reserveCapacity(
         Math.min(valueCount, wave.partitionSize()), valueBytes / Math.max(1, valueCount) + 1);
     for (PartitionedValues input : inputs) {
       input.addTo(table, partitionIndex);

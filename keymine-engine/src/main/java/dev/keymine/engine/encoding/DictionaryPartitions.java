@@ -26,7 +26,7 @@ final class DictionaryPartitions {
   }
 
   /** Passes a partition's table to {@code action}, under the table's lock. */
-  void update(int partitionIndex, Consumer<ValueTable> action) {
+  void updatePartition(int partitionIndex, Consumer<ValueTable> action) {
     ValueTable table;
     synchronized (this) {
       if (closed) {
@@ -46,7 +46,8 @@ final class DictionaryPartitions {
     int[] hashes = new int[packed.count()];
     int[] indexes = new int[packed.count()];
     hasher.hashAll(values, packed.count(), hashes);
-    update(partitionIndex, table -> table.addAll(values, 0, packed.count(), hashes, indexes));
+    updatePartition(
+        partitionIndex, table -> table.addAll(values, 0, packed.count(), hashes, indexes));
     return indexes;
   }
 

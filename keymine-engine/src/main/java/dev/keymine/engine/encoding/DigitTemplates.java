@@ -26,7 +26,7 @@ final class DigitTemplates {
       int length = lengths[i];
       int position = templates.allocate(length);
       int start = Words.getReadableStart(starts[i], length);
-      numbers[i] = split(data, start, length, templates.getData(), position);
+      numbers[i] = splitValue(data, start, length, templates.getData(), position);
     }
     convertAllFromBcd(numbers, count);
   }
@@ -67,7 +67,7 @@ final class DigitTemplates {
   }
 
   /** Writes the template of one value, and returns its number as binary-coded decimal. */
-  private static long split(byte[] data, int start, int length, byte[] target, int position) {
+  private static long splitValue(byte[] data, int start, int length, byte[] target, int position) {
     long bcd = 0;
     int digitBits = 0;
     int offset = 0;

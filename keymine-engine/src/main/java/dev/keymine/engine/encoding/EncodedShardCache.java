@@ -44,14 +44,14 @@ final class EncodedShardCache implements AutoCloseable {
   }
 
   /** Takes ownership of {@code store}, whose file, if persistent, ends with {@code metadata}. */
-  synchronized void commit(ShardMetadata metadata, BlockStore store) {
+  synchronized void commitShard(ShardMetadata metadata, BlockStore store) {
     String name = getFileName(metadata.encodingId(), metadata.shardIndex());
     if (shardsByName.containsKey(name)) {
       store.delete();
       return;
     }
     if (store.isPersistent()) {
-      store.getFile().publish(name);
+      store.getFile().publishFile(name);
     }
     store.markUsed();
     add(metadata, store);
@@ -132,7 +132,7 @@ final class EncodedShardCache implements AutoCloseable {
     for (StoredShard shard : shardsByName.values()) {
       BlockStore store = shard.store();
       if (store.isPersistent() && store.getIdleNanos() > ACTIVE_NANOS) {
-        store.evict(Long.MAX_VALUE);
+        store.evictBlocks(Long.MAX_VALUE);
         store.getFile().releaseHandle();
       }
     }

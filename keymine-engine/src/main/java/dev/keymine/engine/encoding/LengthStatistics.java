@@ -2,7 +2,7 @@ package dev.keymine.engine.encoding;
 
 /** The lengths of the values of a block. */
 record LengthStatistics(int nullCount, int valueBytes, int maxLength) {
-  static LengthStatistics compute(int[] lengths, int count) {
+  static LengthStatistics computeStatistics(int[] lengths, int count) {
     int nullCount = 0;
     int lengthSum = 0;
     int maxLength = 0;

@@ -121,7 +121,7 @@ final class ShardEncoder {
     }
     synchronized (this) {
       run.checkOpen();
-      cache.commit(metadata, output);
+      cache.commitShard(metadata, output);
       committed = true;
     }
   }
@@ -183,7 +183,7 @@ final class ShardEncoder {
         partialValueCodes.computeIfAbsent(wave.columnIndex(), _ -> new long[values.getCount()]);
     PartitionedValues partitioned =
         run.getCompute().call(() -> new PartitionedValues(values, wave, run.getHasher()));
-    DictionaryClient.resolve(run, wave, List.of(partitioned));
+    DictionaryClient.resolveCodes(run, wave, List.of(partitioned));
     partitioned.writeCodes(codes);
     return codes;
   }
@@ -226,7 +226,7 @@ final class ShardEncoder {
     Compute compute = run.getCompute();
     PartitionedValues[] inputs = new PartitionedValues[to - from];
     compute.runAll(inputs.length, i -> inputs[i] = partitionChunk(chunks.get(from + i), wave));
-    DictionaryClient.resolve(run, wave, List.of(inputs));
+    DictionaryClient.resolveCodes(run, wave, List.of(inputs));
     BlockStore target = wave.isLast() ? output : getPartialOutput(wave.getKey());
     runForChunks(
         from,

@@ -57,9 +57,10 @@ final class ShardReplicator implements AutoCloseable {
   private void runCopy(String name, CopyShard request) {
     BlockStore store = blockCache.createPersistentStore();
     try {
-      shards.commit(
-          ConcurrentCalls.callWithPermits(copyPermits, 1, () -> download(request, store)), store);
-      staging.discard(request.checksum());
+      shards.commitShard(
+          ConcurrentCalls.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)),
+          store);
+      staging.discardShard(request.checksum());
     } catch (RuntimeException e) {
       store.delete();
       // The next job on the snapshot requests the copy again.
@@ -70,7 +71,7 @@ final class ShardReplicator implements AutoCloseable {
     }
   }
 
-  private ShardMetadata download(CopyShard request, BlockStore store) {
+  private ShardMetadata downloadShard(CopyShard request, BlockStore store) {
     CacheFile file = store.getFile();
     FilePart part;
     do {

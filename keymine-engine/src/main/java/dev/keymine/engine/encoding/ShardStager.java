@@ -53,7 +53,7 @@ final class ShardStager {
   }
 
   /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
-  StagedShard stage(ShardReader reader, Compute compute, Semaphore splitPermits) {
+  StagedShard stageShard(ShardReader reader, Compute compute, Semaphore splitPermits) {
     List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
     ConcurrentCalls.runForEach(
         lanes,
@@ -114,11 +114,11 @@ final class ShardStager {
         runs[runIndex][columnIndex] =
             columns
                 .get(columnIndex)
-                .stage(from == 0 ? values : slice(values, from, to), to - from, buffers);
+                .stageBlock(from == 0 ? values : sliceValues(values, from, to), to - from, buffers);
       }
     }
     for (StagedBlock[] blocks : runs) {
-      rowRuns.add(StagedRows.store(blocks, store));
+      rowRuns.add(StagedRows.storeBlocks(blocks, store));
     }
     idleBuffers.add(buffers);
   }
@@ -129,7 +129,7 @@ final class ShardStager {
     return new ColumnValues.Longs(new long[rowCount], nulls);
   }
 
-  private static ColumnValues slice(ColumnValues values, int from, int to) {
+  private static ColumnValues sliceValues(ColumnValues values, int from, int to) {
     return switch (values) {
       case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) ->
           new ColumnValues.Bytes(

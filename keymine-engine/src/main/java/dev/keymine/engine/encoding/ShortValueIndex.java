@@ -40,7 +40,7 @@ final class ShortValueIndex {
   int findAll(int count, StagingBuffers buffers) {
     WordPlanes keys = buffers.planes;
     if (planes.length == 0) {
-      return buffers.missAll(count);
+      return buffers.markAllMissed(count);
     }
     long[] scratch = buffers.scratch;
     Arrays.fill(scratch, 0, count, 0);
@@ -129,7 +129,7 @@ final class ShortValueIndex {
   }
 
   /** Adds the entries that the table has gained. The first entry of a slot keeps it. */
-  void update(ValueBuffer entries) {
+  void updateEntries(ValueBuffer entries) {
     ColumnValues.Bytes values = entries.getValues();
     int newCount = Math.min(entries.getCount(), MAX_ENTRY_COUNT);
     int planeCount = planes.length;

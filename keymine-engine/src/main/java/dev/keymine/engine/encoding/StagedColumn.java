@@ -80,7 +80,7 @@ final class StagedColumn {
         DistinctSketch.EMPTY);
   }
 
-  StagedBlock stage(ColumnValues column, int count, StagingBuffers buffers) {
+  StagedBlock stageBlock(ColumnValues column, int count, StagingBuffers buffers) {
     return switch (column) {
       case ColumnValues.Bytes text -> stageText(text, count, buffers);
       case ColumnValues.Longs longs -> stageLongs(longs, count, buffers);
@@ -89,7 +89,7 @@ final class StagedColumn {
 
   private StagedBlock stageText(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
     int[] lengths = text.lengths();
-    LengthStatistics statistics = LengthStatistics.compute(lengths, count);
+    LengthStatistics statistics = LengthStatistics.computeStatistics(lengths, count);
     int nullCount = statistics.nullCount();
     int maxLength = statistics.maxLength();
     Form form = textForm;
@@ -181,7 +181,7 @@ final class StagedColumn {
       buffers.planes.load(text, count, maxLength);
       missCount = values.findShort(count, buffers);
     } else {
-      missCount = buffers.missAll(count);
+      missCount = buffers.markAllMissed(count);
     }
     return values.addMissed(buffers.selectMissed(text, missCount), missCount, buffers);
   }
@@ -194,7 +194,7 @@ final class StagedColumn {
       transposed =
           DigitTemplates.trySplitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
     }
-    int missCount = transposed ? templates.findShort(count, buffers) : buffers.missAll(count);
+    int missCount = transposed ? templates.findShort(count, buffers) : buffers.markAllMissed(count);
     DigitTemplates.splitAll(
         buffers.selectMissed(text, missCount),
         missCount,

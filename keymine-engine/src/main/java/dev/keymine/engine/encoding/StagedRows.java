@@ -16,7 +16,7 @@ record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Bloc
   /** A section starts with its checksum, its form and the length of its head. */
   private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
 
-  static StagedRows store(StagedBlock[] blocks, BlockStore store) {
+  static StagedRows storeBlocks(StagedBlock[] blocks, BlockStore store) {
     int[] offsets = new int[blocks.length + 1];
     int[] valueBytes = new int[blocks.length];
     for (int i = 0; i < blocks.length; i++) {

@@ -68,7 +68,7 @@ final class StagingArea implements AutoCloseable {
   }
 
   ScanShard.Result scan(ScanShard request) {
-    Entry entry = stage(request.tag(), request.path(), request.schema());
+    Entry entry = stageFile(request.tag(), request.path(), request.schema());
     unpin(entry, false);
     return entry.shard.file();
   }
@@ -95,7 +95,7 @@ final class StagingArea implements AutoCloseable {
     }
     Entry entry;
     try {
-      entry = stage(tag, path, schema);
+      entry = stageFile(tag, path, schema);
     } catch (KeymineException e) {
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
@@ -129,7 +129,7 @@ final class StagingArea implements AutoCloseable {
   }
 
   /** Releases the staged form of a file whose encoded form has arrived from a replica. */
-  void discard(String checksum) {
+  void discardShard(String checksum) {
     releaseUnpinned(entry -> entry.shard.file().checksum().equals(checksum), Integer.MAX_VALUE);
   }
 
@@ -174,7 +174,7 @@ final class StagingArea implements AutoCloseable {
     return !released.isEmpty();
   }
 
-  private Entry stage(JobTag tag, String path, TableSchema schema) {
+  private Entry stageFile(JobTag tag, String path, TableSchema schema) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
     BlockStore store = blockCache.createScratchStore();
@@ -192,7 +192,7 @@ final class StagingArea implements AutoCloseable {
               tableMemory,
               tableBudgetBytes,
               () -> countTableBytes() > tableBudgetBytes);
-      entry = new Entry(path, schema, stager.stage(reader, compute, splitPermits));
+      entry = new Entry(path, schema, stager.stageShard(reader, compute, splitPermits));
     } catch (RuntimeException | Error e) {
       store.delete();
       tableMemory.close();

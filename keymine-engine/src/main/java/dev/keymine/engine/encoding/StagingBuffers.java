@@ -32,7 +32,7 @@ final class StagingBuffers {
   }
 
   /** Lists every row as missed, and returns {@code count}. */
-  int missAll(int count) {
+  int markAllMissed(int count) {
     for (int row = 0; row < count; row++) {
       missedRows[row] = row;
     }

@@ -69,7 +69,7 @@ final class StagingTable {
               || (table.getSize() >= MIN_SIZE && budgetExhausted.getAsBoolean())
               || !table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
       if (!full) {
-        shortValues.update(table.getEntries());
+        shortValues.updateEntries(table.getEntries());
       }
       return !full;
     } catch (KeymineException e) {

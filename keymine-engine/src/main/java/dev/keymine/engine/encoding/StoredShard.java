@@ -26,7 +26,7 @@ record StoredShard(ShardMetadata metadata, BlockStore store, Consumer<StoredShar
   public void gatherCodes(
       int chunkIndex, int columnIndex, int[] rowIndexes, int count, long[] codes) {
     if (count > 0) {
-      BitPacking.gather(readBlock(chunkIndex, columnIndex), rowIndexes, count, codes);
+      BitPacking.gatherValues(readBlock(chunkIndex, columnIndex), rowIndexes, count, codes);
     }
   }
 

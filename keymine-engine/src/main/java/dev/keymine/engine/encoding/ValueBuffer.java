@@ -56,7 +56,7 @@ final class ValueBuffer {
   }
 
   /** Loads a value into the CPU cache, and returns a number that keeps the loads alive. */
-  int prefetch(int index) {
+  int prefetchValue(int index) {
     return data[starts[index]] + lengths[index];
   }
 

@@ -21,11 +21,11 @@ record ValueHasher(long mask) {
       int position = start + offset;
       int remaining = length - offset;
       long low =
-          mix(
+          mixWords(
               Words.getMasked(data, position, remaining, 0),
               Words.getMasked(data, position, remaining, 1) ^ state);
       long high =
-          mix(
+          mixWords(
               Words.getMasked(data, position, remaining, 2),
               Words.getMasked(data, position, remaining, 3));
       state = low + Long.rotateLeft(high, 29);
@@ -35,7 +35,7 @@ record ValueHasher(long mask) {
     return spread ^ (spread >>> 32);
   }
 
-  private static long mix(long first, long second) {
+  private static long mixWords(long first, long second) {
     long left = first ^ FIRST_SEED;
     long right = second ^ SECOND_SEED;
     return (left * right) ^ Math.multiplyHigh(left, right);

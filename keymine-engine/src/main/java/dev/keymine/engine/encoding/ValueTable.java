@@ -56,7 +56,7 @@ final class ValueTable {
    * Makes room in an empty table for the first values. Their number of distinct values is unknown,
    * so the room is limited to what the CPU cache holds.
    */
-  void presize(long valueCount, long bytesPerValue) {
+  void reserveCapacity(long valueCount, long bytesPerValue) {
     int count = (int) Math.min(valueCount, MAX_PRESIZED_COUNT);
     if (getSize() == 1 && 2 * count > slots.length) {
       entries.ensureCapacity(count, (int) Math.min(bytesPerValue * count, MAX_PRESIZED_BYTES));
@@ -100,7 +100,7 @@ final class ValueTable {
     for (int batchStart = from; batchStart < to; batchStart += PREFETCH_COUNT) {
       int batchEnd = Math.min(to, batchStart + PREFETCH_COUNT);
       if (slots.length > CACHED_SLOT_COUNT) {
-        prefetch(hashes, batchStart, batchEnd);
+        prefetchSlots(hashes, batchStart, batchEnd);
       }
       for (int i = batchStart; i < batchEnd; i++) {
         indexes[i] = add(data, starts[i], lengths[i], hashes[i]);
@@ -109,7 +109,7 @@ final class ValueTable {
   }
 
   /** Issues independent loads without branches, so that their cache misses overlap. */
-  private void prefetch(int[] hashes, int from, int to) {
+  private void prefetchSlots(int[] hashes, int from, int to) {
     long[] table = slots;
     int mask = table.length - 1;
     long sum = 0;
@@ -120,7 +120,7 @@ final class ValueTable {
       long slot = table[hashes[i] & mask];
       int hashDifference = (int) (slot >>> 32) ^ hashes[i];
       int mismatchMask = (hashDifference | -hashDifference) >> 31;
-      sum += entries.prefetch(Math.max((int) slot - 1, 0) & ~mismatchMask);
+      sum += entries.prefetchValue(Math.max((int) slot - 1, 0) & ~mismatchMask);
     }
     prefetchSink = sum;
   }

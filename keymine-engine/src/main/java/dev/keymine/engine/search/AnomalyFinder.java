@@ -40,14 +40,14 @@ final class AnomalyFinder {
             if (codeBits[j] <= ValidateRows.MAX_ANOMALY_CODE_BITS
                 && !space.weights().closures().get(bits[i]).contains(bits[j])) {
               double differenceRate = 1 - Math.pow(2, -space.selectivityBits()[bits[j]]);
-              double surpriseBits =
+              double surprisalBits =
                   Math.log(
                           differenceRate
                               / measureDifferenceRate(
                                   sample.readColumn(columnIndexes[j]), frequencies, rowCount))
                       / Math.log(2);
-              if (surpriseBits >= MIN_BITS) {
-                found.add(new Anomaly(bits[i], bits[j], ColumnWeights.toWeight(surpriseBits)));
+              if (surprisalBits >= MIN_BITS) {
+                found.add(new Anomaly(bits[i], bits[j], ColumnWeights.toWeight(surprisalBits)));
               }
             }
           }

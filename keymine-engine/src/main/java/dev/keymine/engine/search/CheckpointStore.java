@@ -21,7 +21,7 @@ public final class CheckpointStore {
 
   public CheckpointStore(WorkerContext context) {
     this.context = context;
-    context.memory().addReclaimer(this::reclaim);
+    context.memory().addReclaimer(this::reclaimMemory);
   }
 
   public synchronized List<String> listJobIds() {
@@ -29,25 +29,25 @@ public final class CheckpointStore {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(Checkpoint.Save.class, this::save);
+    router.register(Checkpoint.Save.class, this::saveCheckpoint);
     router.register(Checkpoint.Load.class, this::load);
   }
 
   /** Removes a finished job's checkpoint, after any concurrent save of it. */
   public synchronized void remove(String jobId) {
-    discard(jobId);
+    discardCheckpoint(jobId);
   }
 
-  private void reclaim(long bytes) {
+  private void reclaimMemory(long bytes) {
     long targetBytes = context.memory().getReservedBytes() - bytes;
     for (String jobId : entries.keySet()) {
       if (context.memory().getReservedBytes() > targetBytes) {
-        discard(jobId);
+        discardCheckpoint(jobId);
       }
     }
   }
 
-  private void discard(String jobId) {
+  private void discardCheckpoint(String jobId) {
     Entry entry = entries.remove(jobId);
     if (entry != null) {
       context.memory().release(entry.checkpoint.getSizeBytes());
@@ -55,7 +55,7 @@ public final class CheckpointStore {
   }
 
   /** Removes the checkpoints of jobs that were cancelled or lost. */
-  public synchronized void expire() {
+  public synchronized void expireCheckpoints() {
     for (Map.Entry<String, Entry> entry : Map.copyOf(entries).entrySet()) {
       if (System.nanoTime() - entry.getValue().saveNanos > RETENTION.toNanos()) {
         remove(entry.getKey());
@@ -63,7 +63,7 @@ public final class CheckpointStore {
     }
   }
 
-  private synchronized Acknowledgement save(Checkpoint.Save request) {
+  private synchronized Acknowledgement saveCheckpoint(Checkpoint.Save request) {
     context.jobs().admit(request.tag());
     if (context.memory().tryReserve(request.checkpoint().getSizeBytes())) {
       remove(request.tag().jobId());

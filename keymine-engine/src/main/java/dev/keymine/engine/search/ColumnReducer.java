@@ -75,7 +75,7 @@ final class ColumnReducer {
 
   /** Decides level 0, and returns the space without its constant columns, unmerged. */
   SearchSpace findConstants() {
-    decide(List.of(knowledge.space.getEmptySet()));
+    decideCandidates(List.of(knowledge.space.getEmptySet()));
     List<ColumnSet> classes = new ArrayList<>();
     for (int bit : getVariableColumns().toArray()) {
       classes.add(knowledge.space.getEmptySet().with(bit));
@@ -89,7 +89,7 @@ final class ColumnReducer {
     for (int bit : getVariableColumns().toArray()) {
       singletons.add(knowledge.space.getEmptySet().with(bit));
     }
-    decide(singletons);
+    decideCandidates(singletons);
     // Equivalent columns have the same closure. Within a tie, a determined column sorts first.
     Map<ColumnSet, ColumnSet> classesByClosure = new LinkedHashMap<>();
     for (ColumnSet singleton : singletons) {
@@ -115,7 +115,7 @@ final class ColumnReducer {
    * Verifies or refutes every dependency with one of the left-hand sides, whose subsets are
    * decided.
    */
-  private void decide(List<ColumnSet> lhsList) {
+  private void decideCandidates(List<ColumnSet> lhsList) {
     NarrowValidator narrow = search.getNarrowValidator();
     List<Item> open = findOpenItems(lhsList);
     while (!open.isEmpty()
@@ -125,7 +125,7 @@ final class ColumnReducer {
       open = findOpenItems(lhsList);
     }
     for (Item item : open) {
-      search.search(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
+      search.searchRegion(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
     }
     // Whatever decided them, the unrefuted dependencies now hold, and closures must include them.
     for (ColumnSet lhs : lhsList) {
@@ -192,7 +192,8 @@ final class ColumnReducer {
     for (int i = 0; i < classes.size(); i++) {
       members.add(getColumnIndexes(classes.get(i)));
       classSelectivityBits[i + 1] = selectivityBits[classes.get(i).toArray()[0]];
-      lowerClosures.add(project(closures.get(i), classes).below(i + 2).without(ItemBlock.KEY_BIT));
+      lowerClosures.add(
+          projectColumns(closures.get(i), classes).below(i + 2).without(ItemBlock.KEY_BIT));
       unique = closures.get(i).contains(ItemBlock.KEY_BIT) ? unique.with(i + 1) : unique;
     }
     int[] constants = getColumnIndexes(knowledge.computeClosure(knowledge.space.getEmptySet()));
@@ -217,7 +218,7 @@ final class ColumnReducer {
         projected[bit >>> 6][set] |= (oldWords[set] >>> oldBit & 1) << bit;
       }
       ColumnSet lhs = space.getEmptySet().with(bit);
-      reduced.addVerified(new Item(lhs, project(closures.get(i), classes).without(bit)));
+      reduced.addVerified(new Item(lhs, projectColumns(closures.get(i), classes).without(bit)));
       for (int member : classes.get(i).toArray()) {
         LhsStatistics statistics =
             knowledge.getLhsStatistics().get(knowledge.space.getEmptySet().with(member));
@@ -230,7 +231,7 @@ final class ColumnReducer {
     return reduced;
   }
 
-  private static ColumnSet project(ColumnSet columns, List<ColumnSet> classes) {
+  private static ColumnSet projectColumns(ColumnSet columns, List<ColumnSet> classes) {
     IntStream.Builder bits = IntStream.builder();
     for (int bit = 0; bit <= classes.size(); bit++) {
       if (bit == ItemBlock.KEY_BIT

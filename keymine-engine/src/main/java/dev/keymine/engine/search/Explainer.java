@@ -110,7 +110,7 @@ public final class Explainer {
 
   private Explanation explainItem() {
     CountViolations.Reply total =
-        session.rowCount > 1 ? countViolations() : CountViolations.Reply.summarize(List.of());
+        session.rowCount > 1 ? countViolations() : CountViolations.Reply.summarizeGroups(List.of());
     List<Explanation.Row> witness = new ArrayList<>();
     if (total.violatingGroupCount() > 0) {
       CountViolations.Group group = total.groups().getFirst();
@@ -143,7 +143,7 @@ public final class Explainer {
                     IntStream.of(RecordLayout.ROW_COUNT_BITS),
                     Arrays.stream(session.getCodeBits(itemColumns)))
                 .toArray());
-    RowSample sample = RowSample.collect(session, itemColumns, SAMPLE_MEMORY_BYTES);
+    RowSample sample = RowSample.collectSample(session, itemColumns, SAMPLE_MEMORY_BYTES);
     double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, List.of(), BUCKET_COUNT);
     // Senders merge the equal rows of a chunk, and each needless wave would scan the whole table.
     double distinctCount = sample.countValues(itemColumns).estimateDistinctCount(session.rowCount);
@@ -159,7 +159,8 @@ public final class Explainer {
       bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
     }
     List<CountViolations.Reply> replies =
-        shuffle(new StreamPlan(lhsKey, layout, List.of(), false, 0, null), bucketBytes, false);
+        shuffleStream(
+            new StreamPlan(lhsKey, layout, List.of(), false, 0, null), bucketBytes, false);
     // A heavy LHS value is spread over the reducers by its RHS, and its parts are combined here.
     Arrays.fill(bucketBytes, heavyBytes / BUCKET_COUNT);
     StreamPlan spread =
@@ -171,17 +172,19 @@ public final class Explainer {
             0,
             null);
     Map<List<Long>, CountViolations.Group> heavyGroups = new HashMap<>();
-    for (CountViolations.Reply reply : shuffle(spread, bucketBytes, true)) {
+    for (CountViolations.Reply reply : shuffleStream(spread, bucketBytes, true)) {
       reply
           .groups()
           .forEach(
               group -> heavyGroups.merge(group.lhsCodes(), group, CountViolations.Group::merge));
     }
     return replies.stream()
-        .reduce(CountViolations.Reply.summarize(heavyGroups.values()), CountViolations.Reply::add);
+        .reduce(
+            CountViolations.Reply.summarizeGroups(heavyGroups.values()),
+            CountViolations.Reply::add);
   }
 
-  private List<CountViolations.Reply> shuffle(
+  private List<CountViolations.Reply> shuffleStream(
       StreamPlan stream, double[] bucketBytes, boolean spread) {
     List<CountViolations.Reply> replies = new ArrayList<>();
     int reducerCount =

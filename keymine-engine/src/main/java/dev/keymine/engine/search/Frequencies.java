@@ -17,14 +17,14 @@ record Frequencies(
     int doubletonCount,
     long pairCount) {
   /** Counts {@code values}. Rows that are flagged in {@code unequal} equal no other row. */
-  static Frequencies count(long[] values, boolean @Nullable [] unequal) {
+  static Frequencies countValues(long[] values, boolean @Nullable [] unequal) {
     int[] lastRows = new int[Integer.highestOneBit(values.length + 1) * 4];
     int[] previousRows = new int[values.length];
     int[] occurrences = new int[values.length];
     int[] rowCountsByOccurrence = new int[4];
     long pairCount = 0;
     for (int row = 0; row < values.length; row++) {
-      int slot = (int) KeyFunction.mix(values[row]) & (lastRows.length - 1);
+      int slot = (int) KeyFunction.mixBits(values[row]) & (lastRows.length - 1);
       while (lastRows[slot] != 0 && values[lastRows[slot] - 1] != values[row]) {
         slot = (slot + 1) & (lastRows.length - 1);
       }

@@ -58,7 +58,7 @@ final class JobMeter {
 
   synchronized void countShuffle() {
     shuffleCount++;
-    report();
+    reportProgress();
   }
 
   synchronized void countCandidates(long count) {
@@ -85,13 +85,13 @@ final class JobMeter {
   synchronized void setUnreachableShards(List<String> shardIds) {
     if (!shardIds.equals(unreachableShards)) {
       unreachableShards = shardIds;
-      report();
+      reportProgress();
     }
   }
 
   synchronized void setSearchProgress(SearchProgress progress) {
     search = progress;
-    report();
+    reportProgress();
   }
 
   /** Ends the current phase, if any, and starts the phase {@code name}, unless that is empty. */
@@ -116,7 +116,7 @@ final class JobMeter {
     phase = name;
     phaseStartNanos = now;
     phaseStartBytes = shuffledBytes;
-    report();
+    reportProgress();
   }
 
   synchronized JobStatistics getStatistics() {
@@ -130,7 +130,7 @@ final class JobMeter {
         new TreeMap<>(counters));
   }
 
-  private void report() {
+  private void reportProgress() {
     if (!phase.isEmpty()) {
       listener.reportProgress(
           new JobProgress(

@@ -64,9 +64,8 @@ final class Knowledge {
   /** Returns how many left-hand sides are enumerated and validated at once. */
   int getBatchSize() {
     long bytesPerCandidate = (long) universe.words().length * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-    long affordableCount =
-        Math.min(memoryBytes, session.getWorkerMemoryBytes() / 4) / bytesPerCandidate;
-    return Math.clamp(affordableCount, 1, session.config.candidateBatchSize());
+    long capacity = Math.min(memoryBytes, session.getWorkerMemoryBytes() / 4) / bytesPerCandidate;
+    return Math.clamp(capacity, 1, session.config.candidateBatchSize());
   }
 
   void addAgreeSets(long[][] agreeSets) {
@@ -83,7 +82,7 @@ final class Knowledge {
     }
   }
 
-  Candidates enumerate(Region region, long limit) {
+  Candidates enumerateCandidates(Region region, long limit) {
     Enumeration last = lastEnumeration;
     if (last != null
         && last.coverVersion == cover.getVersion()
@@ -100,7 +99,8 @@ final class Knowledge {
             ? enumerateLevelZero()
             : session.meter.time(
                 "enumerate_microseconds",
-                () -> CandidateEnumerator.enumerate(cover, region, limit, session.compute));
+                () ->
+                    CandidateEnumerator.enumerateCandidates(cover, region, limit, session.compute));
     session.meter.count("enumerated_candidates", candidates.items().size());
     lastEnumeration = new Enumeration(region, cover.getVersion(), candidates);
     return candidates;

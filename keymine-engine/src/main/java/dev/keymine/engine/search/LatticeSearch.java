@@ -127,11 +127,11 @@ final class LatticeSearch {
 
   private void runOnEncoding() {
     session.startPhase("seed");
-    RowSample sample = RowSample.collect(session, selectedColumns, memoryBytes / 4);
+    RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     Checkpoint checkpoint = knowledge == null ? checkpointer.load() : null;
     if (checkpoint != null) {
       session.meter.count("checkpoints_restored", 1);
-      restore(checkpoint);
+      restoreCheckpoint(checkpoint);
     }
     if (knowledge == null) {
       ColumnReducer reducer =
@@ -148,10 +148,10 @@ final class LatticeSearch {
     try {
       searchLevels(sample);
     } catch (ResultTooLargeException e) {
-      rank(sample);
+      rankItems(sample);
       throw e;
     }
-    rank(sample);
+    rankItems(sample);
   }
 
   private void searchLevels(RowSample sample) {
@@ -162,7 +162,7 @@ final class LatticeSearch {
     } catch (ResultTooLargeException e) {
       // The agree sets and the items of deeper levels give way to the next whole level.
       PivotResults previous = Objects.requireNonNull(results);
-      restore(Objects.requireNonNull(levelOneState));
+      restoreCheckpoint(Objects.requireNonNull(levelOneState));
       Objects.requireNonNull(results).adoptWholeLevels(previous);
       allLevelsTooLarge = true;
       probed = false;
@@ -215,7 +215,7 @@ final class LatticeSearch {
     for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
       if (pivots.getStoredLevel(pivot) < level) {
         long pivotStartNanos = System.nanoTime();
-        pivots.advance(pivot, level, search);
+        pivots.advancePivot(pivot, level, search);
         checkpointer.saveIfDue(this::createCheckpoint);
         recentSeconds += ((System.nanoTime() - pivotStartNanos) / 1e9 - recentSeconds) / 4;
         double remainingSeconds =
@@ -231,13 +231,13 @@ final class LatticeSearch {
     }
   }
 
-  private void rank(RowSample sample) {
+  private void rankItems(RowSample sample) {
     session.startPhase("rank");
     Knowledge known = Objects.requireNonNull(knowledge);
     NarrowValidator narrow =
         new RegionSearch(session, known, sample, shuffler).getNarrowValidator();
     lhsStatistics =
-        LhsRanker.rank(
+        LhsRanker.rankLeftHandSides(
             session, known, sample, narrow, Objects.requireNonNull(results).listBlocks());
   }
 
@@ -251,7 +251,7 @@ final class LatticeSearch {
         List.copyOf(known.getLhsStatistics().values()));
   }
 
-  private void restore(Checkpoint checkpoint) {
+  private void restoreCheckpoint(Checkpoint checkpoint) {
     SearchSpace space = checkpoint.space();
     Knowledge restored = new Knowledge(session, space, memoryBytes);
     restored.cover.addAll(checkpoint.agreeSets(), session.compute);

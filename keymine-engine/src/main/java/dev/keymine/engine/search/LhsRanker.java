@@ -26,7 +26,7 @@ final class LhsRanker {
 
   private LhsRanker() {}
 
-  static List<LhsStatistics> rank(
+  static List<LhsStatistics> rankLeftHandSides(
       ClusterSession session,
       Knowledge knowledge,
       RowSample sample,

@@ -116,7 +116,7 @@ final class NarrowValidator {
     double laneRowCount =
         Math.max(
             1, (double) session.rowCount / session.getShardIndexesByWorker().size() / threadCount);
-    double affordableSlotCount =
+    double slotCapacity =
         session.getWorkerMemoryBytes()
             / (16.0 * threadCount * Long.BYTES * (layout.getWordCount() + 1));
     double slotCount =
@@ -124,7 +124,7 @@ final class NarrowValidator {
             distinctCount < laneRowCount
                 ? Math.max(4 * distinctCount, MIN_MERGE_SLOT_COUNT)
                 : MIN_MERGE_SLOT_COUNT,
-            affordableSlotCount);
+            slotCapacity);
     boolean merges =
         frequencies.pairCount() > 0 || distinctCount < laneRowCount || item.lhs().isEmpty();
     StreamPlan stream =
@@ -267,7 +267,7 @@ final class NarrowValidator {
           new ReducerSpeeds.Measurement(
               wave.reducerIds().get(reducer), recordCount, replies.get(reducer).elapsedNanos()));
     }
-    session.speeds.update(measurements);
+    session.speeds.updateSpeeds(measurements);
     // Nothing below can fail, so a wave is counted once.
     for (int stream = 0; stream < checks.size(); stream++) {
       Check check = checks.get(stream);
@@ -340,7 +340,7 @@ final class NarrowValidator {
                       stream,
                       item.lhs(),
                       streams.getWideColumns(item.lhs()));
-              return rows.validate(
+              return rows.validateCandidates(
                   Item.toBlock(item.lhs().words().length, List.of(item)),
                   new Anomaly[0],
                   rows.getReducers(),

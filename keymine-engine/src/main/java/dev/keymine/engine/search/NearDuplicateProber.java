@@ -60,11 +60,11 @@ final class NearDuplicateProber {
     ColumnSet unused = columns;
     Set<ColumnSet> known = findNearDuplicates();
     for (int i = 0; i < MAX_SEED_BLOCK_COUNT; i++) {
-      ColumnSet block = extend(space.getEmptySet(), unused, known);
+      ColumnSet block = extendBlock(space.getEmptySet(), unused, known);
       if (countBits(block) < targetBits) {
         break;
       }
-      probe(block);
+      probeBlock(block);
       if (!known.addAll(findNearDuplicates())) {
         break;
       }
@@ -84,10 +84,10 @@ final class NearDuplicateProber {
     for (int bit : candidate.isKey() ? new int[0] : candidate.rhs().toArray()) {
       padding = padding.minus(determinants.get(bit));
     }
-    probe(extend(candidate.lhs(), padding, findNearDuplicates()));
+    probeBlock(extendBlock(candidate.lhs(), padding, findNearDuplicates()));
   }
 
-  private void probe(ColumnSet block) {
+  private void probeBlock(ColumnSet block) {
     narrow.runChecks(
         List.of(
             narrow.createCheck(
@@ -98,7 +98,7 @@ final class NearDuplicateProber {
    * Adds the columns that give the most selectivity for their risk of differing in a
    * near-duplicate.
    */
-  private ColumnSet extend(ColumnSet start, ColumnSet padding, Set<ColumnSet> nearDuplicates) {
+  private ColumnSet extendBlock(ColumnSet start, ColumnSet padding, Set<ColumnSet> nearDuplicates) {
     double[] scores = new double[space.getBitCount()];
     List<Integer> order = new ArrayList<>();
     for (int bit : padding.toArray()) {

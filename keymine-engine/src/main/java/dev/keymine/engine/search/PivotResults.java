@@ -48,7 +48,7 @@ final class PivotResults {
     for (int pivot = 0; pivot < bitCount; pivot++) {
       ColumnSet lhs = knowledge.space.getEmptySet().with(pivot);
       ColumnSet rhs = knowledge.computeClosure(lhs).minus(lhs).intersect(knowledge.cover.getRhs());
-      store(
+      storeBlock(
           pivot,
           Item.toBlock(wordCount, rhs.isEmpty() ? List.of() : List.of(new Item(lhs, rhs))),
           pivot == ItemBlock.KEY_BIT ? ALL_LEVELS : 1);
@@ -110,7 +110,7 @@ final class PivotResults {
         }
       }
       items[pivot] = new ItemBlock(lhs.toArrays(), rhs.toArrays());
-      counts[pivot] = counter.count(items[pivot]);
+      counts[pivot] = counter.countItems(items[pivot]);
       storedLevels[pivot] = level;
     }
   }
@@ -119,32 +119,32 @@ final class PivotResults {
    * Finds the items of {@code pivot} up to {@code level}. Earlier pivots must have reached that
    * level.
    */
-  void advance(int pivot, int level, RegionSearch search) {
+  void advancePivot(int pivot, int level, RegionSearch search) {
     ColumnSet allowed = knowledge.universe.below(pivot).without(ItemBlock.KEY_BIT);
     Region region = new Region(knowledge.space.getEmptySet().with(pivot), allowed, level);
     if (validatedLevels[pivot] < level) {
-      search.search(region);
+      search.searchRegion(region);
       validatedLevels[pivot] = level;
     }
     long freeCount = itemLimit + items[pivot].size();
     for (ItemBlock block : items) {
       freeCount -= block.size();
     }
-    Candidates candidates = knowledge.enumerate(region, freeCount);
+    Candidates candidates = knowledge.enumerateCandidates(region, freeCount);
     if (candidates.overflowed()) {
       throw new ResultTooLargeException();
     }
     // Refuting a larger candidate of an earlier pivot can still open candidates of this one.
     boolean exhausted = !candidates.sizeLimited() && storedLevels[pivot - 1] == ALL_LEVELS;
-    store(pivot, candidates.items(), exhausted ? ALL_LEVELS : level);
+    storeBlock(pivot, candidates.items(), exhausted ? ALL_LEVELS : level);
     if (candidates.items().size() <= RegionSearch.MAX_INSPECTED_CANDIDATE_COUNT / 16) {
       knowledge.offerVerified(RegionSearch.listItems(candidates.items()));
     }
   }
 
-  private void store(int pivot, ItemBlock block, int level) {
+  private void storeBlock(int pivot, ItemBlock block, int level) {
     items[pivot] = block;
-    counts[pivot] = counter.count(block);
+    counts[pivot] = counter.countItems(block);
     storedLevels[pivot] = level;
     validatedLevels[pivot] = Math.max(validatedLevels[pivot], level);
   }

@@ -28,7 +28,7 @@ final class ReducerSpeeds {
   }
 
   /** Records how the reducers of one wave compare with their median. */
-  void update(List<Measurement> wave) {
+  void updateSpeeds(List<Measurement> wave) {
     if (wave.size() < 2 || wave.stream().allMatch(part -> part.elapsedNanos < MIN_MEASURED_NANOS)) {
       return;
     }

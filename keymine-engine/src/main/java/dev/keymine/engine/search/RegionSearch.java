@@ -15,7 +15,7 @@ final class RegionSearch {
   static final int MAX_INSPECTED_CANDIDATE_COUNT = 1024;
 
   /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
-  private static final int MAX_FRUITLESS_COUNT = 2;
+  private static final int MAX_UNPRODUCTIVE_COUNT = 2;
 
   /**
    * The most heavy splits of one pivot that only balance the load. Further columns do not spread a
@@ -50,14 +50,14 @@ final class RegionSearch {
   /** Adds the near-duplicate rows of the table to the cover, before the first pivot. */
   void probeNearDuplicates() {
     prober.probeDisjointBlocks();
-    knowledge.cover.compact(session.compute);
+    knowledge.cover.compactSets(session.compute);
     probeCredit = prober.hasNearDuplicates() ? 2 : 0;
   }
 
   /** Searches {@code region}. The regions that hold its subsets must have been searched. */
-  void search(Region region) {
+  void searchRegion(Region region) {
     splitCount = 0;
-    search(region, List.of());
+    searchRegion(region, List.of());
   }
 
   static List<Item> listItems(ItemBlock block) {
@@ -69,13 +69,13 @@ final class RegionSearch {
   }
 
   /** Searches {@code region} on the rows that pass every filter of {@code scope}. */
-  private void search(Region region, List<BucketFilter> scope) {
+  private void searchRegion(Region region, List<BucketFilter> scope) {
     List<Item> openItems = findOpenItems(region);
     if (openItems != null && openItems.isEmpty()) {
       return;
     }
     WideValidator.Plan plan =
-        wide.plan(
+        wide.planShuffle(
             region.required(),
             scope,
             splitCount < MAX_BALANCING_SPLIT_COUNT || !region.isSplittable());
@@ -83,15 +83,15 @@ final class RegionSearch {
       return;
     }
     BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
-    wide.validate(region, plan, heavy);
+    wide.validateRegion(region, plan, heavy);
     if (heavy != null) {
       // The rows of heavy values are shuffled again for each further column, which spreads them.
       session.meter.count("heavy_splits", 1);
       splitCount++;
       List<BucketFilter> heavyScope = new ArrayList<>(scope);
       heavyScope.add(heavy);
-      for (Region part : region.split()) {
-        search(part, heavyScope);
+      for (Region part : region.splitRegion()) {
+        searchRegion(part, heavyScope);
       }
     }
   }
@@ -107,7 +107,7 @@ final class RegionSearch {
           case NARROW -> Double.POSITIVE_INFINITY;
           case WIDE -> 0;
         };
-    for (int fruitlessCount = 0; fruitlessCount < MAX_FRUITLESS_COUNT; ) {
+    for (int unproductiveCount = 0; unproductiveCount < MAX_UNPRODUCTIVE_COUNT; ) {
       List<Item> open = findOpenItems(region);
       if (open != null && open.isEmpty()) {
         return true;
@@ -116,13 +116,13 @@ final class RegionSearch {
           open == null ? null : narrow.planChecks(open, budgetBytes);
       long startBytes = session.meter.getShuffledBytes();
       if (checks != null) {
-        fruitlessCount += narrow.runChecks(checks) ? 0 : 1;
+        unproductiveCount += narrow.runChecks(checks) ? 0 : 1;
         budgetBytes -=
             session.meter.getShuffledBytes()
                 - startBytes
                 + (double) NarrowValidator.ROW_OVERHEAD_BYTES * checks.size() * session.rowCount;
       } else if (probeCredit > 0 && budgetBytes > 0) {
-        probe(region);
+        probeRegion(region);
       } else {
         break;
       }
@@ -130,20 +130,20 @@ final class RegionSearch {
     return false;
   }
 
-  private void probe(Region region) {
-    ItemBlock before = knowledge.enumerate(region, knowledge.getBatchSize()).items();
+  private void probeRegion(Region region) {
+    ItemBlock before = knowledge.enumerateCandidates(region, knowledge.getBatchSize()).items();
     prober.probeCandidate(before);
-    Candidates after = knowledge.enumerate(region, knowledge.getBatchSize());
+    Candidates after = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
     boolean productive = !after.overflowed() && after.items().size() < before.size() * 0.9;
     probeCredit += productive ? 1 : -1;
-    session.meter.count(productive ? "productive_probes" : "fruitless_probes", 1);
+    session.meter.count(productive ? "productive_probes" : "unproductive_probes", 1);
   }
 
   /**
    * Returns the candidates that are not known to hold, or null if there are too many to inspect.
    */
   private @Nullable List<Item> findOpenItems(Region region) {
-    Candidates candidates = knowledge.enumerate(region, knowledge.getBatchSize());
+    Candidates candidates = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
     if (candidates.overflowed() || candidates.items().size() > MAX_INSPECTED_CANDIDATE_COUNT) {
       return null;
     }

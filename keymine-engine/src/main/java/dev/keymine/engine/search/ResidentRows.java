@@ -86,7 +86,7 @@ final class ResidentRows {
   }
 
   /** Validates {@code candidates} once. The reply lists only the reducers that are not finished. */
-  ValidateRows.Reply validate(
+  ValidateRows.Reply validateCandidates(
       ItemBlock candidates,
       Anomaly[] anomalies,
       List<ValidateRows.Reducer> pending,
@@ -126,7 +126,7 @@ final class ResidentRows {
             new ReducerSpeeds.Measurement(
                 reducer.workerId(), reducer.recordCount(), reducer.elapsedNanos()));
       }
-      session.speeds.update(measurements);
+      session.speeds.updateSpeeds(measurements);
     }
     return new ValidateRows.Reply(reply.agreeSets(), unfinished, null);
   }

@@ -30,11 +30,11 @@ final class RowSample implements CodeSource {
   }
 
   /** Samples the table columns {@code columnIndexes}, within {@code memoryBytes}. */
-  static RowSample collect(ClusterSession session, int[] columnIndexes, long memoryBytes) {
-    long affordableRowCount = memoryBytes / (3L * Long.BYTES * columnIndexes.length);
+  static RowSample collectSample(ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    long rowCapacity = memoryBytes / (3L * Long.BYTES * columnIndexes.length);
     long targetRowCount =
         Math.min(
-            Math.min(session.config.sampleRowCount(), affordableRowCount),
+            Math.min(session.config.sampleRowCount(), rowCapacity),
             Math.max(MIN_ROW_COUNT, session.rowCount / ROWS_PER_SAMPLED_ROW));
     double rate = (double) Math.max(1, targetRowCount) / session.rowCount;
     List<SampleRows.Reply> replies =
@@ -70,7 +70,7 @@ final class RowSample implements CodeSource {
     long[] keys = new long[rowCount];
     boolean[] hasNull = session.options.nullsDistinct() ? new boolean[rowCount] : null;
     new KeyFunction(columnIndexes, codeBits, Long.SIZE, 1).computeKeys(this, keys, hasNull);
-    return Frequencies.count(keys, hasNull);
+    return Frequencies.countValues(keys, hasNull);
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
@@ -79,7 +79,7 @@ final class RowSample implements CodeSource {
     for (BucketFilter filter : scope) {
       filter.key().computeKeys(this, keys, null);
       for (int row = 0; row < rowCount; row++) {
-        excluded[row] |= !filter.selects(keys[row]);
+        excluded[row] |= !filter.acceptsKey(keys[row]);
       }
     }
     key.computeKeys(this, keys, session.options.nullsDistinct() ? excluded : null);
@@ -92,7 +92,7 @@ final class RowSample implements CodeSource {
   double[] estimateBucketRowCounts(KeyFunction key, List<BucketFilter> scope, int bucketCount) {
     long[] keys = new long[rowCount];
     boolean[] excluded = findExcludedRows(key, scope, keys);
-    int[] previousRows = Frequencies.count(keys, excluded).previousRows();
+    int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
     int[] valueRowCounts = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
       valueRowCounts[row] = excluded[row] ? 0 : 1;

@@ -70,7 +70,7 @@ final class WideValidator {
   /**
    * Plans a shuffle. Unless {@code balanced}, a bucket is heavy only if no reducer could hold it.
    */
-  Plan plan(ColumnSet route, List<BucketFilter> scope, boolean balanced) {
+  Plan planShuffle(ColumnSet route, List<BucketFilter> scope, boolean balanced) {
     StreamPlan stream = streams.createWideStream(route, streams.createRouteKey(route), scope, null);
     int recordBytes = stream.layout().getByteCount();
     double tableBytes = (double) session.rowCount * recordBytes;
@@ -112,7 +112,7 @@ final class WideValidator {
    * Decides every candidate of {@code region} on the planned rows, less the {@code skipped}
    * buckets.
    */
-  void validate(Region region, Plan plan, @Nullable BucketFilter skipped) {
+  void validateRegion(Region region, Plan plan, @Nullable BucketFilter skipped) {
     double[] bucketBytes = plan.bucketBytes.clone();
     for (int bucket = 0; skipped != null && bucket < bucketBytes.length; bucket++) {
       bucketBytes[bucket] *= skipped.selectedBuckets()[bucket] ? 0 : 1;
@@ -181,7 +181,8 @@ final class WideValidator {
     if (!pending.isEmpty()) {
       session.meter.count("split_batches", 1);
       for (Region part :
-          region.bisect(knowledge.enumerate(region, knowledge.getBatchSize()).items())) {
+          region.bisectRegion(
+              knowledge.enumerateCandidates(region, knowledge.getBatchSize()).items())) {
         validateBatches(part, rows, pending);
       }
     }
@@ -195,7 +196,7 @@ final class WideValidator {
       Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
     List<ValidateRows.Reducer> pending = reducers;
     while (!pending.isEmpty()) {
-      Candidates candidates = knowledge.enumerate(region, knowledge.getBatchSize());
+      Candidates candidates = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
       ItemBlock items = candidates.items();
       if (candidates.overflowed() && region.isSplittable()) {
         return pending;
@@ -212,7 +213,7 @@ final class WideValidator {
       ValidateRows.Reply reply =
           session.meter.time(
               "validate_microseconds",
-              () -> rows.validate(items, chooseAnomalies(region), current, budget));
+              () -> rows.validateCandidates(items, chooseAnomalies(region), current, budget));
       session.meter.countCandidates(items.size());
       session.meter.count("rounds", 1);
       session.meter.count("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);

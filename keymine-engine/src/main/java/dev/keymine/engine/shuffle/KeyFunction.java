@@ -47,16 +47,16 @@ public record KeyFunction(int[] columnIndexes, int[] codeBits, int bits, long se
 
   /** Returns the bucket that routes {@code key} between workers. */
   public int getBucket(long key, int bucketCount) {
-    return (int) (((mix(key ^ seed) >>> 32) * bucketCount) >>> 32);
+    return (int) (((mixBits(key ^ seed) >>> 32) * bucketCount) >>> 32);
   }
 
   /** Returns the partition of {@code key} within a reducer, independent of its bucket. */
   public int getPartition(long key, int partitionCount) {
-    return (int) (((mix(key ^ seed) & 0xFFFFFFFFL) * partitionCount) >>> 32);
+    return (int) (((mixBits(key ^ seed) & 0xFFFFFFFFL) * partitionCount) >>> 32);
   }
 
   /** A bijection in which every input bit affects every output bit. */
-  public static long mix(long value) {
+  public static long mixBits(long value) {
     long mixed = (value ^ value >>> 32) * MULTIPLIER;
     mixed = (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L;
     return mixed ^ mixed >>> 32;

@@ -20,7 +20,7 @@ public final class LongIndex {
   }
 
   private int findSlot(long key) {
-    int slot = (int) KeyFunction.mix(key) & (slots.length - 1);
+    int slot = (int) KeyFunction.mixBits(key) & (slots.length - 1);
     while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
       slot = (slot + 1) & (slots.length - 1);
     }

@@ -12,7 +12,7 @@ final class RowCountMerger implements RecordMerger {
     for (int i = start; i < end; i++) {
       long hash = 0;
       for (long[] word : words) {
-        hash = KeyFunction.mix(hash ^ word[i]);
+        hash = KeyFunction.mixBits(hash ^ word[i]);
       }
       int slot = (int) hash & (slots.length - 1);
       while (slots[slot] != 0 && !areEqual(words, slots[slot] - 1, i)) {

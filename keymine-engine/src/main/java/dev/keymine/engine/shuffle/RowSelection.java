@@ -69,7 +69,7 @@ public final class RowSelection implements CodeSource {
   public void apply(BucketFilter filter) {
     computeKeys(filter.key(), false);
     for (int i = 0; i < rowCount; i++) {
-      dropped[i] = !filter.selects(keys[i]);
+      dropped[i] = !filter.acceptsKey(keys[i]);
     }
     removeDropped();
   }

@@ -28,7 +28,7 @@ public record CountViolations(
    */
   public record Reply(long violatingGroupCount, long removalRowCount, List<Group> groups) {
     /** Counts {@code groups}, each of which is whole. */
-    public static Reply summarize(Collection<Group> groups) {
+    public static Reply summarizeGroups(Collection<Group> groups) {
       Reply total = new Reply(0, 0, List.of());
       for (Group group : groups) {
         if (group.rowCount > group.keptRowCount) {

@@ -62,7 +62,7 @@ final class FingerprintChecker {
       if (slots[slot] == 0) {
         slots[slot] = start + 1;
         keyCount++;
-      } else if (slots[slot] > 0 && conflict(records, slots[slot] - 1, start, wordCount)) {
+      } else if (slots[slot] > 0 && hasConflict(records, slots[slot] - 1, start, wordCount)) {
         slots[slot] = -slots[slot];
         if (!reportSuspect(key)) {
           return;
@@ -72,7 +72,7 @@ final class FingerprintChecker {
     distinctKeyCount.addAndGet(keyCount);
   }
 
-  private boolean conflict(long[] records, int first, int second, int wordCount) {
+  private boolean hasConflict(long[] records, int first, int second, int wordCount) {
     long difference = 0;
     for (int w = 0; w < wordCount; w++) {
       difference |= records[first + w] ^ records[second + w];

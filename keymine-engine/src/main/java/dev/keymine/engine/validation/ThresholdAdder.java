@@ -59,7 +59,7 @@ final class ThresholdAdder {
     }
     Arrays.fill(reached, 0, length, 0);
     for (long[] overflow : addends) {
-      or(reached, overflow, length);
+      applyOr(reached, overflow, length);
     }
     return reached;
   }
@@ -82,9 +82,9 @@ final class ThresholdAdder {
       carries.add(addends.get(index));
     }
     if (index < addends.size() && constantBit) {
-      or(addends.getFirst(), addends.get(index), length);
+      applyOr(addends.getFirst(), addends.get(index), length);
     } else if (index < addends.size()) {
-      and(addends.getFirst(), addends.get(index), length);
+      applyAnd(addends.getFirst(), addends.get(index), length);
     }
     if (index < addends.size() || (constantBit && !addends.isEmpty())) {
       carries.add(addends.getFirst());
@@ -105,13 +105,13 @@ final class ThresholdAdder {
     }
   }
 
-  private static void or(long[] target, long[] source, int length) {
+  private static void applyOr(long[] target, long[] source, int length) {
     for (int i = 0; i < length; i++) {
       target[i] |= source[i];
     }
   }
 
-  private static void and(long[] target, long[] source, int length) {
+  private static void applyAnd(long[] target, long[] source, int length) {
     for (int i = 0; i < length; i++) {
       target[i] &= source[i];
     }

@@ -31,7 +31,7 @@ final class ViolationCounter {
           replies[i] =
               request.spread()
                   ? new CountViolations.Reply(0, 0, List.copyOf(groups))
-                  : CountViolations.Reply.summarize(groups);
+                  : CountViolations.Reply.summarizeGroups(groups);
         });
     if (request.spread()) {
       return new CountViolations.Reply(

@@ -102,7 +102,7 @@ public final class WorkerEngine implements AutoCloseable {
     while (!Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
       context.jobs().expire(JOB_LEASE);
-      checkpoints.expire();
+      checkpoints.expireCheckpoints();
     }
   }
 }

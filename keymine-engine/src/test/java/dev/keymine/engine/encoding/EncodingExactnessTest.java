@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class EncodingExactnessTest {
   private static final TestTable MIXED =
-      TestTable.generate(1, TestTable.MIXED_COLUMNS, 30_000, 0, 20_000, 1, 9_000);
+      TestTable.generateTable(1, TestTable.MIXED_COLUMNS, 30_000, 0, 20_000, 1, 9_000);
 
   @TempDir Path directory;
 
@@ -80,7 +80,7 @@ class EncodingExactnessTest {
     try (TestCluster cluster =
         new TestCluster(directory, 1, new Settings(2 << 20, 1L << 30, false, 64))) {
       Encoding encoding =
-          encodeAndVerify(cluster, "comments", TestTable.generate(8, columns, 100_000));
+          encodeAndVerify(cluster, "comments", TestTable.generateTable(8, columns, 100_000));
       assertThat(encoding.columns().getFirst().valueBytes()).isGreaterThan(4 << 20);
     }
   }
@@ -95,7 +95,9 @@ class EncodingExactnessTest {
       int[] rowCounts = random.ints(random.nextInt(1, 5), 0, 1 << random.nextInt(1, 10)).toArray();
       try (TestCluster cluster = new TestCluster(directory, random.nextInt(1, 5), settings)) {
         encodeAndVerify(
-            cluster, "seed" + seed, TestTable.generate(seed, TestTable.MIXED_COLUMNS, rowCounts));
+            cluster,
+            "seed" + seed,
+            TestTable.generateTable(seed, TestTable.MIXED_COLUMNS, rowCounts));
       }
     }
   }
@@ -106,7 +108,7 @@ class EncodingExactnessTest {
         List.of((random, _) -> "ID-" + random.nextLong(40_000_000_000L));
     try (TestCluster cluster = new TestCluster(directory, 2, Settings.DEFAULT)) {
       Encoding encoding =
-          encodeAndVerify(cluster, "ids", TestTable.generate(2, columns, 20_000, 20_000));
+          encodeAndVerify(cluster, "ids", TestTable.generateTable(2, columns, 20_000, 20_000));
       assertThat(cluster.countRequests(AddValues.class)).isZero();
       assertThat(encoding.countSentBytes()).isLessThan(2_000);
       assertThat(encoding.columns().getFirst().codeBits()).isEqualTo(36);
@@ -121,7 +123,7 @@ class EncodingExactnessTest {
     Arrays.fill(rowCounts, 0, 2, 20_000);
     try (TestCluster cluster = new TestCluster(directory, rowCounts.length, Settings.DEFAULT)) {
       Encoding encoding =
-          encodeAndVerify(cluster, "emails", TestTable.generate(7, columns, rowCounts));
+          encodeAndVerify(cluster, "emails", TestTable.generateTable(7, columns, rowCounts));
       assertThat(encoding.countSentBytes())
           .isLessThan(encoding.columns().getFirst().valueBytes() * 2 / 3);
     }
@@ -145,7 +147,7 @@ class EncodingExactnessTest {
       cluster.setReaderFactory(
           (file, schema, sizing) -> new LongColumnReader(ShardReaders.open(file, schema, sizing)));
       Encoding encoding =
-          encodeAndVerify(cluster, "longs", TestTable.generate(3, columns, 10_000, 0, 5_000));
+          encodeAndVerify(cluster, "longs", TestTable.generateTable(3, columns, 10_000, 0, 5_000));
       assertThat(encoding.columns())
           .extracting(Encoding.Column::codeBits)
           .startsWith(10, 56)
@@ -161,7 +163,7 @@ class EncodingExactnessTest {
             .toList();
     try (TestCluster cluster =
         new TestCluster(directory, 2, new Settings(24 << 20, 1L << 30, true, 64))) {
-      encodeAndVerify(cluster, "wide", TestTable.generate(4, columns, 400, 300));
+      encodeAndVerify(cluster, "wide", TestTable.generateTable(4, columns, 400, 300));
     }
   }
 

@@ -27,7 +27,7 @@ class EncodingPrimitivesTest {
       assertThat(BitPacking.unpack(block, values.length)).as("width=%d", width).isEqualTo(values);
       int[] indexes = random.ints(20, 0, values.length).toArray();
       long[] gathered = new long[indexes.length];
-      BitPacking.gather(block, indexes, indexes.length, gathered);
+      BitPacking.gatherValues(block, indexes, indexes.length, gathered);
       assertThat(gathered).isEqualTo(Arrays.stream(indexes).mapToLong(i -> values[i]).toArray());
     }
   }

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class EncodingRecoveryTest {
   private static final TestTable TABLE =
-      TestTable.generate(5, TestTable.MIXED_COLUMNS, 12_000, 1_000, 1_000);
+      TestTable.generateTable(5, TestTable.MIXED_COLUMNS, 12_000, 1_000, 1_000);
 
   @TempDir Path directory;
 
@@ -266,7 +266,7 @@ class EncodingRecoveryTest {
   @Test
   void evictsIdleShardsButReportsAFullDiskForActiveOnes() throws IOException {
     TestTable table =
-        TestTable.generate(6, List.of((random, _) -> "" + random.nextLong(1L << 40)), 20_000);
+        TestTable.generateTable(6, List.of((random, _) -> "" + random.nextLong(1L << 40)), 20_000);
     try (TestCluster cluster =
         new TestCluster(directory, 1, new Settings(64 << 20, 150_000, true, 64))) {
       Snapshot first = cluster.createSnapshot("first", table, 1);

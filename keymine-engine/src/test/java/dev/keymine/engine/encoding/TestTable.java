@@ -41,7 +41,7 @@ record TestTable(int columnCount, List<List<String[]>> shards) {
           (random, shardIndex) ->
               shardIndex == 0 ? createWord(random.nextInt(500_000)) : "n" + random.nextInt(90_000));
 
-  static TestTable generate(long seed, List<ColumnGenerator> columns, int... shardRowCounts) {
+  static TestTable generateTable(long seed, List<ColumnGenerator> columns, int... shardRowCounts) {
     SplittableRandom random = new SplittableRandom(seed);
     List<List<String[]>> shards = new ArrayList<>();
     for (int rowCount : shardRowCounts) {

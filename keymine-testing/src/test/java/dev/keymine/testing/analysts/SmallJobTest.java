@@ -119,7 +119,7 @@ class SmallJobTest {
                   }
                 }
               });
-      ItemCounts counts = ItemCounter.count(outcome.result());
+      ItemCounts counts = ItemCounter.countItems(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
           .isEqualTo(RefiningProfiler.profileTable(TABLE.computeValueNumbers()).size());
     }
