@@ -10,6 +10,7 @@ import dev.keymine.lattice.ColumnWeights;
 final class NodePlan {
   private static final double COMPARE_NANOS = 18;
   private static final double SURVIVOR_NANOS = 90;
+  private static final double CACHED_SURVIVOR_NANOS = 6;
   private static final double SCAN_SETUP_NANOS = 3;
   private static final double SCAN_WORD_NANOS = 1;
   private static final double REFINE_NANOS = 11;
@@ -24,6 +25,7 @@ final class NodePlan {
   private final ValidateRows.Task task;
   private final ScanInputs inputs;
   private final double estimatedSurvivalRate;
+  private final double survivorNanos;
 
   /** By the rounded logarithm of the number of other rows in the group; 0 until it is computed. */
   private final float[] refineCosts = new float[Integer.SIZE];
@@ -37,6 +39,7 @@ final class NodePlan {
     this.node = node;
     this.task = task;
     inputs = ScanInputs.create(node, task);
+    survivorNanos = AgreeSetCache.supportsTask(task) ? CACHED_SURVIVOR_NANOS : SURVIVOR_NANOS;
     estimatedSurvivalRate = estimateSurvivalRate();
   }
 
@@ -88,7 +91,7 @@ final class NodePlan {
   }
 
   private double estimateCompareCost(double partnerCount) {
-    return partnerCount / 2 * (COMPARE_NANOS + getSurvivalRate() * SURVIVOR_NANOS);
+    return partnerCount / 2 * (COMPARE_NANOS + getSurvivalRate() * survivorNanos);
   }
 
   private double estimateScanCost(double partnerCount) {
@@ -98,7 +101,7 @@ final class NodePlan {
     }
     return inputs.columns().length
             * (SCAN_SETUP_NANOS + (partnerCount / 2 / Long.SIZE + 1) * SCAN_WORD_NANOS)
-        + partnerCount / 2 * getSurvivalRate() * (COMPARE_NANOS + SURVIVOR_NANOS);
+        + partnerCount / 2 * getSurvivalRate() * (COMPARE_NANOS + survivorNanos);
   }
 
   private double estimateRefineCost(double partnerCount) {

@@ -152,7 +152,7 @@ final class TrieValidator {
   private boolean checkOwnPair(CandidateTrie node, long[] records, int first, int second) {
     comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
     boolean refuted = node.refutesOwn(agreeSet);
-    if (refuted) {
+    if (refuted && (round.testedSets == null || round.testedSets.add(agreeSet[0]))) {
       round.addWitness(agreeSet);
     }
     return refuted;
@@ -252,9 +252,20 @@ final class TrieValidator {
         comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
         anomalyWeight = round.anomalyTable.weighPair(agreeSet);
       }
-      if (node.refutesDescendant(agreeSet, anomalyWeight)) {
-        round.addWitness(agreeSet);
+      if (round.testedSets == null) {
+        if (node.refutesDescendant(agreeSet, anomalyWeight)) {
+          round.addWitness(agreeSet);
+        }
+      } else if (round.testedSets.add(agreeSet[0])) {
+        checkAllCandidates();
       }
+    }
+  }
+
+  /** Tests {@code agreeSet} from the root, because the cache suppresses it at every other node. */
+  private void checkAllCandidates() {
+    if (round.root.refutesDescendant(agreeSet, round.anomalyTable.weighPair(agreeSet))) {
+      round.addWitness(agreeSet);
     }
   }
 

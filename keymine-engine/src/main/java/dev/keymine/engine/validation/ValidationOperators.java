@@ -96,8 +96,8 @@ public final class ValidationOperators {
       CandidateTrie root =
           compute.call(
               () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
-      ValidationRound round = new ValidationRound(task, partitions.length, compute);
-      boolean[] finished = round.validate(root, partitions, reducer.finished());
+      ValidationRound round = new ValidationRound(task, root, partitions.length, compute);
+      boolean[] finished = round.validate(partitions, reducer.finished());
       return new ValidateRows.Reply(
           MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute),
           List.of(

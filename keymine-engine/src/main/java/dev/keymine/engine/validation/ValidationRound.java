@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One reducer's validation of one batch of candidates: the state that its tasks share. */
 final class ValidationRound {
@@ -16,6 +17,8 @@ final class ValidationRound {
   final RowComparator comparator;
   final int routeSize;
   final AnomalyTable anomalyTable;
+  final CandidateTrie root;
+  final @Nullable AgreeSetCache testedSets;
 
   private final Compute.TaskGroup tasks;
   private final Queue<TrieValidator> idleValidators = new ConcurrentLinkedQueue<>();
@@ -27,7 +30,9 @@ final class ValidationRound {
 
   private volatile boolean budgetSpent;
 
-  ValidationRound(ValidateRows.Task task, int partitionCount, Compute compute) {
+  ValidationRound(ValidateRows.Task task, CandidateTrie root, int partitionCount, Compute compute) {
+    this.root = root;
+    testedSets = AgreeSetCache.supportsTask(task) ? new AgreeSetCache(task) : null;
     this.task = task;
     comparator = new RowComparator(task);
     routeSize = task.route().size();
@@ -39,7 +44,7 @@ final class ValidationRound {
   }
 
   /** Validates the partitions that are not {@code skipped}, and returns which are finished. */
-  boolean[] validate(CandidateTrie root, long[][] partitions, boolean[] skipped) {
+  boolean[] validate(long[][] partitions, boolean[] skipped) {
     for (int i = 0; i < partitions.length; i++) {
       long[] records = partitions[i];
       if (!skipped[i] && records.length > comparator.getWordCount() + 1) {

@@ -1,0 +1,41 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.lattice.ItemBlock;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A direct-mapped cache of the one-word agree sets that a round has tested against all of its
+ * candidates. Thread-safe; an evicted set is only tested again.
+ */
+final class AgreeSetCache {
+  /** With more columns, pairs rarely repeat an agree set. */
+  private static final int MAX_COLUMN_COUNT = 24;
+
+  private static final int MAX_SLOT_BITS = 15;
+
+  /** Each entry has the key bit, which no agree set has, so that 0 marks an empty slot. */
+  private final AtomicLongArray slots;
+
+  private final int slotShift;
+
+  AgreeSetCache(ValidateRows.Task task) {
+    int slotBits = Math.min(task.sentColumns().size() + 2, MAX_SLOT_BITS);
+    slots = new AtomicLongArray(1 << slotBits);
+    slotShift = Long.SIZE - slotBits;
+  }
+
+  static boolean supportsTask(ValidateRows.Task task) {
+    return task.candidates().wordCount() == 1 && task.sentColumns().size() <= MAX_COLUMN_COUNT;
+  }
+
+  /** Adds {@code agreeSet}, and returns whether it was absent. The caller must then test it. */
+  boolean add(long agreeSet) {
+    long entry = agreeSet | 1L << ItemBlock.KEY_BIT;
+    int slot = (int) (entry * 0x9E3779B97F4A7C15L >>> slotShift);
+    if (slots.getOpaque(slot) == entry) {
+      return false;
+    }
+    slots.setOpaque(slot, entry);
+    return true;
+  }
+}
