@@ -24,7 +24,11 @@ set_java_options() {
   )
   case $1 in
     # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.
-    profile) java_options+=(-XX:MaxRAMPercentage=80 -XX:NewRatio=4 -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0) ;;
+    # Less inlining keeps C2's compilations short, and their deoptimizations local.
+    profile)
+      java_options+=(-XX:MaxRAMPercentage=80 -XX:NewRatio=4 -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0
+        -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
+      ;;
     # The old generation must hold the memory pool and the drivers. The page cache gets 25%.
     worker) java_options+=(-XX:MaxRAMPercentage=75 -XX:NewRatio=4 -XX:+UseTransparentHugePages) ;;
     coordinator) ;;
