@@ -31,7 +31,7 @@ final class AgreeSetCache {
   /** Adds {@code agreeSet}, and returns whether it was absent. The caller must then test it. */
   boolean add(long agreeSet) {
     long entry = agreeSet | 1L << ItemBlock.KEY_BIT;
-    int slot = (int) (entry * 0x9E3779B97F4A7C15L >>> slotShift);
+    int slot = (int) ((entry * 0x9E3779B97F4A7C15L) >>> slotShift);
     if (slots.getOpaque(slot) == entry) {
       return false;
     }
