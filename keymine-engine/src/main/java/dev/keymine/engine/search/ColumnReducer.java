@@ -128,18 +128,37 @@ final class ColumnReducer {
       search.searchRegion(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
     }
     // Whatever decided them, the unrefuted dependencies now hold, and closures must include them.
-    for (ColumnSet lhs : lhsList) {
+    for (Item item : listUnrefutedItems(lhsList)) {
       knowledge.addVerified(
-          new Item(lhs, knowledge.cover.findUnrefuted(lhs).minus(knowledge.computeClosure(lhs))));
+          new Item(item.lhs(), item.rhs().minus(knowledge.computeClosure(item.lhs()))));
     }
   }
 
   private List<Item> findOpenItems(List<ColumnSet> lhsList) {
-    List<Item> candidates = new ArrayList<>();
+    return knowledge.removeImplied(listUnrefutedItems(lhsList));
+  }
+
+  /**
+   * Returns the unrefuted items of {@code lhsList} that the job needs. A search for keys needs A ->
+   * B only if B -> A may hold too, because equivalent columns are merged.
+   */
+  private List<Item> listUnrefutedItems(List<ColumnSet> lhsList) {
+    Map<ColumnSet, ColumnSet> unrefutedByLhs = new LinkedHashMap<>();
     for (ColumnSet lhs : lhsList) {
-      candidates.add(new Item(lhs, knowledge.cover.findUnrefuted(lhs)));
+      unrefutedByLhs.put(lhs, knowledge.cover.findUnrefuted(lhs));
     }
-    return knowledge.removeImplied(candidates);
+    List<Item> items = new ArrayList<>();
+    unrefutedByLhs.forEach((lhs, unrefuted) -> {
+      ColumnSet rhs = unrefuted;
+      if (session.options.keysOnly() && !unrefuted.contains(ItemBlock.KEY_BIT)) {
+        for (int bit : unrefuted.toArray()) {
+          ColumnSet converse = unrefutedByLhs.get(knowledge.space.getEmptySet().with(bit));
+          rhs = converse == null || converse.containsAll(lhs) ? rhs : rhs.without(bit);
+        }
+      }
+      items.add(new Item(lhs, rhs));
+    });
+    return items;
   }
 
   /**
