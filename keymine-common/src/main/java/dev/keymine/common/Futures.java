@@ -11,9 +11,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Blocking helpers for virtual threads. An interrupt becomes {@link ErrorCode#CANCELLED}. */
+/** Blocking operations for virtual threads. An interrupt becomes {@link ErrorCode#CANCELLED}. */
 public final class Futures {
   private Futures() {}
 
@@ -78,6 +81,32 @@ public final class Futures {
       } finally {
         executor.shutdownNow();
       }
+    }
+  }
+
+  /** As {@link #mapConcurrently}, for an action without a result. */
+  public static <T> void runForEach(List<T> inputs, int concurrency, Consumer<T> action) {
+    mapConcurrently(
+        inputs,
+        concurrency,
+        input -> {
+          action.accept(input);
+          return input;
+        });
+  }
+
+  /** Runs {@code task} while holding {@code permitCount} permits of {@code semaphore}. */
+  public static <T> T callWithPermits(Semaphore semaphore, int permitCount, Supplier<T> task) {
+    try {
+      semaphore.acquire(permitCount);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    }
+    try {
+      return task.get();
+    } finally {
+      semaphore.release(permitCount);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ final class DictionaryClient {
     // Senders start at different owners.
     Collections.rotate(
         partitionIndexes, ThreadLocalRandom.current().nextInt(wave.partitionCount()));
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         partitionIndexes,
         REQUESTS_PER_THREAD * run.getCompute().getThreadCount(),
         new DictionaryClient(run, wave, inputs)::resolvePartition);

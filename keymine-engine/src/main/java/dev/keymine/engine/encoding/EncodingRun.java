@@ -217,7 +217,7 @@ final class EncodingRun {
       steps.add(() ->
           callShards(shardIndex -> new EncodeDirectColumns(tag, shardIndex, offsets, templates)));
     }
-    ConcurrentCalls.runForEach(steps, steps.size(), Runnable::run);
+    Futures.runForEach(steps, steps.size(), Runnable::run);
   }
 
   private List<Long> mergeTemplates(List<TemplatePlan> plans) {
@@ -242,7 +242,7 @@ final class EncodingRun {
             .add(wave);
       }
     }
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         List.copyOf(wavesByOwner.entrySet()),
         EncodingInventory.CALL_CONCURRENCY,
         entry -> closeDictionaries(entry.getKey(), entry.getValue()));

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
@@ -47,7 +48,7 @@ final class OwnerRouter {
   }
 
   PackedLongs forwardRequest(RelayToOwner relayed) {
-    return ConcurrentCalls.callWithPermits(
+    return Futures.callWithPermits(
         permitsByOwner.computeIfAbsent(
             relayed.ownerIndex(), _ -> new Semaphore(MAX_FORWARDED_REQUESTS_PER_OWNER, true)),
         1,

@@ -134,7 +134,7 @@ final class RunState implements JobRegistry.Resource {
    */
   void runWithSegmentMemory(long bytes, Runnable task) {
     long reservedBytes = Math.min(bytes, maxSegmentBytes);
-    ConcurrentCalls.callWithPermits(
+    Futures.callWithPermits(
         segmentPermits,
         (int) (reservedBytes / PERMIT_BYTES),
         () -> {

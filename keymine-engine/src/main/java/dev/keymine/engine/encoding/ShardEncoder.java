@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -56,7 +57,7 @@ final class ShardEncoder {
   }
 
   void registerTemplates(List<TemplatePlan> plans) {
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         plans,
         COLUMN_CONCURRENCY,
         plan ->
@@ -72,7 +73,7 @@ final class ShardEncoder {
       mappings.put(
           plan.columnIndex(), new CodeMapping(NO_CODES, new long[] {0, 1 - plan.minimum()}));
     }
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         templates,
         COLUMN_CONCURRENCY,
         plan ->
@@ -85,7 +86,7 @@ final class ShardEncoder {
 
   void encodeDictionaryColumns(List<DictionaryWave> waves) {
     Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         waves,
         COLUMN_CONCURRENCY,
         wave -> {
@@ -135,7 +136,7 @@ final class ShardEncoder {
 
   /** Runs {@code action} on virtual threads, so that a slow disk never blocks a compute thread. */
   private void runForChunks(int from, int to, Consumer<Integer> action) {
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         IntStream.range(from, to).boxed().toList(), run.getCompute().getThreadCount() + 1, action);
   }
 

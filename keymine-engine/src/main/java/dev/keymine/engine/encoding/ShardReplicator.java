@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.Futures;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.CopyShard;
@@ -58,7 +59,7 @@ final class ShardReplicator implements AutoCloseable {
     BlockStore store = blockCache.createPersistentStore();
     try {
       shards.commitShard(
-          ConcurrentCalls.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)),
+          Futures.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)),
           store);
       staging.discardShard(request.checksum());
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
 import dev.keymine.storage.ColumnValues;
 import dev.keymine.storage.RowBatch;
@@ -55,14 +56,14 @@ final class ShardStager {
   /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
   StagedShard stageShard(ShardReader reader, Compute compute, Semaphore splitPermits) {
     List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
-    ConcurrentCalls.runForEach(
+    Futures.runForEach(
         lanes,
         lanes.size(),
         _ -> {
           boolean hasSplit = true;
           while (hasSplit) {
             hasSplit =
-                ConcurrentCalls.callWithPermits(
+                Futures.callWithPermits(
                     splitPermits, 1, () -> stageNextSplit(reader, compute));
           }
         });

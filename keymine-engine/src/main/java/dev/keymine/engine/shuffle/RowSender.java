@@ -88,13 +88,13 @@ final class RowSender {
     for (StreamPlan plan : request.streams()) {
       streams.add(new StreamState(plan));
     }
-    long affordableBytes =
+    long budgetBytes =
         context.memory().getCapacityBytes() / (16L * BATCH_COPY_COUNT * compute.getThreadCount());
     batchBytes =
         Math.max(
             MIN_BATCH_BYTES,
-            Math.min(affordableBytes, BLOCK_BYTES * (request.reducerIds().size() + 4)));
-    windowBatchCount = (int) Math.max(1, Math.min(WINDOW_BYTES, affordableBytes) / batchBytes);
+            Math.min(budgetBytes, BLOCK_BYTES * (request.reducerIds().size() + 4)));
+    windowBatchCount = (int) Math.max(1, Math.min(WINDOW_BYTES, budgetBytes) / batchBytes);
     boolean allBuckets = true;
     for (short reducer : request.reducerByBucket()) {
       allBuckets &= reducer >= 0;
