@@ -59,7 +59,7 @@ public record ColumnSet(long[] words) {
   }
 
   /** Returns the members below {@code bit}. */
-  public ColumnSet below(int bit) {
+  public ColumnSet retainBelow(int bit) {
     long[] result = new long[words.length];
     for (int w = 0; w < words.length; w++) {
       result[w] = words[w] & maskBelow(bit, w);

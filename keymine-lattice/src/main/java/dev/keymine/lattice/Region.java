@@ -15,10 +15,10 @@ public record Region(ColumnSet required, ColumnSet allowed, int maxSize) {
    */
   public List<Region> splitRegion() {
     List<Region> parts = new ArrayList<>();
-    parts.add(new Region(required, allowed.below(0), maxSize));
+    parts.add(new Region(required, allowed.retainBelow(0), maxSize));
     if (required.size() < maxSize) {
       for (int bit : allowed.toArray()) {
-        parts.add(new Region(required.with(bit), allowed.below(bit), maxSize));
+        parts.add(new Region(required.with(bit), allowed.retainBelow(bit), maxSize));
       }
     }
     return parts;

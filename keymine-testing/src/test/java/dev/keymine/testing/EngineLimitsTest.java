@@ -178,7 +178,7 @@ class EngineLimitsTest {
                   .toList());
       AtomicBoolean losing = new AtomicBoolean(losesRows);
       cluster.network.setInterceptor(message -> {
-        Object reply = cluster.network.deliver(message);
+        Object reply = cluster.network.deliverMessage(message);
         // A 32-bit sum would not notice that these rows are missing.
         return reply instanceof SendRows.Receipt receipt
             ? addSkippedRows(receipt, extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0))

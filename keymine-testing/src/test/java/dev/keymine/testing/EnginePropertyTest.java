@@ -52,7 +52,7 @@ class EnginePropertyTest {
           RandomTable table = RandomTable.createNarrow(random, 200);
           checkJobs(
               table,
-              EngineScenario.draw(random, mode, 2),
+              EngineScenario.drawScenario(random, mode, 2),
               List.of(drawJob(table, random)),
               random,
               directory);
@@ -90,7 +90,7 @@ class EnginePropertyTest {
           Job job =
               new Job(
                   table.listColumns(),
-                  EngineScenario.pick(random, ALL_LEVELS, ALL_LEVELS, 2),
+                  EngineScenario.chooseElement(random, ALL_LEVELS, ALL_LEVELS, 2),
                   false,
                   random.nextBoolean());
           for (JobOutcome outcome :
@@ -151,8 +151,10 @@ class EnginePropertyTest {
                     .formatted(outcome.partialReason(), level, job, scenario, table);
             List<String> actual = EngineScenario.listItems(outcome.result());
             List<String> expected = job.listExpectedItems(table);
-            assertThat(subtract(actual, expected)).as("wrong items: %s", description).isEmpty();
-            assertThat(subtract(expected, actual))
+            assertThat(subtractItems(actual, expected))
+                .as("wrong items: %s", description)
+                .isEmpty();
+            assertThat(subtractItems(expected, actual))
                 .as("missing items: %s", description)
                 .allMatch(line -> Item.parse(line).lhs().size() > level);
             assertThat(outcome.partialReason() == null)
@@ -229,7 +231,7 @@ class EnginePropertyTest {
     }
 
     List<String> listExpectedItems(RandomTable table) {
-      return ReferenceProfiler.profile(table.rows(), columns, nullsDistinct).stream()
+      return ReferenceProfiler.profileTable(table.rows(), columns, nullsDistinct).stream()
           .filter(item -> item.lhs().size() <= getCheckedLevel() && (item.isKey() || !keysOnly))
           .map(Item::toString)
           .toList();
@@ -237,7 +239,8 @@ class EnginePropertyTest {
   }
 
   private static EngineScenario drawScenario(SplittableRandom random, long scale) {
-    return EngineScenario.draw(random, EngineScenario.pick(random, ShuffleMode.values()), scale);
+    return EngineScenario.drawScenario(
+        random, EngineScenario.chooseElement(random, ShuffleMode.values()), scale);
   }
 
   private static Job drawJob(RandomTable table, SplittableRandom random) {
@@ -277,12 +280,12 @@ class EnginePropertyTest {
   /** Names the differences in linear time; AssertJ's list diff is quadratic. */
   private static void assertSameItems(
       List<String> actual, List<String> expected, String description) {
-    assertThat(subtract(actual, expected)).as("wrong items: %s", description).isEmpty();
-    assertThat(subtract(expected, actual)).as("missing items: %s", description).isEmpty();
+    assertThat(subtractItems(actual, expected)).as("wrong items: %s", description).isEmpty();
+    assertThat(subtractItems(expected, actual)).as("missing items: %s", description).isEmpty();
     assertThat(actual).as(description).isEqualTo(expected);
   }
 
-  private static List<String> subtract(List<String> items, List<String> removed) {
+  private static List<String> subtractItems(List<String> items, List<String> removed) {
     return items.stream().filter(Predicate.not(Set.copyOf(removed)::contains)).toList();
   }
 

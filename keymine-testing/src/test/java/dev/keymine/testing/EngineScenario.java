@@ -40,29 +40,29 @@ record EngineScenario(
   private static final InputOptions CSV_OPTIONS = new InputOptions(",", true, 0, null);
 
   /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
-  static EngineScenario draw(SplittableRandom random, ShuffleMode mode, long scale) {
+  static EngineScenario drawScenario(SplittableRandom random, ShuffleMode mode, long scale) {
     SearchConfig defaults = SearchConfig.DEFAULT;
     SearchConfig search =
         new SearchConfig(
-            pick(random, 1, 8, 32, 128, defaults.sampleRowCount()),
-            pick(random, 1, 3, 16, defaults.candidateBatchSize()),
-            pick(random, 1, 2, 16, defaults.minWitnessBudget()),
-            pick(
+            chooseElement(random, 1, 8, 32, 128, defaults.sampleRowCount()),
+            chooseElement(random, 1, 3, 16, defaults.candidateBatchSize()),
+            chooseElement(random, 1, 2, 16, defaults.minWitnessBudget()),
+            chooseElement(
                 random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
-            pick(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
-            pick(random, 1, 4, defaults.suspectLimit()),
-            pick(random, 1L, 256L, defaults.minPilotBytes()),
+            chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
+            chooseElement(random, 1, 4, defaults.suspectLimit()),
+            chooseElement(random, 1L, 256L, defaults.minPilotBytes()),
             mode,
             new ValidationLimits(
-                pick(random, 2, 16, 4096),
-                pick(random, 2, 4, 32),
-                pick(random, ValidationLimits.Method.values())),
-            pick(random, Duration.ZERO, defaults.checkpointInterval()));
+                chooseElement(random, 2, 16, 4096),
+                chooseElement(random, 2, 4, 32),
+                chooseElement(random, ValidationLimits.Method.values())),
+            chooseElement(random, Duration.ZERO, defaults.checkpointInterval()));
     return new EngineScenario(
         random.nextInt(1, 6),
         random.nextInt(1, 8),
         random.nextInt(6),
-        pick(random, 2, 8, 8, 64),
+        chooseElement(random, 2, 8, 8, 64),
         random.nextInt(8) == 0,
         search);
   }
@@ -84,7 +84,7 @@ record EngineScenario(
   }
 
   @SafeVarargs
-  static <T> T pick(SplittableRandom random, T... choices) {
+  static <T> T chooseElement(SplittableRandom random, T... choices) {
     return choices[random.nextInt(choices.length)];
   }
 

@@ -27,7 +27,7 @@ class ExplainPropertyTest {
         root,
         (random, directory) -> {
           RandomTable table = RandomTable.createNarrow(random, 200);
-          EngineScenario scenario = EngineScenario.draw(random, ShuffleMode.CHEAPEST, 1);
+          EngineScenario scenario = EngineScenario.drawScenario(random, ShuffleMode.CHEAPEST, 1);
           try (LocalEngine engine = scenario.startEngine(directory)) {
             Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
             for (int i = 0; i < 4; i++) {

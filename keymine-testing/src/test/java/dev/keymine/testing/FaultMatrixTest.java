@@ -114,7 +114,7 @@ class FaultMatrixTest {
         cluster.writeShards(
             table, fault == Fault.CRASH || fault == Fault.RESTART_WITH_CHANGED_SOURCE ? 2 : 1);
         FaultTrigger trigger =
-            FaultTrigger.install(
+            FaultTrigger.installTrigger(
                 cluster,
                 point,
                 victimId,
@@ -195,17 +195,17 @@ class FaultMatrixTest {
         case LOST_REQUEST -> recovery.complete(null);
         case LOST_REPLY -> {
           recovery.complete(null);
-          var _ = network.deliver(message);
+          var _ = network.deliverMessage(message);
         }
         case REPEATED_REQUEST -> {
           recovery.complete(null);
-          var _ = network.deliver(message);
-          return network.deliver(message);
+          var _ = network.deliverMessage(message);
+          return network.deliverMessage(message);
         }
         case CONCURRENT_DUPLICATE -> {
           recovery.complete(null);
           var _ = network.deliverAfter(message, () -> {});
-          return network.deliver(message);
+          return network.deliverMessage(message);
         }
         case LATE_REQUEST -> {
           recovery.complete(null);
@@ -213,22 +213,22 @@ class FaultMatrixTest {
               network.deliverAfter(message, () -> Futures.sleep(Duration.ofMillis(delayMillis)));
         }
         case PAUSE -> {
-          network.pause(victimId);
+          network.pauseNode(victimId);
           startRecovery(() -> {
             waitUntilBlocked();
-            network.heal();
+            network.restoreLinks();
           });
-          return network.deliver(message);
+          return network.deliverMessage(message);
         }
         case ONE_WAY_CUT -> {
-          network.cut(message.sourceId(), message.targetId());
+          network.dropLink(message.sourceId(), message.targetId());
           startRecovery(() -> {
             FaultyCluster.waitUntil(
                 "the cut has dropped several requests",
                 () -> ended || refusalCount.get() > 0 || network.listDroppedMessages().size() > 3);
-            network.heal();
+            network.restoreLinks();
           });
-          return network.deliver(message);
+          return network.deliverMessage(message);
         }
         default -> {
           network.disconnect(victimId);

@@ -72,7 +72,7 @@ class FaultScenarioTest {
   @AfterEach
   void assertNothingLeaked() {
     try (FaultyCluster closed = cluster) {
-      closed.network.heal();
+      closed.network.restoreLinks();
       closed.assertNothingLeaked(snapshot);
     }
   }
@@ -83,14 +83,14 @@ class FaultScenarioTest {
       throws IOException {
     startCluster(Resources.DEFAULT);
     FaultTrigger trigger =
-        FaultTrigger.install(
+        FaultTrigger.installTrigger(
             cluster,
             point,
             VICTIM_ID,
             0,
             message -> {
-              cluster.network.pause(VICTIM_ID);
-              return cluster.network.deliver(message);
+              cluster.network.pauseNode(VICTIM_ID);
+              return cluster.network.deliverMessage(message);
             });
 
     JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 2000, CONFIG);
@@ -124,14 +124,14 @@ class FaultScenarioTest {
   @EnumSource(names = {"NARROW_SEND", "SUSPECT_SEND", "WIDE_SEND"})
   void completesWhileTwoWorkersStayCutOffFromEachOther(FaultPoint point) throws IOException {
     startCluster(Resources.DEFAULT);
-    FaultTrigger.install(
+    FaultTrigger.installTrigger(
         cluster,
         point,
         VICTIM_ID,
         0,
         message -> {
-          cluster.network.cut(VICTIM_ID, PEER_ID);
-          return cluster.network.deliver(message);
+          cluster.network.dropLink(VICTIM_ID, PEER_ID);
+          return cluster.network.deliverMessage(message);
         });
 
     assertComplete(runJob());
@@ -144,10 +144,10 @@ class FaultScenarioTest {
     AtomicInteger repeatCount = new AtomicInteger();
     cluster.network.setInterceptor(message -> {
       if (message.request() instanceof SendRows || message.request() instanceof PushBlock) {
-        var _ = cluster.network.deliver(message);
+        var _ = cluster.network.deliverMessage(message);
         repeatCount.incrementAndGet();
       }
-      return cluster.network.deliver(message);
+      return cluster.network.deliverMessage(message);
     });
 
     JobOutcome outcome = runJob();
@@ -160,7 +160,7 @@ class FaultScenarioTest {
   @Test
   void repeatsAWaveWhoseBlockWasAcknowledgedButLost() throws IOException {
     startCluster(Resources.DEFAULT);
-    FaultTrigger.install(
+    FaultTrigger.installTrigger(
         cluster, FaultPoint.NARROW_BLOCK, VICTIM_ID, 0, _ -> Acknowledgement.INSTANCE);
 
     JobOutcome outcome = runJob();
@@ -181,7 +181,7 @@ class FaultScenarioTest {
         return Acknowledgement.INSTANCE;
       }
       List<Long> earlierIds = List.copyOf(unclosedIds);
-      Object reply = cluster.network.deliver(message);
+      Object reply = cluster.network.deliverMessage(message);
       if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange) {
         earlierIds.stream().filter(this::isExchangeOpen).forEach(leakedIds::add);
       }
@@ -214,7 +214,7 @@ class FaultScenarioTest {
           replays.add(cluster.network.deliverAfter(old, () -> {}));
         }
       }
-      Object reply = cluster.network.deliver(message);
+      Object reply = cluster.network.deliverMessage(message);
       saveCount.addAndGet(message.request() instanceof Checkpoint.Save ? 1 : 0);
       return reply;
     });
@@ -248,14 +248,14 @@ class FaultScenarioTest {
   void releasesEverythingWhenItIsCancelled(FaultPoint point) throws IOException {
     startCluster(Resources.DEFAULT);
     Thread driver = Thread.currentThread();
-    FaultTrigger.install(
+    FaultTrigger.installTrigger(
         cluster,
         point,
         VICTIM_ID,
         0,
         message -> {
           driver.interrupt();
-          return cluster.network.deliver(message);
+          return cluster.network.deliverMessage(message);
         });
 
     assertThatThrownBy(this::runJob)
@@ -282,7 +282,7 @@ class FaultScenarioTest {
           && message.targetId().equals(VICTIM_ID)) {
         var _ = Futures.await(renewal.copy());
       }
-      return cluster.network.deliver(message);
+      return cluster.network.deliverMessage(message);
     });
 
     assertComplete(runJob());
@@ -316,7 +316,7 @@ class FaultScenarioTest {
           && blocking.getAndSet(false)) {
         Futures.sleep(Duration.ofDays(1));
       }
-      return cluster.network.deliver(message);
+      return cluster.network.deliverMessage(message);
     });
 
     JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, limitsTime ? 10_000 : 0, CONFIG);

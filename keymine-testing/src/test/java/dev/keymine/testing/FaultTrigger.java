@@ -28,7 +28,7 @@ final class FaultTrigger implements Interceptor {
   /**
    * Injects {@code fault} when {@code workerId} has passed {@code point} {@code skipCount} times.
    */
-  static FaultTrigger install(
+  static FaultTrigger installTrigger(
       FaultyCluster cluster, FaultPoint point, String workerId, int skipCount, Interceptor fault) {
     FaultTrigger trigger = new FaultTrigger(cluster, point, workerId, skipCount, fault);
     cluster.network.setInterceptor(trigger);
@@ -51,6 +51,6 @@ final class FaultTrigger implements Interceptor {
                 message.request(), FaultPoint.describeStage(cluster.getPhase(), lastStream));
     return matches && remainingCount.decrementAndGet() == 0
         ? fault.interceptMessage(message)
-        : cluster.network.deliver(message);
+        : cluster.network.deliverMessage(message);
   }
 }

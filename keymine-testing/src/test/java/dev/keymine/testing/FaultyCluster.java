@@ -267,7 +267,9 @@ final class FaultyCluster implements AutoCloseable {
       Worker worker = workers.get(workerId);
       if (worker.alive.get()) {
         waitUntil("no request is active", () -> network.listActiveMessages().isEmpty());
-        var _ = network.deliver(new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
+        var _ =
+            network.deliverMessage(
+                new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
         // Closing releases the staged and the encoded shards, but no state of a job.
         worker.engine.close();
         WorkerContext context = worker.engine.getContext();
@@ -276,12 +278,13 @@ final class FaultyCluster implements AutoCloseable {
             () -> {
               if (network.listDroppedMessages().stream()
                   .anyMatch(message -> isFinishRequest(message, workerId))) {
-                context.jobs().expire(Duration.ZERO);
+                context.jobs().expireJobs(Duration.ZERO);
                 reclaimMemory(workerId);
               }
               // A replica's background copy can end after the first drop.
               var _ =
-                  network.deliver(new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
+                  network.deliverMessage(
+                      new Message(workerId, workerId, new DropSnapshot(snapshot.id())));
               return context.memory().getReservedBytes() == 0 && listCacheFiles(workerId).isEmpty();
             });
       }
@@ -301,7 +304,7 @@ final class FaultyCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    network.heal();
+    network.restoreLinks();
     workers.values().forEach(worker -> worker.engine.close());
   }
 

@@ -28,7 +28,7 @@ final class FaultyNetwork {
   private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, CompletableFuture<Void>> pauses = new ConcurrentHashMap<>();
   private final Queue<Message> droppedMessages = new ConcurrentLinkedQueue<>();
-  private volatile Interceptor interceptor = this::deliver;
+  private volatile Interceptor interceptor = this::deliverMessage;
 
   record Message(String sourceId, String targetId, Request<?> request) {
     boolean involvesNode(String nodeId) {
@@ -72,7 +72,7 @@ final class FaultyNetwork {
   }
 
   /** Runs the handler of {@code message}, once neither end is paused. */
-  Object deliver(Message message) {
+  Object deliverMessage(Message message) {
     for (String nodeId : List.of(message.sourceId, message.targetId)) {
       CompletableFuture<Void> pause = pauses.get(nodeId);
       if (pause != null) {
@@ -96,7 +96,7 @@ final class FaultyNetwork {
         message,
         _ -> {
           delay.run();
-          return deliver(message);
+          return deliverMessage(message);
         });
   }
 
@@ -106,19 +106,19 @@ final class FaultyNetwork {
   }
 
   /** Fails the calls to a node. Those calls, and the node's own, are delivered when it resumes. */
-  void pause(String nodeId) {
+  void pauseNode(String nodeId) {
     pauses.put(nodeId, new CompletableFuture<>());
     failActiveCalls(message -> message.isRemote() && message.targetId.equals(nodeId), false);
   }
 
-  void cut(String sourceId, String targetId) {
+  void dropLink(String sourceId, String targetId) {
     cutLinks.add(List.of(sourceId, targetId));
     failActiveCalls(
         message -> message.sourceId.equals(sourceId) && message.targetId.equals(targetId), true);
   }
 
   /** Ends all pauses and cuts. */
-  void heal() {
+  void restoreLinks() {
     cutLinks.clear();
     List.copyOf(pauses.keySet()).forEach(nodeId -> pauses.remove(nodeId).complete(null));
   }

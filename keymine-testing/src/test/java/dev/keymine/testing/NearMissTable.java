@@ -55,7 +55,7 @@ final class NearMissTable {
   }
 
   static List<String> listExpectedItems(RandomTable table) {
-    return ReferenceProfiler.profile(table.rows(), table.listColumns(), false).stream()
+    return ReferenceProfiler.profileTable(table.rows(), table.listColumns(), false).stream()
         .map(Item::toString)
         .toList();
   }

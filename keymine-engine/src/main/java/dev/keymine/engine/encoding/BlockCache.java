@@ -59,7 +59,7 @@ final class BlockCache {
   }
 
   /** Evicts blocks: first those that are on disk already, then the least recently used. */
-  void reclaim(long bytes) {
+  void reclaimMemory(long bytes) {
     record Candidate(BlockStore store, long idleNanos) {}
     List<Candidate> candidates = new ArrayList<>();
     for (BlockStore store : stores) {

@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import java.util.ArrayList;
 import java.util.Collections;

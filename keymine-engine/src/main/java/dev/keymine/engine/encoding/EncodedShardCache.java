@@ -25,7 +25,7 @@ final class EncodedShardCache implements AutoCloseable {
   }
 
   /** Loads the valid files of an earlier process, and deletes the others. */
-  void recover(CacheDirectory directory, BlockCache blockCache) {
+  void recoverShards(CacheDirectory directory, BlockCache blockCache) {
     for (Path path : directory.recoverFiles()) {
       CacheFile file = CacheFile.openExisting(directory, path);
       try {

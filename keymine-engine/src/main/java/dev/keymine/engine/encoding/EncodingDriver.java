@@ -23,7 +23,8 @@ public final class EncodingDriver {
    */
   public static Encoding ensureEncoded(
       Transport transport, JobTag tag, Snapshot snapshot, List<WorkerCapacity> liveWorkers) {
-    EncodingInventory inventory = EncodingInventory.collect(transport, snapshot, liveWorkers);
+    EncodingInventory inventory =
+        EncodingInventory.collectInventory(transport, snapshot, liveWorkers);
     Encoding encoding = inventory.findCompleteEncoding();
     if (encoding == null) {
       // Drivers that see the same holders choose the same leader.

@@ -46,7 +46,7 @@ final class EncodingInventory {
   }
 
   /** Asks every live holder, and throws {@link ShardsUnreachableException} if a shard has none. */
-  static EncodingInventory collect(
+  static EncodingInventory collectInventory(
       Transport transport, Snapshot snapshot, List<WorkerCapacity> workers) {
     EncodingInventory inventory = new EncodingInventory(snapshot, workers);
     Futures.mapConcurrently(

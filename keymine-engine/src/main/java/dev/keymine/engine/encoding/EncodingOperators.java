@@ -57,21 +57,21 @@ public final class EncodingOperators implements AutoCloseable {
     sharedRuns = new SharedRuns(context);
     directory.addEvictor(shards::evictOne);
     directory.addEvictor(staging::evictOne);
-    context.memory().addReclaimer(blockCache::reclaim);
-    context.memory().addReclaimer(staging::reclaim);
+    context.memory().addReclaimer(blockCache::reclaimMemory);
+    context.memory().addReclaimer(staging::reclaimMemory);
     if (context.config().persistCache()) {
-      shards.recover(directory, blockCache);
+      shards.recoverShards(directory, blockCache);
     }
     expiryThread = Thread.startVirtualThread(this::expireIdleState);
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(ScanShard.class, staging::scan);
+    router.register(ScanShard.class, staging::scanShard);
     router.register(DropSnapshot.class, this::dropSnapshot);
     router.register(
         ListEncodings.class,
         request -> new CachedEncodings(shards.listEncodings(request.snapshotId())));
-    router.register(EncodeSnapshot.class, sharedRuns::join);
+    router.register(EncodeSnapshot.class, sharedRuns::joinRun);
     router.register(CopyShard.class, replicator::startCopy);
     router.register(ReadShardFile.class, replicator::readPart);
     router.register(OpenRun.class, this::openRun);
@@ -82,7 +82,8 @@ public final class EncodingOperators implements AutoCloseable {
     router.register(AddTemplates.class, request -> getRun(request.tag()).addTemplates(request));
     router.register(
         SealTemplates.class,
-        request -> new MaxCode(getRun(request.tag()).getTemplates(request.columnIndex()).seal()));
+        request ->
+            new MaxCode(getRun(request.tag()).getTemplates(request.columnIndex()).sealTemplates()));
     router.register(GetTemplateBases.class, this::getTemplateBases);
     router.register(EncodeDirectColumns.class, this::encodeDirectColumns);
     router.register(EncodeDictionaryColumns.class, this::encodeDictionaryColumns);
@@ -152,7 +153,7 @@ public final class EncodingOperators implements AutoCloseable {
     try {
       getRun(request.tag()).close(request.committed());
     } finally {
-      context.jobs().finish(request.tag());
+      context.jobs().finishJob(request.tag());
     }
     return Acknowledgement.INSTANCE;
   }
@@ -192,6 +193,7 @@ public final class EncodingOperators implements AutoCloseable {
         request.shardIndex(),
         "commit",
         encoder ->
-            encoder.commit(run.getSnapshotId(), request.shardIndex(), request.columns(), shards));
+            encoder.commitShard(
+                run.getSnapshotId(), request.shardIndex(), request.columns(), shards));
   }
 }

@@ -124,7 +124,7 @@ final class EncodingRun {
       committed = true;
       return new Encoding(tag.jobId(), columns, List.of(shardWorkerIds), receivedBytes);
     } finally {
-      participants.finish(committed);
+      participants.finishRun(committed);
     }
   }
 

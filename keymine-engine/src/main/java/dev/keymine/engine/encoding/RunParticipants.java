@@ -85,7 +85,7 @@ final class RunParticipants {
   }
 
   /** Releases the run's state. A worker that misses the request releases it when the lease ends. */
-  void finish(boolean committed) {
+  void finishRun(boolean committed) {
     leaseThread.interrupt();
     if (committed) {
       // The search needs the memory of the staged shards.

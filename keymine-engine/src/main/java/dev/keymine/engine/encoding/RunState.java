@@ -154,7 +154,7 @@ final class RunState implements JobRegistry.Resource {
         pinnedShards.add(entry);
         return encoders
             .computeIfAbsent(request.shardIndex(), _ -> createEncoder(entry.getShard()))
-            .summarize();
+            .summarizeShard();
       }
     }
     staging.unpin(entry, false);

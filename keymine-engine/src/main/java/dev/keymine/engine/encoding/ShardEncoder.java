@@ -1,8 +1,8 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.OffsetPlan;
 import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
@@ -51,7 +51,7 @@ final class ShardEncoder {
     blocks = new BlockStore.Block[Math.multiplyExact(chunks.size(), staged.columns().size())];
   }
 
-  EncodingProtocol.ShardSummary summarize() {
+  EncodingProtocol.ShardSummary summarizeShard() {
     return new EncodingProtocol.ShardSummary(
         staged.columns().stream().map(StagedColumn::getSummary).toList());
   }
@@ -105,7 +105,7 @@ final class ShardEncoder {
   }
 
   /** Hands the encoded shard over to {@code cache}. */
-  void commit(
+  void commitShard(
       String snapshotId, int shardIndex, List<Encoding.Column> columns, EncodedShardCache cache) {
     if (finishedColumns.size() != columns.size()) {
       throw new KeymineException(

@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.CopyShard;
 import dev.keymine.engine.encoding.EncodingProtocol.FilePart;
@@ -59,8 +59,7 @@ final class ShardReplicator implements AutoCloseable {
     BlockStore store = blockCache.createPersistentStore();
     try {
       shards.commitShard(
-          Futures.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)),
-          store);
+          Futures.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)), store);
       staging.discardShard(request.checksum());
     } catch (RuntimeException e) {
       store.delete();

@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Futures;
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
 import dev.keymine.storage.ColumnValues;
 import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.ShardReader;
@@ -63,8 +63,7 @@ final class ShardStager {
           boolean hasSplit = true;
           while (hasSplit) {
             hasSplit =
-                Futures.callWithPermits(
-                    splitPermits, 1, () -> stageNextSplit(reader, compute));
+                Futures.callWithPermits(splitPermits, 1, () -> stageNextSplit(reader, compute));
           }
         });
     List<StagedRows> rowRuns = new ArrayList<>();

@@ -29,10 +29,10 @@ final class SharedRuns implements AutoCloseable {
     int waiterCount;
 
     Run(Supplier<RunOutcome> task) {
-      thread = Thread.ofVirtual().unstarted(() -> complete(task));
+      thread = Thread.ofVirtual().unstarted(() -> completeRun(task));
     }
 
-    private void complete(Supplier<RunOutcome> task) {
+    private void completeRun(Supplier<RunOutcome> task) {
       try {
         outcome.complete(task.get());
       } catch (RuntimeException | Error e) {
@@ -51,8 +51,8 @@ final class SharedRuns implements AutoCloseable {
     this.context = context;
   }
 
-  RunOutcome join(EncodeSnapshot request) {
-    context.jobs().admit(request.tag());
+  RunOutcome joinRun(EncodeSnapshot request) {
+    context.jobs().admitJob(request.tag());
     String snapshotId = request.snapshot().id();
     Run run;
     synchronized (this) {
@@ -80,7 +80,8 @@ final class SharedRuns implements AutoCloseable {
     try {
       // A run may have been committed since the requester looked.
       EncodingInventory inventory =
-          EncodingInventory.collect(context.transport(), request.snapshot(), request.liveWorkers());
+          EncodingInventory.collectInventory(
+              context.transport(), request.snapshot(), request.liveWorkers());
       Encoding encoding = inventory.findCompleteEncoding();
       if (encoding == null) {
         encoding = new EncodingRun(context, request.tag(), request.snapshot(), inventory).execute();

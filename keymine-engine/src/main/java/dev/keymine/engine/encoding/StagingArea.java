@@ -67,7 +67,7 @@ final class StagingArea implements AutoCloseable {
     splitPermits = new Semaphore(context.config().threadCount() + 1, true);
   }
 
-  ScanShard.Result scan(ScanShard request) {
+  ScanShard.Result scanShard(ScanShard request) {
     Entry entry = stageFile(request.tag(), request.path(), request.schema());
     unpin(entry, false);
     return entry.shard.file();
@@ -139,7 +139,7 @@ final class StagingArea implements AutoCloseable {
   }
 
   /** Releases unpinned shards until the pool has {@code bytes} more free. */
-  void reclaim(long bytes) {
+  void reclaimMemory(long bytes) {
     long targetBytes = context.memory().getReservedBytes() - bytes;
     boolean evicted = true;
     while (evicted && context.memory().getReservedBytes() > targetBytes) {

@@ -58,7 +58,7 @@ final class TemplateTable {
   /**
    * Returns the largest code, or {@link NumberRanges#TOO_WIDE} if the column needs a dictionary.
    */
-  synchronized long seal() {
+  synchronized long sealTemplates() {
     if (bases == null) {
       bases = new long[templates.getSize()];
       maxCode = overflowed ? NumberRanges.TOO_WIDE : ranges.assignBases(bases);

@@ -64,7 +64,7 @@ public final class CheckpointStore {
   }
 
   private synchronized Acknowledgement saveCheckpoint(Checkpoint.Save request) {
-    context.jobs().admit(request.tag());
+    context.jobs().admitJob(request.tag());
     if (context.memory().tryReserve(request.checkpoint().getSizeBytes())) {
       remove(request.tag().jobId());
       entries.put(request.tag().jobId(), new Entry(request.checkpoint(), System.nanoTime()));
@@ -73,7 +73,7 @@ public final class CheckpointStore {
   }
 
   private synchronized Checkpoint.Stored load(Checkpoint.Load request) {
-    context.jobs().admit(request.tag());
+    context.jobs().admitJob(request.tag());
     Entry entry = entries.get(request.tag().jobId());
     return entry == null
         ? new Checkpoint.Stored(-1, null)

@@ -55,7 +55,8 @@ final class Checkpointer {
     long bestProgress = -1;
     for (Map.Entry<String, Checkpoint.Stored> reply :
         session
-            .askAvailable(session.listReachableIds(), new Checkpoint.Load(session.tag, true))
+            .queryAvailableWorkers(
+                session.listReachableIds(), new Checkpoint.Load(session.tag, true))
             .entrySet()) {
       if (reply.getValue().progress() > bestProgress) {
         bestWorkerId = reply.getKey();
@@ -67,7 +68,7 @@ final class Checkpointer {
     }
     Checkpoint.Stored stored =
         session
-            .askAvailable(List.of(bestWorkerId), new Checkpoint.Load(session.tag, false))
+            .queryAvailableWorkers(List.of(bestWorkerId), new Checkpoint.Load(session.tag, false))
             .get(bestWorkerId);
     return stored == null ? null : stored.checkpoint();
   }

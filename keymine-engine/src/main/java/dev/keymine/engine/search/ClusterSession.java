@@ -96,7 +96,7 @@ final class ClusterSession {
    * Runs {@code attempt} until it succeeds. After each fault the encoding is checked, and the job
    * is held while a shard has no reachable copy.
    */
-  <T> T retry(Supplier<T> attempt) {
+  <T> T retryAttempt(Supplier<T> attempt) {
     Duration backoff = MIN_BACKOFF;
     long failingNanos = 0;
     int failureCount = 0;
@@ -105,7 +105,7 @@ final class ClusterSession {
       boolean waitingForWorkers = true;
       try {
         if (stale) {
-          refresh();
+          refreshWorkers();
         }
         return attempt.get();
       } catch (ShardsUnreachableException e) {
@@ -125,7 +125,7 @@ final class ClusterSession {
         if (failingNanos > MAX_FAILING_TIME.toNanos() && failureCount >= MIN_FAILURE_COUNT) {
           throw e;
         }
-        meter.count("retries", 1);
+        meter.addCount("retries", 1);
         if (backoff.compareTo(MAX_BACKOFF) < 0) {
           System.getLogger(getClass().getName())
               .log(
@@ -143,7 +143,7 @@ final class ClusterSession {
     }
   }
 
-  /** Makes {@link #retry} fail with {@code SHARD_UNAVAILABLE} instead of holding. */
+  /** Makes {@link #retryAttempt} fail with {@code SHARD_UNAVAILABLE} instead of holding. */
   void refuseUnreachableShards() {
     holding = false;
   }
@@ -158,7 +158,7 @@ final class ClusterSession {
 
   /** Sends each worker a request about its shards, until all have answered. */
   <R> List<R> callShardHolders(Function<int[], Request<R>> createRequest) {
-    return retry(() ->
+    return retryAttempt(() ->
         callAll(
             List.copyOf(shardIndexesByWorker.keySet()),
             workerId ->
@@ -167,7 +167,7 @@ final class ClusterSession {
 
   /** Waits until the snapshot is encoded. */
   void connect() {
-    retry(this::getEncoding);
+    retryAttempt(this::getEncoding);
   }
 
   Encoding getEncoding() {
@@ -243,7 +243,7 @@ final class ClusterSession {
   }
 
   /** Returns the replies of the workers that answer. */
-  <R> Map<String, R> askAvailable(List<String> workerIds, Request<R> request) {
+  <R> Map<String, R> queryAvailableWorkers(List<String> workerIds, Request<R> request) {
     Map<String, R> replies = new ConcurrentHashMap<>();
     Futures.mapConcurrently(
         workerIds,
@@ -295,10 +295,10 @@ final class ClusterSession {
               .toList());
     }
     workerIds.retainAll(new HashSet<>(listReachableIds()));
-    meter.startPhase(name, askAvailable(workerIds, new ReadUsage(tag)).values());
+    meter.startPhase(name, queryAvailableWorkers(workerIds, new ReadUsage(tag)).values());
   }
 
-  void finish(boolean searchEnded) {
+  void finishJob(boolean searchEnded) {
     Set<String> workerIds = new HashSet<>(transport.listContactedIds());
     workerIds.add(context.config().workerId());
     for (String workerId : workerIds) {
@@ -321,7 +321,7 @@ final class ClusterSession {
                 .anyMatch(location -> workerIds.contains(location.workerId())));
   }
 
-  private void refresh() {
+  private void refreshWorkers() {
     workers = listReachableWorkers();
     // Encoding again can take minutes, and the leader would replace a driver that stays held.
     if (heldForWorkers && coversAllShards(workers)) {

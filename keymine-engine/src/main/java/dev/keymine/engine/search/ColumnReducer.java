@@ -212,7 +212,7 @@ final class ColumnReducer {
       members.add(getColumnIndexes(classes.get(i)));
       classSelectivityBits[i + 1] = selectivityBits[classes.get(i).toArray()[0]];
       lowerClosures.add(
-          projectColumns(closures.get(i), classes).below(i + 2).without(ItemBlock.KEY_BIT));
+          projectColumns(closures.get(i), classes).retainBelow(i + 2).without(ItemBlock.KEY_BIT));
       unique = closures.get(i).contains(ItemBlock.KEY_BIT) ? unique.with(i + 1) : unique;
     }
     int[] constants = getColumnIndexes(knowledge.computeClosure(knowledge.space.getEmptySet()));

@@ -93,11 +93,11 @@ public final class Explainer {
         try {
           return explainer.explainItem();
         } catch (EncodingReplacedException e) {
-          session.meter.count("encodings_replaced", 1);
+          session.meter.addCount("encodings_replaced", 1);
         }
       }
     } finally {
-      session.finish(true);
+      session.finishJob(true);
     }
   }
 
@@ -189,7 +189,7 @@ public final class Explainer {
     List<CountViolations.Reply> replies = new ArrayList<>();
     int reducerCount =
         shuffler.chooseReducerCount((double) session.rowCount, Arrays.stream(bucketBytes).sum());
-    shuffler.shuffle(
+    shuffler.shuffleStreams(
         List.of(stream),
         bucketBytes,
         reducerCount,

@@ -58,7 +58,7 @@ public final class JobDriver {
           search.getResult(),
           session.meter.getStatistics());
     } finally {
-      session.finish(searchEnded);
+      session.finishJob(searchEnded);
     }
   }
 

@@ -44,15 +44,15 @@ final class JobMeter {
     this.listener = listener;
   }
 
-  synchronized void count(String name, long amount) {
+  synchronized void addCount(String name, long amount) {
     counters.put(name, counters.getOrDefault(name, 0L) + amount);
   }
 
   /** Runs {@code work}, and adds its duration to the counter {@code name}. */
-  <T> T time(String name, Supplier<T> work) {
+  <T> T measureTime(String name, Supplier<T> work) {
     long startNanos = System.nanoTime();
     T result = work.get();
-    count(name, (System.nanoTime() - startNanos) / 1000);
+    addCount(name, (System.nanoTime() - startNanos) / 1000);
     return result;
   }
 

@@ -69,8 +69,8 @@ final class Knowledge {
   }
 
   void addAgreeSets(long[][] agreeSets) {
-    session.meter.count("agree_sets", agreeSets[0].length);
-    session.meter.time(
+    session.meter.addCount("agree_sets", agreeSets[0].length);
+    session.meter.measureTime(
         "cover_microseconds",
         () -> {
           cover.addAll(agreeSets, session.compute);
@@ -97,11 +97,11 @@ final class Knowledge {
     Candidates candidates =
         region.required().isEmpty()
             ? enumerateLevelZero()
-            : session.meter.time(
+            : session.meter.measureTime(
                 "enumerate_microseconds",
                 () ->
                     CandidateEnumerator.enumerateCandidates(cover, region, limit, session.compute));
-    session.meter.count("enumerated_candidates", candidates.items().size());
+    session.meter.addCount("enumerated_candidates", candidates.items().size());
     lastEnumeration = new Enumeration(region, cover.getVersion(), candidates);
     return candidates;
   }

@@ -67,7 +67,7 @@ final class LatticeSearch {
         runOnEncoding();
         break;
       } catch (EncodingReplacedException e) {
-        session.meter.count("encodings_replaced", 1);
+        session.meter.addCount("encodings_replaced", 1);
       }
     }
     session.startPhase("");
@@ -130,7 +130,7 @@ final class LatticeSearch {
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     Checkpoint checkpoint = knowledge == null ? checkpointer.load() : null;
     if (checkpoint != null) {
-      session.meter.count("checkpoints_restored", 1);
+      session.meter.addCount("checkpoints_restored", 1);
       restoreCheckpoint(checkpoint);
     }
     if (knowledge == null) {
@@ -206,7 +206,7 @@ final class LatticeSearch {
     PivotResults pivots = Objects.requireNonNull(results);
     RegionSearch search =
         new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler);
-    session.meter.count("bands", 1);
+    session.meter.addCount("bands", 1);
     if (!probed && level > 1) {
       search.probeNearDuplicates();
       probed = true;

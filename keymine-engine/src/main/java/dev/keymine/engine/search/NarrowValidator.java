@@ -147,7 +147,7 @@ final class NarrowValidator {
     for (int start = 0; start < checks.size(); start += MAX_STREAM_COUNT) {
       List<Check> batch = checks.subList(start, Math.min(start + MAX_STREAM_COUNT, checks.size()));
       session.meter.countCandidates(batch.size());
-      session.meter.count("narrow_checks", batch.size());
+      session.meter.addCount("narrow_checks", batch.size());
       shuffleFingerprints(batch);
       List<Check> conflicting = new ArrayList<>();
       for (Check check : batch) {
@@ -237,7 +237,7 @@ final class NarrowValidator {
     }
     double[] bucketBytes = new double[bucketCount];
     Arrays.fill(bucketBytes, startBucket, endBucket, totalBytes / bucketCount);
-    shuffler.shuffle(plans, bucketBytes, reducerCount, wave -> findConflicts(checks, wave));
+    shuffler.shuffleStreams(plans, bucketBytes, reducerCount, wave -> findConflicts(checks, wave));
   }
 
   private void findConflicts(List<Check> checks, Wave wave) {
@@ -245,7 +245,7 @@ final class NarrowValidator {
     int limit = session.config.suspectLimit();
     int reducerLimit = Math.min(limit, 64 + 4 * limit / wave.reducerIds().size());
     List<CheckFingerprints.Reply> replies =
-        session.meter.time(
+        session.meter.measureTime(
             "check_microseconds",
             () ->
                 session.callAll(
@@ -283,7 +283,7 @@ final class NarrowValidator {
   }
 
   private void shuffleSuspects(List<Check> checks) {
-    session.meter.count("suspect_checks", checks.size());
+    session.meter.addCount("suspect_checks", checks.size());
     List<StreamPlan> plans = new ArrayList<>();
     long keyCount = 0;
     int recordBytes =
@@ -317,7 +317,7 @@ final class NarrowValidator {
     int reducerCount = shuffler.chooseReducerCount(64.0 * keyCount, totalBytes);
     double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
     Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
-    shuffler.shuffle(plans, bucketBytes, reducerCount, wave -> findWitnesses(checks, wave));
+    shuffler.shuffleStreams(plans, bucketBytes, reducerCount, wave -> findWitnesses(checks, wave));
     for (Check check : checks) {
       if (!check.overflowed) {
         knowledge.addDecided(check.item);

@@ -120,7 +120,7 @@ final class PivotResults {
    * level.
    */
   void advancePivot(int pivot, int level, RegionSearch search) {
-    ColumnSet allowed = knowledge.universe.below(pivot).without(ItemBlock.KEY_BIT);
+    ColumnSet allowed = knowledge.universe.retainBelow(pivot).without(ItemBlock.KEY_BIT);
     Region region = new Region(knowledge.space.getEmptySet().with(pivot), allowed, level);
     if (validatedLevels[pivot] < level) {
       search.searchRegion(region);

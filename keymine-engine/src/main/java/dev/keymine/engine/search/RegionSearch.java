@@ -86,7 +86,7 @@ final class RegionSearch {
     wide.validateRegion(region, plan, heavy);
     if (heavy != null) {
       // The rows of heavy values are shuffled again for each further column, which spreads them.
-      session.meter.count("heavy_splits", 1);
+      session.meter.addCount("heavy_splits", 1);
       splitCount++;
       List<BucketFilter> heavyScope = new ArrayList<>(scope);
       heavyScope.add(heavy);
@@ -136,7 +136,7 @@ final class RegionSearch {
     Candidates after = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
     boolean productive = !after.overflowed() && after.items().size() < before.size() * 0.9;
     probeCredit += productive ? 1 : -1;
-    session.meter.count(productive ? "productive_probes" : "unproductive_probes", 1);
+    session.meter.addCount(productive ? "productive_probes" : "unproductive_probes", 1);
   }
 
   /**

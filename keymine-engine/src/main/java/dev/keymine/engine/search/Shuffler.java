@@ -83,15 +83,15 @@ final class Shuffler {
    * Sends the rows of every bucket whose estimated size is positive, and passes each wave to {@code
    * reduce}. If that throws, it is called again with the same rows, possibly in several waves.
    */
-  void shuffle(
+  void shuffleStreams(
       List<StreamPlan> streams, double[] bucketBytes, int reducerCount, Consumer<Wave> reduce) {
     session.meter.countShuffle();
     double[] remainingBytes = bucketBytes.clone();
     double[] capacityBytes = {getWaveCapacityBytes()};
     for (int waveIndex = 0; Arrays.stream(remainingBytes).sum() > 0; waveIndex++) {
-      session.meter.count("later_waves", Math.min(waveIndex, 1));
+      session.meter.addCount("later_waves", Math.min(waveIndex, 1));
       WaveAssignment finished =
-          session.retry(() -> {
+          session.retryAttempt(() -> {
             List<String> reducerIds = chooseReducers(reducerCount);
             double[] shares = new double[reducerIds.size()];
             Arrays.setAll(shares, i -> session.speeds.getShare(reducerIds.get(i)));
@@ -144,7 +144,7 @@ final class Shuffler {
     Thread leaseRenewal = session.startRenewingLeases(reducerIds);
     try {
       Wave wave =
-          session.meter.time(
+          session.meter.measureTime(
               "send_microseconds", () -> sendRows(exchangeId, streams, assignment, reducerIds));
       reduce.accept(wave);
       reduced = true;
@@ -224,7 +224,7 @@ final class Shuffler {
     if (!session.context.config().routing().usesRelays(peerCount, session.getWorkerMemoryBytes())) {
       return _ -> null;
     }
-    session.meter.count("relayed_waves", 1);
+    session.meter.addCount("relayed_waves", 1);
     RelayGrid grid = new RelayGrid(session.listReducerIds().stream().sorted().toList());
     short[] relayByReducer = new short[reducerIds.size()];
     for (int reducer = 0; reducer < relayByReducer.length; reducer++) {

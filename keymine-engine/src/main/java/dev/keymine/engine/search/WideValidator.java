@@ -117,9 +117,9 @@ final class WideValidator {
     for (int bucket = 0; skipped != null && bucket < bucketBytes.length; bucket++) {
       bucketBytes[bucket] *= skipped.selectedBuckets()[bucket] ? 0 : 1;
     }
-    session.meter.count("wide_shuffles", 1);
+    session.meter.addCount("wide_shuffles", 1);
     AtomicBoolean firstWave = new AtomicBoolean(true);
-    shuffler.shuffle(
+    shuffler.shuffleStreams(
         List.of(plan.stream),
         bucketBytes,
         plan.reducerCount,
@@ -179,7 +179,7 @@ final class WideValidator {
       Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
     List<ValidateRows.Reducer> pending = validateBatch(region, rows, reducers);
     if (!pending.isEmpty()) {
-      session.meter.count("split_batches", 1);
+      session.meter.addCount("split_batches", 1);
       for (Region part :
           region.bisectRegion(
               knowledge.enumerateCandidates(region, knowledge.getBatchSize()).items())) {
@@ -211,12 +211,12 @@ final class WideValidator {
               Math.min((long) WITNESSES_PER_CANDIDATE * items.size(), knowledge.getBatchSize()));
       List<ValidateRows.Reducer> current = pending;
       ValidateRows.Reply reply =
-          session.meter.time(
+          session.meter.measureTime(
               "validate_microseconds",
               () -> rows.validateCandidates(items, chooseAnomalies(region), current, budget));
       session.meter.countCandidates(items.size());
-      session.meter.count("rounds", 1);
-      session.meter.count("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);
+      session.meter.addCount("rounds", 1);
+      session.meter.addCount("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);
       knowledge.addAgreeSets(reply.agreeSets());
       pending = reply.reducers();
     }

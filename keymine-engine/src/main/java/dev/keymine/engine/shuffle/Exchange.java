@@ -100,7 +100,7 @@ public final class Exchange implements JobRegistry.Resource {
     try {
       if (slot.partitions == null) {
         slot.partitions =
-            RecordPartitioner.partition(
+            RecordPartitioner.partitionRecords(
                 takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
       }
       return slot.partitions;

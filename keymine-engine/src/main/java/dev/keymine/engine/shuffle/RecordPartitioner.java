@@ -28,7 +28,7 @@ final class RecordPartitioner {
   }
 
   /** Partitions {@code blocks} into at most {@link Short#MAX_VALUE} partitions. */
-  static long[][] partition(
+  static long[][] partitionRecords(
       List<ByteSlice> blocks, StreamInput input, int partitionCount, Compute compute) {
     RecordPartitioner partitioner = new RecordPartitioner(input, partitionCount);
     List<Run> runs = partitioner.createRuns(blocks, compute.getThreadCount());

@@ -26,7 +26,7 @@ final class GroupRefiner {
   /**
    * Appends the subgroups of {@code rows[start..end)} that have two or more rows to {@code target}.
    */
-  void refine(
+  void refineGroup(
       long[] records,
       int[] rows,
       int start,

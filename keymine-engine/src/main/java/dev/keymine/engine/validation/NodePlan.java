@@ -55,7 +55,7 @@ final class NodePlan {
   /** Returns how many words of a record the weight test reads. */
   int getWeighedWordCount(RowComparator comparator) {
     if (weighedWordCount == 0) {
-      weighedWordCount = comparator.countWords(task.route().below(0).with(inputs.columns()));
+      weighedWordCount = comparator.countWords(task.route().retainBelow(0).with(inputs.columns()));
     }
     return weighedWordCount;
   }
@@ -144,7 +144,7 @@ final class NodePlan {
     chanceOfAtLeast[0] = 1;
     for (int input = 0; input < inputs.weights().length; input++) {
       int weight = inputs.weights()[input];
-      double agreeChance = ColumnWeights.toProbability(inputs.getSurprise(input));
+      double agreeChance = ColumnWeights.toProbability(inputs.getSurprisal(input));
       for (int total = threshold; total > 0; total--) {
         chanceOfAtLeast[total] +=
             agreeChance * (chanceOfAtLeast[Math.max(0, total - weight)] - chanceOfAtLeast[total]);

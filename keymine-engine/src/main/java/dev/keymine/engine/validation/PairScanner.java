@@ -44,7 +44,7 @@ final class PairScanner {
   private final ThresholdAdder adder = new ThresholdAdder(ENTRY_CAPACITY);
   private int entryCount;
 
-  boolean hasRoom(int groupSize) {
+  boolean hasCapacity(int groupSize) {
     return rowCount + groupSize <= CAPACITY;
   }
 
@@ -58,7 +58,7 @@ final class PairScanner {
   }
 
   /** Empties the batch, and passes on every pair of one group that may reach {@code threshold}. */
-  void scan(
+  void scanPairs(
       long[] records,
       RowComparator comparator,
       ScanInputs inputs,

@@ -41,7 +41,7 @@ record ScanInputs(int[] columns, int[] weights, int[] equalInputs, int[] differe
   }
 
   /** Returns the weight that corresponds to the chance that an input is set for a pair. */
-  int getSurprise(int input) {
+  int getSurprisal(int input) {
     int anomaly = input - columns.length;
     return weights[input]
         + (anomaly < 0 || equalInputs[anomaly] < 0 ? 0 : weights[equalInputs[anomaly]]);

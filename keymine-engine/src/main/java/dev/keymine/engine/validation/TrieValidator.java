@@ -107,7 +107,7 @@ final class TrieValidator {
       if (parent.isConstant(i, child.getColumn())) {
         target.addGroup(rows, start, end);
       } else {
-        refiner.refine(records, rows, start, end, comparator, child.getColumn(), target);
+        refiner.refineGroup(records, rows, start, end, comparator, child.getColumn(), target);
       }
       work += (long) (end - start) * PAIRS_PER_ROW_VISIT;
     }
@@ -186,7 +186,7 @@ final class TrieValidator {
       if (method == ValidationLimits.Method.COMPARE) {
         compareAllPairs(node, weighedWordCount, records, groups.rows, start, start + size);
       } else if (method == ValidationLimits.Method.SCAN) {
-        if (!getScanner().hasRoom(size)) {
+        if (!getScanner().hasCapacity(size)) {
           scanPairs(node, plan, records);
         }
         getScanner().addGroup(groups.rows, start, start + size);
@@ -226,7 +226,7 @@ final class TrieValidator {
 
   private void scanPairs(CandidateTrie node, NodePlan plan, long[] records) {
     if (scanner != null) {
-      scanner.scan(
+      scanner.scanPairs(
           records,
           comparator,
           plan.getScanInputs(),

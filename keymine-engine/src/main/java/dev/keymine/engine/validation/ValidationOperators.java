@@ -75,7 +75,7 @@ public final class ValidationOperators {
             subtree ->
                 subtree.getFirst().workerId().equals(reducers.getFirst().workerId())
                     ? validateOwnRows(request)
-                    : forward(request, subtree));
+                    : forwardRequest(request, subtree));
     return replies.size() == 1 ? replies.getFirst() : mergeReplies(request, replies);
   }
 
@@ -97,7 +97,7 @@ public final class ValidationOperators {
           compute.call(
               () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
       ValidationRound round = new ValidationRound(task, root, partitions.length, compute);
-      boolean[] finished = round.validate(partitions, reducer.finished());
+      boolean[] finished = round.validatePartitions(partitions, reducer.finished());
       return new ValidateRows.Reply(
           MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute),
           List.of(
@@ -112,7 +112,8 @@ public final class ValidationOperators {
     }
   }
 
-  private ValidateRows.Reply forward(ValidateRows request, List<ValidateRows.Reducer> subtree) {
+  private ValidateRows.Reply forwardRequest(
+      ValidateRows request, List<ValidateRows.Reducer> subtree) {
     String workerId = subtree.getFirst().workerId();
     try {
       return context

@@ -44,7 +44,7 @@ final class ValidationRound {
   }
 
   /** Validates the partitions that are not {@code skipped}, and returns which are finished. */
-  boolean[] validate(long[][] partitions, boolean[] skipped) {
+  boolean[] validatePartitions(long[][] partitions, boolean[] skipped) {
     for (int i = 0; i < partitions.length; i++) {
       long[] records = partitions[i];
       if (!skipped[i] && records.length > comparator.getWordCount() + 1) {

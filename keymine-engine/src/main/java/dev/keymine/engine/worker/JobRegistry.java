@@ -36,7 +36,7 @@ public final class JobRegistry {
    * Throws {@code STALE_EPOCH} for a replaced driver. A new epoch releases the previous one's
    * state.
    */
-  public synchronized void admit(JobTag tag) {
+  public synchronized void admitJob(JobTag tag) {
     admitEntry(tag);
   }
 
@@ -62,14 +62,14 @@ public final class JobRegistry {
   }
 
   /** Releases all state of {@code tag}, and refuses its epoch from now on. */
-  public synchronized void finish(JobTag tag) {
+  public synchronized void finishJob(JobTag tag) {
     Entry entry = admitEntry(tag);
     releaseResources(entry, _ -> true);
     entry.epoch++;
   }
 
   /** Releases the state of every job that has sent no request for {@code lease}. */
-  public synchronized void expire(Duration lease) {
+  public synchronized void expireJobs(Duration lease) {
     long now = System.nanoTime();
     for (Entry entry : entries.values()) {
       if (now - entry.lastUseNanos > lease.toNanos()) {

@@ -17,7 +17,7 @@ public record WorkerContext(
     JobRegistry jobs) {
   /** Admits {@code tag}, and returns its share of the compute threads. */
   public Compute getCompute(JobTag tag) {
-    jobs.admit(tag);
+    jobs.admitJob(tag);
     int weight =
         switch (tag.priority()) {
           case LOW -> 1;

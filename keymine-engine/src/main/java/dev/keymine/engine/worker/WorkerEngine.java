@@ -79,19 +79,19 @@ public final class WorkerEngine implements AutoCloseable {
   }
 
   private ReadUsage.Reply readUsage(ReadUsage request) {
-    context.jobs().admit(request.tag());
+    context.jobs().admitJob(request.tag());
     long cpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
   }
 
   private Acknowledgement renewLease(RenewLease request) {
-    context.jobs().admit(request.tag());
+    context.jobs().admitJob(request.tag());
     return Acknowledgement.INSTANCE;
   }
 
   private Acknowledgement finishJob(FinishJob request) {
-    context.jobs().finish(request.tag());
+    context.jobs().finishJob(request.tag());
     if (request.removeCheckpoint()) {
       checkpoints.remove(request.tag().jobId());
     }
@@ -101,7 +101,7 @@ public final class WorkerEngine implements AutoCloseable {
   private void expireState() {
     while (!Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
-      context.jobs().expire(JOB_LEASE);
+      context.jobs().expireJobs(JOB_LEASE);
       checkpoints.expireCheckpoints();
     }
   }

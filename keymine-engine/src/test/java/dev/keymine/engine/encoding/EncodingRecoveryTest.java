@@ -109,7 +109,7 @@ class EncodingRecoveryTest {
         if (request instanceof OpenRun first) {
           open.set(first);
         } else if (request instanceof GetRunStatus && workerId.equals("w1")) {
-          cluster.getWorker(workerId).context().jobs().expire(Duration.ZERO);
+          cluster.getWorker(workerId).context().jobs().expireJobs(Duration.ZERO);
           cluster.getWorker(workerId).router().handle(open.get());
         }
       });

@@ -102,7 +102,7 @@ final class TestCluster implements Transport, AutoCloseable {
   void stopWorker(String workerId) {
     network.removeNode(workerId);
     Worker worker = workers.remove(workerId);
-    worker.context().jobs().expire(Duration.ZERO);
+    worker.context().jobs().expireJobs(Duration.ZERO);
     worker.operators().close();
     worker.context().computePool().close();
   }

@@ -37,7 +37,7 @@ public final class ReferenceProfiler {
   private ReferenceProfiler() {}
 
   /** Returns the minimal keys and dependencies among {@code columns}, in canonical order. */
-  public static List<Item> profile(
+  public static List<Item> profileTable(
       List<List<@Nullable String>> rows, List<Integer> columns, boolean nullsDistinct) {
     List<BitSet> differenceSets = findDifferenceSets(numberValues(rows, columns, nullsDistinct));
     return streamRange(Item.ROW_IDENTITY, columns.size(), rows.size())

@@ -39,7 +39,7 @@ class ItemCheckerTest {
       assertThat(items)
           .as("seed=%d", seed)
           .containsExactlyInAnyOrderElementsOf(
-              ReferenceProfiler.profile(table.rows(), table.listColumns(), nullsDistinct));
+              ReferenceProfiler.profileTable(table.rows(), table.listColumns(), nullsDistinct));
       acceptedCount += items.size();
     }
     assertThat(acceptedCount).isGreaterThan(100);

@@ -51,7 +51,8 @@ class ReferenceProfilerTest {
 
   @Test
   void treatsEveryColumnOfOneRowAsConstant() {
-    assertThat(ReferenceProfiler.profile(List.of(Arrays.asList("a", null)), List.of(0, 1), true))
+    assertThat(
+            ReferenceProfiler.profileTable(List.of(Arrays.asList("a", null)), List.of(0, 1), true))
         .map(Item::toString)
         .containsExactly("FD ->0", "FD ->1", "UCC ");
   }
@@ -74,7 +75,7 @@ class ReferenceProfilerTest {
           }
         }
       }
-      assertThat(ReferenceProfiler.profile(table.rows(), table.listColumns(), nullsDistinct))
+      assertThat(ReferenceProfiler.profileTable(table.rows(), table.listColumns(), nullsDistinct))
           .as("seed=%d", seed)
           .containsExactlyInAnyOrderElementsOf(expected);
     }
@@ -99,6 +100,8 @@ class ReferenceProfilerTest {
   private static List<String> profileFiles(List<Path> files) throws IOException {
     List<List<String>> rows = ReferenceCsv.readAllRows(files);
     List<Integer> columns = IntStream.range(0, rows.getFirst().size()).boxed().toList();
-    return ReferenceProfiler.profile(rows, columns, false).stream().map(Item::toString).toList();
+    return ReferenceProfiler.profileTable(rows, columns, false).stream()
+        .map(Item::toString)
+        .toList();
   }
 }

@@ -28,7 +28,7 @@ class RefiningProfilerTest {
       assertThat(RefiningProfiler.profileTable(columns))
           .as("seed=%d", seed)
           .isEqualTo(
-              ReferenceProfiler.profile(
+              ReferenceProfiler.profileTable(
                   rows, IntStream.range(0, columns.length).boxed().toList(), false));
     }
   }

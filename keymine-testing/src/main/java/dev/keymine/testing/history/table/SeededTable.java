@@ -91,7 +91,7 @@ public final class SeededTable {
     return resultsByNullsDistinct.computeIfAbsent(
         nullsDistinct,
         _ ->
-            ReferenceProfiler.profile(
+            ReferenceProfiler.profileTable(
                 IntStream.range(0, shardCount)
                     .boxed()
                     .flatMap(index -> streamRows(index, 2))

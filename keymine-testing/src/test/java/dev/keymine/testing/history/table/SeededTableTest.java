@@ -44,7 +44,7 @@ class SeededTableTest {
   }
 
   private static List<Item> profileRows(List<List<@Nullable String>> rows, boolean nullsDistinct) {
-    return ReferenceProfiler.profile(
+    return ReferenceProfiler.profileTable(
         rows, IntStream.range(0, rows.getFirst().size()).boxed().toList(), nullsDistinct);
   }
 
