@@ -3,7 +3,7 @@ package dev.keymine.engine.transport;
 /**
  * How shuffle blocks and dictionary requests travel between workers. It never changes a result.
  *
- * <p>Two hops reduce a worker's connections from two for each peer to about {@code 4 *
+ * <p>Two hops reduce a worker's connections from two for each peer to a small multiple of {@code
  * sqrt(workerCount)}, but send most bytes twice. They are therefore off unless the workers are many
  * and small. {@code -Dkeymine.routing=TWO_HOP} on every worker forces them, for example under a low
  * limit of open files. The measurements are in journal/many-workers.md.
