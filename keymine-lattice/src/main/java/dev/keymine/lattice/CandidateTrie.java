@@ -37,7 +37,9 @@ public final class CandidateTrie {
   private long[] items;
 
   private volatile CandidateTrie @Nullable [] children;
-  private int[] childColumns = {};
+
+  /** The columns of {@link #children}, as a set. */
+  private long[] childColumns = {};
 
   /** Validation state that is derived from the node. Races only repeat work. */
   private @Nullable Object attachment;
@@ -227,10 +229,15 @@ public final class CandidateTrie {
       return false;
     }
     CandidateTrie[] nodes = getChildren();
-    for (int i = nodes.length - 1; i >= 0; i--) {
-      int bit = childColumns[i];
-      if ((agreeSet[bit >>> 6] >>> bit & 1) != 0) {
-        CandidateTrie child = nodes[i];
+    int end = nodes.length;
+    for (int w = wordCount - 1; w >= 0; w--) {
+      long columns = childColumns[w];
+      end -= Long.bitCount(columns);
+      // Visiting only the set bits avoids an unpredictable branch for each child.
+      for (long rest = columns & agreeSet[w]; rest != 0; ) {
+        long bit = Long.highestOneBit(rest);
+        rest ^= bit;
+        CandidateTrie child = nodes[end + Long.bitCount(columns & (bit - 1))];
         if (child.refutesOwn(agreeSet)
             || (child.reachesThreshold(agreeSet, anomalyWeight)
                 && child.refutesDescendant(agreeSet, anomalyWeight))) {
@@ -272,10 +279,10 @@ public final class CandidateTrie {
       System.arraycopy(items, offset, groups[bit], lengths[bit], stride);
     }
     built = new CandidateTrie[childCount];
-    childColumns = new int[childCount];
+    childColumns = new long[wordCount];
     for (int bit = 0, i = 0; bit < column; bit++) {
       if (groups[bit] != null) {
-        childColumns[i] = bit;
+        childColumns[bit >>> 6] |= 1L << bit;
         built[i++] =
             new CandidateTrie(
                 weights, bit, pathClosure.union(weights.closures().get(bit)), groups[bit]);
