@@ -43,7 +43,8 @@ sources that a checkout adds (22 ms).
 We expected the cache to help through class loading. On these runs its method profiles are nearly the whole gain: they
 halve the CPU time, presumably because eight threads no longer update the same profile counters. C2 itself still uses 26%
 and 45% of the CPU time. C1 only and less inlining would win here, but were not adopted, because their cost on long
-runs was not measured. Twice the training on the dense table gained nothing clear.
+runs was not measured. Twice the training on the dense table gained nothing clear. Less inlining was adopted later; see
+[one-process-speed.md](one-process-speed.md).
 
 On 2 million planted rows (two runs each): 6.3 s by default, 6.5 s with G1, 6.7 s with transparent huge pages, and 5.7 s with
 huge pages and `-Xmn256m`, where system time fell from 5.4 to 1.6 s. The first touch of a page is expensive in this VM. A
