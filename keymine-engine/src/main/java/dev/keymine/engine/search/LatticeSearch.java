@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * shuffles. Only if that does not fit the time or the memory are the levels finished one at a time.
  */
 final class LatticeSearch {
-  /** The share of the timeout after which whole levels are secured. */
+  /** The share of the time left after level 1 after which whole levels are secured. */
   private static final double ALL_LEVELS_TIME_SHARE = 0.3;
 
-  /** The share of the timeout after which a search that was mostly done is resumed. */
+  /**
+   * The share of the time left after level 1 after which a search that was mostly done is resumed.
+   */
   private static final double SINGLE_LEVEL_TIME_SHARE = 0.5;
 
   private final ClusterSession session;
@@ -156,6 +158,7 @@ final class LatticeSearch {
 
   private void searchLevels(RowSample sample) {
     try {
+      probeNearDuplicates(sample);
       if (!allLevelsTooLarge && !searchAllLevels(sample)) {
         searchSingleLevels(sample);
       }
@@ -166,8 +169,18 @@ final class LatticeSearch {
       Objects.requireNonNull(results).adoptWholeLevels(previous);
       allLevelsTooLarge = true;
       probed = false;
+      probeNearDuplicates(sample);
     }
     searchSingleLevels(sample);
+  }
+
+  /** Every band needs the near-duplicates, so no share of the timeout interrupts the probes. */
+  private void probeNearDuplicates(RowSample sample) {
+    if (!probed && !hasReachedTarget()) {
+      new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler)
+          .probeNearDuplicates();
+      probed = true;
+    }
   }
 
   private void searchSingleLevels(RowSample sample) {
@@ -184,7 +197,8 @@ final class LatticeSearch {
       searchBand(targetLevel, sample);
       return true;
     }
-    if (runUntil(ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, sample))) {
+    long searchStartNanos = System.nanoTime();
+    if (runUntil(searchStartNanos, ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, sample))) {
       return true;
     }
     PivotResults pivots = Objects.requireNonNull(results);
@@ -192,14 +206,17 @@ final class LatticeSearch {
     if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
       return false;
     }
-    runUntil(SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(sample));
+    runUntil(searchStartNanos, SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(sample));
     searchBand(targetLevel, sample);
     return true;
   }
 
-  private boolean runUntil(double timeShare, Runnable work) {
+  /** Runs {@code work} until a share of the time that was left at {@code fromNanos} has passed. */
+  private boolean runUntil(long fromNanos, double timeShare, Runnable work) {
+    long availableNanos = startNanos + timeoutNanos - fromNanos;
     return Deadlines.runWithin(
-        Duration.ofNanos(startNanos + (long) (timeShare * timeoutNanos) - System.nanoTime()), work);
+        Duration.ofNanos(fromNanos + (long) (timeShare * availableNanos) - System.nanoTime()),
+        work);
   }
 
   private void searchBand(int level, RowSample sample) {
@@ -207,10 +224,7 @@ final class LatticeSearch {
     RegionSearch search =
         new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler);
     session.meter.addCount("bands", 1);
-    if (!probed && level > 1) {
-      search.probeNearDuplicates();
-      probed = true;
-    }
+    search.grantProbeCredit();
     double recentSeconds = 0;
     for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
       if (pivots.getStoredLevel(pivot) < level) {

@@ -51,6 +51,10 @@ final class RegionSearch {
   void probeNearDuplicates() {
     prober.probeDisjointBlocks();
     knowledge.cover.compactSets(session.compute);
+  }
+
+  /** Allows probes within pivots, if the table has near-duplicates. */
+  void grantProbeCredit() {
     probeCredit = prober.hasNearDuplicates() ? 2 : 0;
   }
 
