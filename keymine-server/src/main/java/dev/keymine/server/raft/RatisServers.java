@@ -72,8 +72,8 @@ final class RatisServers {
   }
 
   private static void configureTimeouts(RaftProperties properties, StoreConfig config) {
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(400));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(700));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(1000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(2000));
     boolean isSingleMember = config.memberIds().size() == 1;
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
         properties, toMillis(isSingleMember ? 5 : 150));
