@@ -19,6 +19,17 @@ complete result equalled the expected file.
 
 On one machine, `baseline` took 11 s and 36 s for 20 million rows on 16 worker processes, exact, with 5.3 GB shuffled.
 
+`profile --format canonical` on 8 idle cores, three alternating runs each, with equal output. Seconds:
+
+| Table | `baseline` | `67b2c5d` |
+|---|---|---|
+| iris | 0.77-0.83 | 0.38-0.45 |
+| nycflights13 flights | 2.99-3.47 | 1.50-1.58 |
+| lineitem 0.1 | 2.92-3.44 | 1.21-1.39 |
+| dense, 10,000 rows | 2.08-2.21 | 1.28-1.39 |
+| dense, 30,000 rows | 2.91-3.29 | 1.65-2.01 |
+| dense, 1 million rows | 19.8-24.8 | 10.4-11.0 |
+
 ## What the runs showed
 
 **Page faults.** The first run spent 20-40% of the CPU in the kernel during the scan. Touching the heap at startup, with huge

@@ -43,3 +43,9 @@ is 400-700 ms.
 | 1 GiB file on a majority and committed; verified on read | 4.4 s; 0.15 s (20.6 s and 0.57 s at load average 70) |
 | Leader stopped with SIGSTOP for 76 s | Failover in 1.4 s; it then rejoined and counted in commits |
 | 3 members and 16 busy loops on 2 cores for 40 s | No election |
+
+## The election timeout
+
+It was 0.4 to 0.7 s, with which the failover times above were measured. On a loaded machine, a stall of 1.2 s in both followers
+deposed a healthy leader in a test, and stalls of up to 4.5 s left a history run without a lasting leader. It is now 1 to 2 s. That
+covers the first case and not the second, and makes each failover about a second longer.
