@@ -19,8 +19,6 @@ set_java_options() {
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching
     # Maps the cache without patching its pointers, so that processes share its pages.
     -XX:ArchiveRelocationMode=0
-    # Otherwise picocli searches every jar for Groovy.
-    -Dpicocli.disable.closures=true
   )
   case $1 in
     # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.

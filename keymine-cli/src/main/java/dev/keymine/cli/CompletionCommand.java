@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 final class CompletionCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
-    CommandLine root = new CommandLine(getCommandLine().getParent().<Object>getCommand());
+    CommandLine root = Main.createCommandLine(getEnvironment());
     Main.listSubcommands().forEach((name, factory) -> root.addSubcommand(name, factory.get()));
     getEnvironment().printLine(AutoComplete.bash("keymine", root));
     return ExitStatus.SUCCESS;

@@ -7,47 +7,32 @@ import dev.keymine.cli.cluster.CredentialsCommand;
 import dev.keymine.cli.cluster.WorkerCommand;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.cli.job.JobCommand;
+import dev.keymine.cli.option.OptionGroup;
 import dev.keymine.cli.profile.ExplainCommand;
 import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.result.ResultCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code keymine} command. */
-@Command(
-    name = "keymine",
-    version = "keymine 0.1.0",
-    description = "Finds every minimal key and functional dependency of a sharded table.",
-    synopsisSubcommandLabel = "COMMAND",
-    footerHeading = "%nExamples:%n",
-    footer = {
-      "  keymine profile shipments.csv",
-      "  keymine explain shipments.csv --lhs postcode --rhs city",
-      "  keymine job submit shipments-2027-01-07 --wait",
-      "",
-      "Exit status: 0 success, 1 failure, 2 bad usage or input, 3 partial result,%n4 a difference or violation.",
-      "Run 'keymine COMMAND --help' for the options of a command."
-    })
+/** The {@code keymine} command. {@link OptionGroup} says why it has no annotations. */
 public final class Main {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean helpRequested;
-
-  @Option(names = "--version", versionHelp = true, description = "Show the version.")
-  boolean versionRequested;
+  static {
+    // Otherwise picocli searches every jar for Groovy, and initializes the classes of unused
+    // converters.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
+  }
 
   private final ProcessEnvironment environment;
 
@@ -70,7 +55,7 @@ public final class Main {
           environment,
           Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
-    CommandLine commandLine = new CommandLine(new Main(environment));
+    CommandLine commandLine = createCommandLine(environment);
     Map<String, Supplier<Object>> subcommands = listSubcommands();
     // Picocli inspects each registered command by reflection, so only the named one is registered.
     if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
@@ -79,6 +64,7 @@ public final class Main {
     subcommands.forEach((name, factory) -> commandLine.addSubcommand(name, factory.get()));
     ErrorReporter errorReporter = new ErrorReporter(environment);
     return commandLine
+        .registerConverter(Path.class, Path::of)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(environment.standardOutput(), true, StandardCharsets.UTF_8))
@@ -88,11 +74,43 @@ public final class Main {
         .execute(arguments);
   }
 
+  /** Creates the root command, without subcommands. */
+  static CommandLine createCommandLine(ProcessEnvironment environment) {
+    CommandSpec specification =
+        CommandSpec.wrapWithoutInspection(new Main(environment))
+            .name("keymine")
+            .version("keymine 0.1.0")
+            .addOption(
+                OptionSpec.builder("-h", "--help")
+                    .usageHelp(true)
+                    .scopeType(ScopeType.INHERIT)
+                    .description("Show this help.")
+                    .build())
+            .addOption(
+                OptionSpec.builder("--version")
+                    .versionHelp(true)
+                    .description("Show the version.")
+                    .build());
+    specification
+        .usageMessage()
+        .description("Finds every minimal key and functional dependency of a sharded table.")
+        .synopsisSubcommandLabel("COMMAND")
+        .footerHeading("%nExamples:%n")
+        .footer(
+            "  keymine profile shipments.csv",
+            "  keymine explain shipments.csv --lhs postcode --rhs city",
+            "  keymine job submit shipments-2027-01-07 --wait",
+            "",
+            "Exit status: 0 success, 1 failure, 2 bad usage or input, 3 partial result,%n4 a difference or violation.",
+            "Run 'keymine COMMAND --help' for the options of a command.");
+    return new CommandLine(specification);
+  }
+
   /** Returns the factories of the subcommands, in the order of the help text. */
   static Map<String, Supplier<Object>> listSubcommands() {
     // A constructor reference would load its class at once; a lambda loads it when it is called.
     Map<String, Supplier<Object>> subcommands = new LinkedHashMap<>();
-    subcommands.put("profile", () -> new ProfileCommand());
+    subcommands.put("profile", () -> ProfileCommand.createSpecification());
     subcommands.put("explain", () -> new ExplainCommand());
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());

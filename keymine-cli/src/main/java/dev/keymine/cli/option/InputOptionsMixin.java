@@ -3,38 +3,37 @@ package dev.keymine.cli.option;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.server.json.JsonObject;
 import dev.keymine.storage.InputOptions;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** How CSV files are read. What is not given is decided from the files. */
-public final class InputOptionsMixin {
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHARACTER",
-      description = "The CSV field separator; '\\t' or 'tab' for a tab. Default: detected.")
-  private @Nullable String delimiter;
-
-  @Option(
-      names = "--header",
-      negatable = true,
-      description = "Whether the first CSV row holds column names. Default: detected.")
-  private @Nullable Boolean header;
-
-  @Option(
-      names = "--skip-lines",
-      paramLabel = "N",
-      description = "The number of lines above the CSV header. Default: detected.")
-  private @Nullable Integer skipLineCount;
-
-  @Option(
-      names = "--null-value",
-      paramLabel = "TEXT",
-      description = "The unquoted CSV text that means NULL. Default: the empty field.")
-  private @Nullable String nullValue;
+public final class InputOptionsMixin extends OptionGroup {
+  private final OptionValue<String> delimiter =
+      declareOption(
+          "--delimiter",
+          "CHARACTER",
+          String.class,
+          text -> text.equals("\\t") || text.equals("tab") ? "\t" : text,
+          "The CSV field separator; '\\t' or 'tab' for a tab. Default: detected.");
+  private final OptionValue<Boolean> header =
+      declareFlag(
+          "--header",
+          /* negatable= */ true,
+          "Whether the first CSV row holds column names. Default: detected.");
+  private final OptionValue<Integer> skipLineCount =
+      declareOption(
+          "--skip-lines",
+          "N",
+          Integer.class,
+          "The number of lines above the CSV header. Default: detected.");
+  private final OptionValue<String> nullValue =
+      declareOption(
+          "--null-value",
+          "TEXT",
+          String.class,
+          "The unquoted CSV text that means NULL. Default: the empty field.");
 
   /** Tells the user of lines above the header that were skipped without {@code --skip-lines}. */
   public void reportSkippedLines(int skippedLineCount, JobReporter reporter) {
-    if (skipLineCount == null && skippedLineCount > 0) {
+    if (skipLineCount.find() == null && skippedLineCount > 0) {
       reporter.printMessage(
           "Skipped "
               + skippedLineCount
@@ -48,9 +47,9 @@ public final class InputOptionsMixin {
 
   public InputOptions toInputOptions() {
     return new InputOptions(
-        "\\t".equals(delimiter) || "tab".equals(delimiter) ? "\t" : delimiter,
-        header,
-        OptionChecks.getAtLeast("--skip-lines", skipLineCount, 0, -1),
-        nullValue);
+        delimiter.find(),
+        header.find(),
+        OptionChecks.getAtLeast("--skip-lines", skipLineCount.find(), 0, -1),
+        nullValue.find());
   }
 }

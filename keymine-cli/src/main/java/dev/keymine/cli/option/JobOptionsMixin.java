@@ -5,69 +5,64 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.server.json.NullSemantics;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** The job options of {@code profile} and {@code job submit}. */
-public final class JobOptionsMixin {
-  @Option(
-      names = "--max-lhs",
-      paramLabel = "K",
-      description = "Find only keys and left-hand sides of at most K columns.")
-  private @Nullable Integer maxLhs;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "End with a partial result after this long, such as 90s or 3h.")
-  private @Nullable Duration timeout;
-
-  @Option(
-      names = "--columns",
-      paramLabel = "A,B",
-      description = "Profile only these columns. Quote a name with a comma as in CSV: '\"a,b\",c'.")
-  private @Nullable List<String> columns;
-
-  @Option(names = "--exclude-columns", paramLabel = "A,B", description = "Omit these columns.")
-  private List<String> excludedColumns = new ArrayList<>();
-
-  @Option(names = "--keys-only", description = "Find keys, and no dependencies.")
-  private boolean keysOnly;
-
-  @Option(
-      names = "--nulls",
-      paramLabel = "equal|distinct",
-      description = "Whether NULL equals NULL. Default: equal, as in GROUP BY.")
-  private NullSemantics nulls = NullSemantics.EQUAL;
-
-  @Option(
-      names = "--priority",
-      paramLabel = "low|normal|high",
-      description = "The job's share of a busy cluster. High needs a permission. Default: normal.")
-  private JobOptions.Priority priority = JobOptions.Priority.NORMAL;
-
-  @Option(
-      names = "--reducers",
-      paramLabel = "N",
-      description = "The number of workers that receive shuffles. Default: by data size.")
-  private @Nullable Integer reducerCount;
+public final class JobOptionsMixin extends OptionGroup {
+  private final OptionValue<Integer> maxLhs =
+      declareOption(
+          "--max-lhs",
+          "K",
+          Integer.class,
+          "Find only keys and left-hand sides of at most K columns.");
+  private final OptionValue<Duration> timeout =
+      declareOption(
+          "--timeout",
+          "DURATION",
+          Duration.class,
+          new DurationConverter(),
+          "End with a partial result after this long, such as 90s or 3h.");
+  private final OptionValue<List<String>> columns =
+      declareRepeatableOption(
+          "--columns",
+          "A,B",
+          "Profile only these columns. Quote a name with a comma as in CSV: '\"a,b\",c'.");
+  private final OptionValue<List<String>> excludedColumns =
+      declareRepeatableOption("--exclude-columns", "A,B", "Omit these columns.");
+  private final OptionValue<Boolean> keysOnly =
+      declareFlag("--keys-only", /* negatable= */ false, "Find keys, and no dependencies.");
+  private final OptionValue<NullSemantics> nulls =
+      declareOption(
+          "--nulls",
+          "equal|distinct",
+          NullSemantics.class,
+          "Whether NULL equals NULL. Default: equal, as in GROUP BY.");
+  private final OptionValue<JobOptions.Priority> priority =
+      declareOption(
+          "--priority",
+          "low|normal|high",
+          JobOptions.Priority.class,
+          "The job's share of a busy cluster. High needs a permission. Default: normal.");
+  private final OptionValue<Integer> reducerCount =
+      declareOption(
+          "--reducers",
+          "N",
+          Integer.class,
+          "The number of workers that receive shuffles. Default: by data size.");
 
   public JobOptions toJobOptions() {
-    List<String> selected = ColumnLists.parseLists(columns == null ? List.of() : columns);
-    if (columns != null && selected.isEmpty()) {
+    List<String> selected = ColumnLists.parseLists(columns.getOrDefault(List.of()));
+    if (columns.find() != null && selected.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "--columns names no column");
     }
     return new JobOptions(
-        OptionChecks.getAtLeast("--max-lhs", maxLhs, 0, -1),
-        timeout == null ? 0 : timeout.toMillis(),
+        OptionChecks.getAtLeast("--max-lhs", maxLhs.find(), 0, -1),
+        timeout.getOrDefault(Duration.ZERO).toMillis(),
         selected,
-        ColumnLists.parseLists(excludedColumns),
-        keysOnly,
-        nulls == NullSemantics.DISTINCT,
-        priority,
-        OptionChecks.getAtLeast("--reducers", reducerCount, 1, 0));
+        ColumnLists.parseLists(excludedColumns.getOrDefault(List.of())),
+        keysOnly.getOrDefault(false),
+        nulls.find() == NullSemantics.DISTINCT,
+        priority.getOrDefault(JobOptions.Priority.NORMAL),
+        OptionChecks.getAtLeast("--reducers", reducerCount.find(), 1, 0));
   }
 }

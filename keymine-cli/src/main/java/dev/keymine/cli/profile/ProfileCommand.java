@@ -7,11 +7,10 @@ import dev.keymine.cli.client.ClientConfig;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.client.RemoteSnapshots;
-import dev.keymine.cli.cluster.ByteSizeConverter;
 import dev.keymine.cli.cluster.TemporaryCluster;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.JobOptionsMixin;
-import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.option.OptionGroup;
 import dev.keymine.cli.result.LocalResult;
 import dev.keymine.cli.result.OutputFile;
 import dev.keymine.cli.result.OutputOptions;
@@ -34,30 +33,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Model.CommandSpec;
 
-/** {@code keymine profile}. */
-@Command(
-    name = "profile",
-    description = {
-      "Find the minimal keys and dependencies of files on this machine.",
-      "Exit status: 0 complete or --max-lhs reached, 3 any other partial result, 2 bad usage or"
-          + " input, 1 other failures."
-    },
-    sortOptions = false,
-    abbreviateSynopsis = true,
-    footerHeading = "%nExamples:%n",
-    footer = {
-      "  keymine profile shipments.csv",
-      "  keymine profile 'shipments/*.parquet' --max-lhs 3 --format csv > items.csv",
-      "  keymine profile shipments.csv --timeout 10m --output shipments.kmr"
-    })
+/** {@code keymine profile}. {@link OptionGroup} says why it has no annotations. */
 public final class ProfileCommand extends BaseCommand {
   /** Nothing restarts a worker of a temporary cluster, so a job that stays held is abandoned. */
   private static final Duration HELD_TIMEOUT = Duration.ofSeconds(30);
@@ -67,49 +46,44 @@ public final class ProfileCommand extends BaseCommand {
       "Still searching, and a wide table can take hours. For a verified partial result, run again"
           + " with --timeout 1m or --max-lhs 3; for a smaller search, with --columns or --keys-only.";
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "PATH",
-      description =
-          "CSV, gzip CSV or Parquet files, directories or globs. Each file is one shard of the table.")
-  private List<String> patterns = new ArrayList<>();
+  private final ProfileOptions arguments = new ProfileOptions();
+  private final JobOptionsMixin jobOptions = new JobOptionsMixin();
+  private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  private final OutputOptions output = new OutputOptions();
 
-  @Mixin private final JobOptionsMixin jobOptions = new JobOptionsMixin();
-  @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
-  @Mixin private final OutputOptions output = new OutputOptions();
+  private ProfileCommand() {}
 
-  @Option(
-      names = "--stats",
-      paramLabel = "FILE",
-      description = "Write the job's status and statistics as JSON.")
-  private @Nullable Path statisticsFile;
-
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "Assign the files to N temporary worker processes. Default: one process.")
-  private @Nullable Integer workerCount;
-
-  @Option(
-      names = "--worker-heap",
-      paramLabel = "SIZE",
-      converter = ByteSizeConverter.class,
-      description =
-          "With --workers, each worker's heap. Default: they share 80%% of the machine's memory.")
-  private long workerHeapBytes;
+  public static CommandSpec createSpecification() {
+    ProfileCommand command = new ProfileCommand();
+    CommandSpec specification =
+        command.createSpecification(
+            List.of(command.jobOptions, command.inputOptions, command.output, command.arguments));
+    specification
+        .usageMessage()
+        .description(
+            "Find the minimal keys and dependencies of files on this machine.",
+            "Exit status: 0 complete or --max-lhs reached, 3 any other partial result, 2 bad usage or"
+                + " input, 1 other failures.")
+        .sortOptions(false)
+        .abbreviateSynopsis(true)
+        .footerHeading("%nExamples:%n")
+        .footer(
+            "  keymine profile shipments.csv",
+            "  keymine profile 'shipments/*.parquet' --max-lhs 3 --format csv > items.csv",
+            "  keymine profile shipments.csv --timeout 10m --output shipments.kmr");
+    return specification;
+  }
 
   @Override
   public Integer call() throws IOException {
     JobOptions options = jobOptions.toJobOptions();
-    int processCount = OptionChecks.getAtLeast("--workers", workerCount, 1, 0);
-    OptionChecks.require(
-        workerHeapBytes == 0 || processCount > 0,
-        "--worker-heap needs --workers; set -Xmx in KEYMINE_JAVA_OPTIONS for one process");
+    int processCount = arguments.getWorkerCount();
+    Path statisticsFile = arguments.getStatisticsFile();
     output.checkOptions();
     if (statisticsFile != null) {
       OutputFile.checkWritable("--stats", statisticsFile);
     }
-    List<String> files = InputFiles.listFiles(patterns);
+    List<String> files = InputFiles.listFiles(arguments.getPatterns());
     InputFiles.checkNotInput("--output", output.getOutputFile(), files);
     InputFiles.checkNotInput("--stats", statisticsFile, files);
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
@@ -125,11 +99,12 @@ public final class ProfileCommand extends BaseCommand {
   private int profileInProcess(JobOptions options, JobReporter reporter) throws IOException {
     long startMillis = System.currentTimeMillis();
     JobOutcome outcome;
-    try (LocalTable table = LocalTable.open(patterns, inputOptions, reporter)) {
+    try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter)) {
       outcome = table.runJob(options.reduceTimeout(System.currentTimeMillis() - startMillis));
     }
     long finishMillis = System.currentTimeMillis();
     reporter.eraseLine();
+    Path statisticsFile = arguments.getStatisticsFile();
     try (ResultReader reader = ResultReader.of(outcome.result())) {
       ResultSource result =
           new LocalResult(reader, file -> ResultFile.write(outcome.result(), file).close());
@@ -172,7 +147,8 @@ public final class ProfileCommand extends BaseCommand {
     InputOptions input = inputOptions.toInputOptions();
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
-        TemporaryCluster.start(processCount, workerHeapBytes, InputFiles.FILE_SYSTEM_ROOT)) {
+        TemporaryCluster.start(
+            processCount, arguments.getWorkerHeapBytes(), InputFiles.FILE_SYSTEM_ROOT)) {
       ApiClient client =
           new ApiClient(
               ClientConfig.load(cluster.getClientConfigFile(), null),
@@ -200,6 +176,7 @@ public final class ProfileCommand extends BaseCommand {
 
   private int reportJob(JsonObject job, ResultSource result, JobReporter reporter)
       throws IOException {
+    Path statisticsFile = arguments.getStatisticsFile();
     if (statisticsFile != null) {
       OutputFile.writeFile(
           statisticsFile,
@@ -218,6 +195,6 @@ public final class ProfileCommand extends BaseCommand {
   }
 
   private String getTableName() {
-    return OutputOptions.deriveTableName(patterns.getFirst());
+    return OutputOptions.deriveTableName(arguments.getPatterns().getFirst());
   }
 }

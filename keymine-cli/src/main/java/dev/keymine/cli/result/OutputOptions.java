@@ -1,6 +1,8 @@
 package dev.keymine.cli.result;
 
 import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.cli.option.OptionGroup;
+import dev.keymine.cli.option.OptionValue;
 import dev.keymine.report.FormatOptions;
 import dev.keymine.report.ItemFilter;
 import dev.keymine.report.ResultFormat;
@@ -8,37 +10,38 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** The options that choose the format of a result, and the file that it is saved in. */
-public final class OutputOptions {
-  @Option(
-      names = "--format",
-      paramLabel = "FORMAT",
-      description = "summary (default), canonical, jsonl, csv, sql, dbt or decomposition.")
-  private @Nullable ResultFormat format;
-
-  @Option(
-      names = "--top",
-      paramLabel = "N",
-      description = "How many top-ranked items summary, sql, dbt and decomposition use.")
-  private int top;
-
-  @Option(
-      names = "--table",
-      paramLabel = "NAME",
-      description = "The table that the exports name. Default: the snapshot or the file.")
-  private @Nullable String tableName;
-
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "Also save the whole result in binary form, for 'keymine result'.")
-  private @Nullable Path outputFile;
+public final class OutputOptions extends OptionGroup {
+  private final OptionValue<ResultFormat> format =
+      declareOption(
+          "--format",
+          "FORMAT",
+          ResultFormat.class,
+          "summary (default), canonical, jsonl, csv, sql, dbt or decomposition.");
+  private final OptionValue<Integer> top =
+      declareOption(
+          "--top",
+          "N",
+          Integer.class,
+          "How many top-ranked items summary, sql, dbt and decomposition use.");
+  private final OptionValue<String> tableName =
+      declareOption(
+          "--table",
+          "NAME",
+          String.class,
+          "The table that the exports name. Default: the snapshot or the file.");
+  private final OptionValue<Path> output =
+      declareOption(
+          "--output",
+          "FILE",
+          Path.class,
+          "Also save the whole result in binary form, for 'keymine result'.");
 
   /** Refuses invalid values before the result is computed. */
   public void checkOptions() {
     FormatOptions _ = toFormatOptions("table", ItemFilter.ALL);
+    Path outputFile = getOutputFile();
     if (outputFile != null) {
       OutputFile.checkWritable("--output", outputFile);
     }
@@ -46,6 +49,7 @@ public final class OutputOptions {
 
   /** Saves the result if {@code --output} was given. */
   public void saveResult(ResultSource result) throws IOException {
+    Path outputFile = getOutputFile();
     if (outputFile != null) {
       OutputFile.writeFile(outputFile, result::writeFile);
     }
@@ -58,13 +62,13 @@ public final class OutputOptions {
       ProcessEnvironment environment)
       throws IOException {
     result.writeFormat(
-        Objects.requireNonNullElse(format, ResultFormat.SUMMARY),
+        format.getOrDefault(ResultFormat.SUMMARY),
         toFormatOptions(defaultTableName, filter),
         environment.standardOutput());
   }
 
   public @Nullable Path getOutputFile() {
-    return outputFile;
+    return output.find();
   }
 
   /** Returns the name of {@code path} up to its first dot or wildcard, as a default table name. */
@@ -79,14 +83,14 @@ public final class OutputOptions {
   }
 
   boolean hasFormat() {
-    return format != null;
+    return format.find() != null;
   }
 
   int getTop() {
-    return top;
+    return top.getOrDefault(0);
   }
 
   private FormatOptions toFormatOptions(String defaultTableName, ItemFilter filter) {
-    return new FormatOptions(Objects.requireNonNullElse(tableName, defaultTableName), filter, top);
+    return new FormatOptions(tableName.getOrDefault(defaultTableName), filter, getTop());
   }
 }
