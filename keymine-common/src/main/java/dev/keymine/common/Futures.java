@@ -33,6 +33,15 @@ public final class Futures {
     }
   }
 
+  /** Completes {@code future} with the result or the failure of {@code task}. */
+  public static <T> void completeWith(CompletableFuture<T> future, Supplier<T> task) {
+    try {
+      future.complete(task.get());
+    } catch (RuntimeException | Error e) {
+      future.completeExceptionally(e);
+    }
+  }
+
   public static void sleep(Duration duration) {
     try {
       Thread.sleep(duration);

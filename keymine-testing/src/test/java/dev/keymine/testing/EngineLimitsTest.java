@@ -60,7 +60,9 @@ class EngineLimitsTest {
             defaults.minPilotBytes(),
             SearchConfig.ShuffleMode.WIDE,
             defaults.validation(),
-            defaults.checkpointInterval());
+            defaults.checkpointInterval(),
+            defaults.maxInlineCandidateCount(),
+            defaults.stragglerMargin());
 
     JobOutcome outcome = runAndCompare(files, workerCount, 64 * MEBIBYTE, config);
 
@@ -100,7 +102,9 @@ class EngineLimitsTest {
             defaults.minPilotBytes(),
             mode,
             defaults.validation(),
-            defaults.checkpointInterval());
+            defaults.checkpointInterval(),
+            defaults.maxInlineCandidateCount(),
+            defaults.stragglerMargin());
 
     JobOutcome outcome = runAndCompare(files, workerCount, memoryBytes, config);
 
@@ -196,7 +200,9 @@ class EngineLimitsTest {
               defaults.minPilotBytes(),
               defaults.shuffleMode(),
               defaults.validation(),
-              defaults.checkpointInterval());
+              defaults.checkpointInterval(),
+              defaults.maxInlineCandidateCount(),
+              defaults.stragglerMargin());
 
       JobOutcome outcome =
           cluster.runJob(

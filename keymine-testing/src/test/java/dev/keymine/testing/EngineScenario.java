@@ -57,7 +57,10 @@ record EngineScenario(
                 chooseElement(random, 2, 16, 4096),
                 chooseElement(random, 2, 4, 32),
                 chooseElement(random, ValidationLimits.Method.values())),
-            chooseElement(random, Duration.ZERO, defaults.checkpointInterval()));
+            chooseElement(random, Duration.ZERO, defaults.checkpointInterval()),
+            chooseElement(random, 0, defaults.maxInlineCandidateCount()),
+            // A negative margin races the last task of every step.
+            chooseElement(random, Duration.ofDays(-1), defaults.stragglerMargin()));
     return new EngineScenario(
         random.nextInt(1, 6),
         random.nextInt(1, 8),
@@ -80,7 +83,9 @@ record EngineScenario(
         64 << 10,
         mode,
         defaults.validation(),
-        defaults.checkpointInterval());
+        defaults.checkpointInterval(),
+        256,
+        defaults.stragglerMargin());
   }
 
   @SafeVarargs

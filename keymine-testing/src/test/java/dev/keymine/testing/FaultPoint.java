@@ -20,6 +20,7 @@ import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Routing;
 import dev.keymine.engine.validation.CheckFingerprints;
+import dev.keymine.engine.validation.StoreTask;
 import dev.keymine.engine.validation.ValidateRows;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,8 @@ enum FaultPoint {
   SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
   WIDE_SEND(SendRows.class, "search/wide"),
   WIDE_BLOCK(PushBlock.class, "search/wide"),
-  VALIDATION_TREE(ValidateRows.class, "search/wide"),
+  VALIDATION_TREE(StoreTask.class, "search/wide"),
+  VALIDATION(ValidateRows.class, "search/wide"),
   CLOSE_EXCHANGE(CloseExchange.class, "search"),
   CHECKPOINT(Checkpoint.Save.class, "search"),
   RANK(SendRows.class, "rank"),

@@ -41,6 +41,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -78,7 +79,7 @@ class FaultScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DICTIONARY", "SUSPECT_SEND", "VALIDATION_TREE"})
+  @EnumSource(names = {"DICTIONARY", "SUSPECT_SEND", "VALIDATION_TREE", "VALIDATION"})
   void endsPartialAndNamesTheShardIfItStaysUnreachableUntilTheTimeout(FaultPoint point)
       throws IOException {
     startCluster(Resources.DEFAULT);
@@ -174,6 +175,7 @@ class FaultScenarioTest {
     startCluster(Resources.DEFAULT);
     Set<Long> unclosedIds = ConcurrentHashMap.newKeySet();
     Set<Long> leakedIds = ConcurrentHashMap.newKeySet();
+    AtomicInteger mostOpenCount = new AtomicInteger();
     cluster.network.setInterceptor(message -> {
       if (message.targetId().equals(VICTIM_ID)
           && message.request() instanceof CloseExchange close) {
@@ -182,8 +184,14 @@ class FaultScenarioTest {
       }
       List<Long> earlierIds = List.copyOf(unclosedIds);
       Object reply = cluster.network.deliverMessage(message);
-      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange) {
-        earlierIds.stream().filter(this::isExchangeOpen).forEach(leakedIds::add);
+      if (message.targetId().equals(VICTIM_ID) && message.request() instanceof OpenExchange open) {
+        // Two waves are in flight, so the wave before this one may have been open at the request.
+        mostOpenCount.accumulateAndGet(open.openIds().length, Math::max);
+        earlierIds.stream()
+            .filter(
+                id -> id < open.exchangeId() && LongStream.of(open.openIds()).noneMatch(id::equals))
+            .filter(this::isExchangeOpen)
+            .forEach(leakedIds::add);
       }
       return reply;
     });
@@ -191,6 +199,7 @@ class FaultScenarioTest {
     assertComplete(runJob());
     assertThat(unclosedIds).hasSizeGreaterThan(2);
     assertThat(leakedIds).isEmpty();
+    assertThat(mostOpenCount).hasValue(2);
   }
 
   @ParameterizedTest
@@ -242,6 +251,7 @@ class FaultScenarioTest {
         "NARROW_BLOCK",
         "SUSPECT_SEND",
         "VALIDATION_TREE",
+        "VALIDATION",
         "CHECKPOINT",
         "RANK"
       })

@@ -76,6 +76,8 @@ final class NearMissTable {
         defaults.minPilotBytes(),
         mode,
         defaults.validation(),
-        Duration.ZERO);
+        Duration.ZERO,
+        0,
+        defaults.stragglerMargin());
   }
 }

@@ -25,17 +25,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A driver's view of the workers and of the encoded snapshot. It retries work across faults. */
 final class ClusterSession {
-  private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
+  /**
+   * Logs the timeline of the waves, which shows where a slow job waits. It is off because a job has
+   * hundreds of waves. journal/overlapping-waves.md has examples.
+   */
+  private static final boolean TRACING = Boolean.getBoolean("keymine.trace");
+
   private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
 
@@ -56,17 +60,19 @@ final class ClusterSession {
   final Compute compute;
   final long rowCount;
   final JobMeter meter;
+  final ShardHolders holders;
   final ReducerSpeeds speeds = new ReducerSpeeds();
 
   private final JobListener listener;
   private final WorkerMonitor transport;
+  private final AtomicLong lastTaskId = new AtomicLong();
 
   /** Until when each reducer that another worker could not reach is avoided. */
   private final Map<String, Long> exclusionEndNanos = new ConcurrentHashMap<>();
 
   private @Nullable Encoding encoding;
   private List<WorkerCapacity> workers = List.of();
-  private Map<String, int[]> shardIndexesByWorker = Map.of();
+
   private boolean stale = true;
   private boolean holding = true;
 
@@ -90,6 +96,7 @@ final class ClusterSession {
     rowCount = snapshot.countRows();
     transport = new WorkerMonitor(context.transport());
     meter = new JobMeter(rowCount, listener);
+    holders = new ShardHolders(snapshot);
   }
 
   /**
@@ -127,10 +134,7 @@ final class ClusterSession {
         }
         meter.addCount("retries", 1);
         if (backoff.compareTo(MAX_BACKOFF) < 0) {
-          System.getLogger(getClass().getName())
-              .log(
-                  LOG_LEVEL,
-                  "job=" + tag.jobId() + " retries after " + e.getCode() + ": " + e.getMessage());
+          logMessage("retries after " + e.getCode() + ": " + e.getMessage());
         }
       }
       stale = true;
@@ -158,11 +162,25 @@ final class ClusterSession {
 
   /** Sends each worker a request about its shards, until all have answered. */
   <R> List<R> callShardHolders(Function<int[], Request<R>> createRequest) {
-    return retryAttempt(() ->
-        callAll(
-            List.copyOf(shardIndexesByWorker.keySet()),
-            workerId ->
-                createRequest.apply(Objects.requireNonNull(shardIndexesByWorker.get(workerId)))));
+    return retryAttempt(() -> {
+      Map<String, int[]> shardIndexesByWorker = getShardIndexesByWorker();
+      return callAll(
+          List.copyOf(shardIndexesByWorker.keySet()),
+          workerId ->
+              createRequest.apply(Objects.requireNonNull(shardIndexesByWorker.get(workerId))));
+    });
+  }
+
+  /** Logs a line of the job's trace, if the system property {@code keymine.trace} is true. */
+  void logDetail(Supplier<String> message) {
+    if (TRACING) {
+      logMessage(message.get());
+    }
+  }
+
+  /** Returns an id that is higher than all earlier ones of this driver. */
+  long createTaskId() {
+    return lastTaskId.incrementAndGet();
   }
 
   /** Waits until the snapshot is encoded. */
@@ -183,7 +201,7 @@ final class ClusterSession {
   }
 
   Map<String, int[]> getShardIndexesByWorker() {
-    return shardIndexesByWorker;
+    return holders.getShardIndexesByWorker();
   }
 
   /** Returns the workers that can reduce now. */
@@ -306,6 +324,11 @@ final class ClusterSession {
     }
   }
 
+  private void logMessage(String message) {
+    System.getLogger(getClass().getName())
+        .log(System.Logger.Level.INFO, "job=" + tag.jobId() + " " + message);
+  }
+
   private List<WorkerCapacity> listReachableWorkers() {
     List<WorkerCapacity> reachable = new ArrayList<>(listener.listLiveWorkers());
     reachable.removeIf(worker -> transport.isSilent(worker.workerId()));
@@ -330,13 +353,7 @@ final class ClusterSession {
     }
     Encoding previous = encoding;
     Encoding current = EncodingDriver.ensureEncoded(transport, tag, snapshot, workers);
-    Map<String, IntStream.Builder> builders = new TreeMap<>();
-    for (int i = 0; i < current.shardWorkerIds().size(); i++) {
-      builders.computeIfAbsent(current.shardWorkerIds().get(i), _ -> IntStream.builder()).add(i);
-    }
-    shardIndexesByWorker = new TreeMap<>();
-    builders.forEach(
-        (workerId, builder) -> shardIndexesByWorker.put(workerId, builder.build().toArray()));
+    holders.assignShards(current.shardWorkerIds());
     current.receivedBytesByWorker().forEach(meter::countReceivedBytes);
     encoding = current;
     stale = false;

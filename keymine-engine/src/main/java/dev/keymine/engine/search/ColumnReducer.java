@@ -125,7 +125,8 @@ final class ColumnReducer {
       open = findOpenItems(lhsList);
     }
     for (Item item : open) {
-      search.searchRegion(new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()));
+      search.searchRegion(
+          new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()), null);
     }
     // Whatever decided them, the unrefuted dependencies now hold, and closures must include them.
     for (Item item : listUnrefutedItems(lhsList)) {

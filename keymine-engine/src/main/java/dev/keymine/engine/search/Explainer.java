@@ -189,22 +189,19 @@ public final class Explainer {
     List<CountViolations.Reply> replies = new ArrayList<>();
     int reducerCount =
         shuffler.chooseReducerCount((double) session.rowCount, Arrays.stream(bucketBytes).sum());
-    shuffler.shuffleStreams(
-        List.of(stream),
-        bucketBytes,
-        reducerCount,
+    shuffler.shuffleRows(
+        new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
+        null,
         wave ->
             replies.addAll(
-                session.callAll(
-                    wave.reducerIds(),
-                    reducerId ->
-                        new CountViolations(
-                            session.tag,
-                            wave.getInput(0),
-                            wave.getRecordCount(0, wave.reducerIds().indexOf(reducerId)),
-                            lhsColumns.length,
-                            session.options.nullsDistinct(),
-                            spread))));
+                wave.callAllReducers(part ->
+                    new CountViolations(
+                        session.tag,
+                        part.getInput(0),
+                        part.getRecordCount(0),
+                        lhsColumns.length,
+                        session.options.nullsDistinct(),
+                        spread))));
     return replies;
   }
 

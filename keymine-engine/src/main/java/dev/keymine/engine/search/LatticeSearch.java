@@ -220,6 +220,14 @@ final class LatticeSearch {
   }
 
   private void searchBand(int level, RowSample sample) {
+    try {
+      searchPivots(level, sample);
+    } finally {
+      shuffler.discardPrefetch();
+    }
+  }
+
+  private void searchPivots(int level, RowSample sample) {
     PivotResults pivots = Objects.requireNonNull(results);
     RegionSearch search =
         new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler);

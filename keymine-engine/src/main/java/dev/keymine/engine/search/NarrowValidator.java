@@ -6,7 +6,6 @@ import dev.keymine.engine.shuffle.RecordLayout;
 import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.shuffle.StreamPlan;
 import dev.keymine.engine.validation.CheckFingerprints;
-import dev.keymine.engine.validation.ValidateRows;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
@@ -200,7 +199,13 @@ final class NarrowValidator {
     // Candidates that fail on many rows already fail in the pilot wave, and skip the rest.
     int pilotBucketCount =
         totalBytes >= session.config.minPilotBytes() ? bucketCount / PILOT_WAVE_DIVISOR : 0;
-    shuffleBuckets(checks, 0, pilotBucketCount, bucketCount, reducerCount);
+    if (pilotBucketCount > 0) {
+      shuffler.shuffleRows(
+          planShuffle(checks, bucketCount, reducerCount)
+              .selectBuckets(bucket -> bucket < pilotBucketCount),
+          null,
+          wave -> findConflicts(checks, wave));
+    }
     List<Check> remaining = new ArrayList<>();
     for (Check check : checks) {
       check.overflowed |=
@@ -211,6 +216,8 @@ final class NarrowValidator {
     }
     // Each group fills about one wave, so that its columns are scanned once.
     double groupLimitBytes = shuffler.getWaveCapacityBytes() * reducerCount;
+    List<List<Check>> groups = new ArrayList<>();
+    List<ShufflePlan> plans = new ArrayList<>();
     for (int start = 0; start < remaining.size(); ) {
       int end = start + 1;
       double groupBytes = remaining.get(start).getEstimatedBytes();
@@ -218,17 +225,22 @@ final class NarrowValidator {
           && groupBytes + remaining.get(end).getEstimatedBytes() <= groupLimitBytes) {
         groupBytes += remaining.get(end++).getEstimatedBytes();
       }
-      shuffleBuckets(
-          remaining.subList(start, end), pilotBucketCount, bucketCount, bucketCount, reducerCount);
+      groups.add(remaining.subList(start, end));
+      plans.add(
+          planShuffle(groups.getLast(), bucketCount, reducerCount)
+              .selectBuckets(bucket -> bucket >= pilotBucketCount));
       start = end;
+    }
+    for (int i = 0; i < groups.size(); i++) {
+      List<Check> group = groups.get(i);
+      shuffler.shuffleRows(
+          plans.get(i),
+          i + 1 < plans.size() ? plans.get(i + 1) : null,
+          wave -> findConflicts(group, wave));
     }
   }
 
-  private void shuffleBuckets(
-      List<Check> checks, int startBucket, int endBucket, int bucketCount, int reducerCount) {
-    if (startBucket == endBucket) {
-      return;
-    }
+  private static ShufflePlan planShuffle(List<Check> checks, int bucketCount, int reducerCount) {
     List<StreamPlan> plans = new ArrayList<>();
     double totalBytes = 0;
     for (Check check : checks) {
@@ -236,42 +248,30 @@ final class NarrowValidator {
       totalBytes += check.getEstimatedBytes();
     }
     double[] bucketBytes = new double[bucketCount];
-    Arrays.fill(bucketBytes, startBucket, endBucket, totalBytes / bucketCount);
-    shuffler.shuffleStreams(plans, bucketBytes, reducerCount, wave -> findConflicts(checks, wave));
+    Arrays.fill(bucketBytes, totalBytes / bucketCount);
+    return new ShufflePlan(plans, bucketBytes, reducerCount);
   }
 
   private void findConflicts(List<Check> checks, Wave wave) {
-    List<StreamInput> inputs = IntStream.range(0, checks.size()).mapToObj(wave::getInput).toList();
     int limit = session.config.suspectLimit();
-    int reducerLimit = Math.min(limit, 64 + 4 * limit / wave.reducerIds().size());
+    int reducerLimit = Math.min(limit, 64 + 4 * limit / wave.getReducerCount());
     List<CheckFingerprints.Reply> replies =
         session.meter.measureTime(
             "check_microseconds",
             () ->
-                session.callAll(
-                    wave.reducerIds(),
-                    reducerId -> {
-                      int reducerIndex = wave.reducerIds().indexOf(reducerId);
-                      long[] recordCounts = new long[checks.size()];
-                      Arrays.setAll(
-                          recordCounts, stream -> wave.getRecordCount(stream, reducerIndex));
-                      return new CheckFingerprints(session.tag, inputs, recordCounts, reducerLimit);
-                    }));
-    List<ReducerSpeeds.Measurement> measurements = new ArrayList<>();
-    for (int reducer = 0; reducer < replies.size(); reducer++) {
-      long recordCount = 0;
-      for (int stream = 0; stream < checks.size(); stream++) {
-        recordCount += wave.getRecordCount(stream, reducer);
-      }
-      measurements.add(
-          new ReducerSpeeds.Measurement(
-              wave.reducerIds().get(reducer), recordCount, replies.get(reducer).elapsedNanos()));
-    }
-    session.speeds.updateSpeeds(measurements);
+                wave.callAllReducers(part -> {
+                  List<StreamInput> inputs = new ArrayList<>();
+                  long[] recordCounts = new long[checks.size()];
+                  for (int stream = 0; stream < recordCounts.length; stream++) {
+                    inputs.add(part.getInput(stream));
+                    recordCounts[stream] = part.getRecordCount(stream);
+                  }
+                  return new CheckFingerprints(session.tag, inputs, recordCounts, reducerLimit);
+                }));
     // Nothing below can fail, so a wave is counted once.
     for (int stream = 0; stream < checks.size(); stream++) {
       Check check = checks.get(stream);
-      check.distinctCount += wave.receipts().get(stream).nullRowCount();
+      check.distinctCount += wave.awaitReceipts().get(stream).nullRowCount();
       for (CheckFingerprints.Reply reply : replies) {
         CheckFingerprints.Conflicts conflicts = reply.streams().get(stream);
         int keptCount = Math.min(conflicts.suspectKeys().length, limit - check.suspectKeys.size());
@@ -317,7 +317,10 @@ final class NarrowValidator {
     int reducerCount = shuffler.chooseReducerCount(64.0 * keyCount, totalBytes);
     double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
     Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
-    shuffler.shuffleStreams(plans, bucketBytes, reducerCount, wave -> findWitnesses(checks, wave));
+    shuffler.shuffleRows(
+        new ShufflePlan(plans, bucketBytes, reducerCount),
+        null,
+        wave -> findWitnesses(checks, wave));
     for (Check check : checks) {
       if (!check.overflowed) {
         knowledge.addDecided(check.item);
@@ -326,7 +329,7 @@ final class NarrowValidator {
   }
 
   private void findWitnesses(List<Check> checks, Wave wave) {
-    List<ValidateRows.Reply> replies =
+    List<ResidentRows.Round> rounds =
         Futures.mapConcurrently(
             IntStream.range(0, checks.size()).boxed().toList(),
             8,
@@ -347,9 +350,10 @@ final class NarrowValidator {
                   16L * session.config.suspectLimit());
             });
     for (int stream = 0; stream < checks.size(); stream++) {
-      knowledge.addAgreeSets(replies.get(stream).agreeSets());
+      knowledge.addAgreeSets(rounds.get(stream).agreeSets());
       checks.get(stream).overflowed |=
-          wave.receipts().get(stream).truncated() || !replies.get(stream).reducers().isEmpty();
+          wave.awaitReceipts().get(stream).truncated()
+              || !rounds.get(stream).unfinished().isEmpty();
     }
   }
 }

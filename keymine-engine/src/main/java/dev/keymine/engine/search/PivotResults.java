@@ -120,10 +120,10 @@ final class PivotResults {
    * level.
    */
   void advancePivot(int pivot, int level, RegionSearch search) {
-    ColumnSet allowed = knowledge.universe.retainBelow(pivot).without(ItemBlock.KEY_BIT);
-    Region region = new Region(knowledge.space.getEmptySet().with(pivot), allowed, level);
+    Region region = createRegion(pivot, level);
     if (validatedLevels[pivot] < level) {
-      search.searchRegion(region);
+      boolean hasNext = pivot < getPivotCount() && validatedLevels[pivot + 1] < level;
+      search.searchRegion(region, hasNext ? createRegion(pivot + 1, level) : null);
       validatedLevels[pivot] = level;
     }
     long freeCount = itemLimit + items[pivot].size();
@@ -140,6 +140,11 @@ final class PivotResults {
     if (candidates.items().size() <= RegionSearch.MAX_INSPECTED_CANDIDATE_COUNT / 16) {
       knowledge.offerVerified(RegionSearch.listItems(candidates.items()));
     }
+  }
+
+  private Region createRegion(int pivot, int level) {
+    ColumnSet allowed = knowledge.universe.retainBelow(pivot).without(ItemBlock.KEY_BIT);
+    return new Region(knowledge.space.getEmptySet().with(pivot), allowed, level);
   }
 
   private void storeBlock(int pivot, ItemBlock block, int level) {

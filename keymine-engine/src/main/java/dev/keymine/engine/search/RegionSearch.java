@@ -1,6 +1,7 @@
 package dev.keymine.engine.search;
 
 import dev.keymine.engine.shuffle.BucketFilter;
+import dev.keymine.lattice.CandidateEnumerator;
 import dev.keymine.lattice.Candidates;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class RegionSearch {
   /** More candidates than this go to a wide shuffle without being inspected. */
   static final int MAX_INSPECTED_CANDIDATE_COUNT = 1024;
+
+  /** With more candidates than this, a region rarely takes narrow shuffles. */
+  private static final int MIN_PREFETCH_CANDIDATE_COUNT = 16;
 
   /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
   private static final int MAX_UNPRODUCTIVE_COUNT = 2;
@@ -33,6 +37,9 @@ final class RegionSearch {
   private int probeCredit;
 
   private int splitCount;
+
+  /** The shuffle of the next pivot, whose first wave may be in flight. */
+  private WideValidator.@Nullable Plan nextPlan;
 
   RegionSearch(ClusterSession session, Knowledge knowledge, RowSample sample, Shuffler shuffler) {
     this.session = session;
@@ -58,10 +65,23 @@ final class RegionSearch {
     probeCredit = prober.hasNearDuplicates() ? 2 : 0;
   }
 
-  /** Searches {@code region}. The regions that hold its subsets must have been searched. */
-  void searchRegion(Region region) {
+  /**
+   * Searches {@code region}. The regions that hold its subsets must have been searched.
+   *
+   * @param next the region that follows, or null; its rows may be prefetched
+   */
+  void searchRegion(Region region, @Nullable Region next) {
     splitCount = 0;
-    searchRegion(region, List.of());
+    WideValidator.Plan plan = nextPlan;
+    nextPlan = null;
+    if (hasOpenItems(region)) {
+      searchRows(
+          region,
+          plan != null && plan.route().equals(region.required())
+              ? plan
+              : planShuffle(region, List.of()),
+          next);
+    }
   }
 
   static List<Item> listItems(ItemBlock block) {
@@ -72,30 +92,47 @@ final class RegionSearch {
     return items;
   }
 
-  /** Searches {@code region} on the rows that pass every filter of {@code scope}. */
-  private void searchRegion(Region region, List<BucketFilter> scope) {
+  private boolean hasOpenItems(Region region) {
     List<Item> openItems = findOpenItems(region);
-    if (openItems != null && openItems.isEmpty()) {
-      return;
+    return openItems == null || !openItems.isEmpty();
+  }
+
+  private WideValidator.Plan planShuffle(Region region, List<BucketFilter> scope) {
+    return wide.planShuffle(
+        region.required(), scope, splitCount < MAX_BALANCING_SPLIT_COUNT || !region.isSplittable());
+  }
+
+  /** Returns the shuffle of {@code region} if it will probably be wide and whole, or else null. */
+  private WideValidator.@Nullable Plan predictShuffle(Region region) {
+    if (probeCredit > 0
+        || session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
+        || !CandidateEnumerator.enumerateCandidates(
+                knowledge.cover, region, MIN_PREFETCH_CANDIDATE_COUNT, session.compute)
+            .overflowed()) {
+      return null;
     }
-    WideValidator.Plan plan =
-        wide.planShuffle(
-            region.required(),
-            scope,
-            splitCount < MAX_BALANCING_SPLIT_COUNT || !region.isSplittable());
+    WideValidator.Plan plan = planShuffle(region, List.of());
+    return plan.heavyBuckets() == null ? plan : null;
+  }
+
+  /** Searches {@code region} on the rows of {@code plan}. */
+  private void searchRows(Region region, WideValidator.Plan plan, @Nullable Region next) {
     if (searchNarrow(region, plan)) {
       return;
     }
     BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
-    wide.validateRegion(region, plan, heavy);
+    nextPlan = next == null || heavy != null ? null : predictShuffle(next);
+    wide.validateRegion(region, plan, heavy, nextPlan);
     if (heavy != null) {
       // The rows of heavy values are shuffled again for each further column, which spreads them.
       session.meter.addCount("heavy_splits", 1);
       splitCount++;
-      List<BucketFilter> heavyScope = new ArrayList<>(scope);
+      List<BucketFilter> heavyScope = new ArrayList<>(plan.shuffle().streams().getFirst().scope());
       heavyScope.add(heavy);
       for (Region part : region.splitRegion()) {
-        searchRegion(part, heavyScope);
+        if (hasOpenItems(part)) {
+          searchRows(part, planShuffle(part, heavyScope), null);
+        }
       }
     }
   }

@@ -1,13 +1,20 @@
 package dev.keymine.engine.search;
 
-import dev.keymine.engine.shuffle.StreamInput;
+import dev.keymine.engine.validation.StoreTask;
 import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.MaximalSetFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** One wide stream of a wave, on which batches of candidates are validated until it is finished. */
 final class ResidentRows {
@@ -17,10 +24,30 @@ final class ResidentRows {
 
   private final ClusterSession session;
   private final Knowledge knowledge;
-  private final StreamInput input;
+  private final Wave wave;
+  private final int streamIndex;
   private final ColumnSet route;
   private final ColumnSet sentColumns;
-  private final List<ValidateRows.Reducer> reducers = new ArrayList<>();
+  private final List<Reducer> reducers = new ArrayList<>();
+
+  /**
+   * The progress of one of the wave's reducers.
+   *
+   * @param finished by partition, whether to skip it
+   */
+  record Reducer(int index, boolean[] finished) {
+    boolean isFinished() {
+      for (boolean partitionFinished : finished) {
+        if (!partitionFinished) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /** The outcome of one validation of a batch. */
+  record Round(long[][] agreeSets, List<Reducer> unfinished) {}
 
   ResidentRows(
       ClusterSession session,
@@ -31,12 +58,13 @@ final class ResidentRows {
       ColumnSet sentColumns) {
     this.session = session;
     this.knowledge = knowledge;
-    this.input = wave.getInput(streamIndex);
+    this.wave = wave;
+    this.streamIndex = streamIndex;
     this.route = route;
     this.sentColumns = sentColumns;
     int chunkRowCount = session.config.validation().chunkRowCount();
-    for (int i = 0; i < wave.reducerIds().size(); i++) {
-      long recordCount = wave.getRecordCount(streamIndex, i);
+    for (int i = 0; i < wave.getReducerCount(); i++) {
+      long recordCount = wave.getPart(i).getRecordCount(streamIndex);
       long parallelCount =
           Math.min(
               recordCount / MIN_PARTITION_ROW_COUNT,
@@ -44,22 +72,20 @@ final class ResidentRows {
       int partitionCount =
           Math.clamp(Math.max(recordCount / chunkRowCount, parallelCount), 1, MAX_PARTITION_COUNT);
       if (recordCount > 1) {
-        reducers.add(
-            new ValidateRows.Reducer(
-                wave.reducerIds().get(i), recordCount, new boolean[partitionCount], 0));
+        reducers.add(new Reducer(i, new boolean[partitionCount]));
       }
     }
   }
 
   /** Returns the reducers that have a pair of rows, with none of their partitions finished. */
-  List<ValidateRows.Reducer> getReducers() {
+  List<Reducer> getReducers() {
     return reducers;
   }
 
   long getRecordCount() {
     long count = 0;
-    for (ValidateRows.Reducer reducer : reducers) {
-      count += reducer.recordCount();
+    for (Reducer reducer : reducers) {
+      count += wave.getPart(reducer.index()).getRecordCount(streamIndex);
     }
     return count;
   }
@@ -68,10 +94,9 @@ final class ResidentRows {
    * Returns the reducers with all partitions skipped but those between two fractions of their
    * number.
    */
-  static List<ValidateRows.Reducer> selectSlice(
-      List<ValidateRows.Reducer> reducers, double start, double end) {
-    List<ValidateRows.Reducer> slice = new ArrayList<>();
-    for (ValidateRows.Reducer reducer : reducers) {
+  static List<Reducer> selectSlice(List<Reducer> reducers, double start, double end) {
+    List<Reducer> slice = new ArrayList<>();
+    for (Reducer reducer : reducers) {
       boolean[] skipped = new boolean[reducer.finished().length];
       Arrays.fill(skipped, true);
       Arrays.fill(
@@ -79,24 +104,21 @@ final class ResidentRows {
           (int) Math.ceil(start * skipped.length),
           (int) Math.ceil(end * skipped.length),
           false);
-      slice.add(new ValidateRows.Reducer(reducer.workerId(), reducer.recordCount(), skipped, 0));
+      slice.add(new Reducer(reducer.index(), skipped));
     }
-    slice.removeIf(ValidateRows.Reducer::isFinished);
+    slice.removeIf(Reducer::isFinished);
     return slice;
   }
 
-  /** Validates {@code candidates} once. The reply lists only the reducers that are not finished. */
-  ValidateRows.Reply validateCandidates(
-      ItemBlock candidates,
-      Anomaly[] anomalies,
-      List<ValidateRows.Reducer> pending,
-      long witnessBudget) {
+  /** Validates {@code candidates} once on the unfinished partitions of {@code pending}. */
+  Round validateCandidates(
+      ItemBlock candidates, Anomaly[] anomalies, List<Reducer> pending, long witnessBudget) {
     if (pending.isEmpty()) {
-      return new ValidateRows.Reply(new long[candidates.wordCount()][0], pending, null);
+      return new Round(new long[candidates.wordCount()][0], pending);
     }
     ValidateRows.Task task =
         new ValidateRows.Task(
-            input,
+            wave.getPart(0).getInput(streamIndex),
             route,
             sentColumns,
             knowledge.space.close(route).minus(route),
@@ -106,28 +128,56 @@ final class ResidentRows {
             knowledge.cover.getRhs(),
             Math.clamp(witnessBudget / pending.size(), 1, Integer.MAX_VALUE),
             session.config.validation());
-    // The root of the tree is the driver's own worker if possible, which saves a hop.
-    List<ValidateRows.Reducer> ordered = new ArrayList<>(pending);
-    String ownId = session.context.config().workerId();
-    ordered.sort((a, b) -> Boolean.compare(b.workerId().equals(ownId), a.workerId().equals(ownId)));
-    ValidateRows.Reply reply =
-        session
-            .getTransport()
-            .call(ordered.getFirst().workerId(), new ValidateRows(session.tag, task, ordered));
-    if (reply.failedReducerId() != null) {
-      throw session.excludeReducer(reply.failedReducerId());
+    Map<Integer, boolean[]> finishedByReducer = new LinkedHashMap<>();
+    pending.forEach(reducer -> finishedByReducer.put(reducer.index(), reducer.finished()));
+    boolean inline =
+        (pending.size() - 1L) * candidates.size() <= session.config.maxInlineCandidateCount();
+    long taskId = inline ? 0 : storeTask(task, pending);
+    List<ValidateRows.Reply> replies =
+        wave.callReducers(
+            List.copyOf(finishedByReducer.keySet()),
+            (index, part) ->
+                new ValidateRows(
+                    session.tag,
+                    inline ? task : null,
+                    taskId,
+                    part.getInput(streamIndex),
+                    part.getRecordCount(streamIndex),
+                    Objects.requireNonNull(finishedByReducer.get(index))));
+    List<Reducer> unfinished = new ArrayList<>();
+    for (int i = 0; i < replies.size(); i++) {
+      unfinished.add(new Reducer(pending.get(i).index(), replies.get(i).finished()));
     }
-    List<ValidateRows.Reducer> unfinished = new ArrayList<>(reply.reducers());
-    unfinished.removeIf(ValidateRows.Reducer::isFinished);
-    if (unfinished.isEmpty() && pending.size() == reducers.size()) {
-      List<ReducerSpeeds.Measurement> measurements = new ArrayList<>();
-      for (ValidateRows.Reducer reducer : reply.reducers()) {
-        measurements.add(
-            new ReducerSpeeds.Measurement(
-                reducer.workerId(), reducer.recordCount(), reducer.elapsedNanos()));
-      }
-      session.speeds.updateSpeeds(measurements);
+    unfinished.removeIf(Reducer::isFinished);
+    return new Round(mergeAgreeSets(replies), unfinished);
+  }
+
+  /** Sends {@code task} to the reducers through a tree, and returns its id. */
+  private long storeTask(ValidateRows.Task task, List<Reducer> pending) {
+    // The root is the driver's own worker, which saves a hop.
+    Set<String> workerIds = new LinkedHashSet<>(List.of(session.context.config().workerId()));
+    pending.forEach(reducer -> workerIds.add(wave.getPart(reducer.index()).getWorkerId()));
+    StoreTask request =
+        new StoreTask(session.tag, session.createTaskId(), task, List.copyOf(workerIds));
+    StoreTask.Reply reply =
+        session.meter.measureTime(
+            "broadcast_microseconds",
+            () -> session.getTransport().call(request.workerIds().getFirst(), request));
+    if (reply.failedWorkerId() != null) {
+      throw session.excludeReducer(reply.failedWorkerId());
     }
-    return new ValidateRows.Reply(reply.agreeSets(), unfinished, null);
+    return request.taskId();
+  }
+
+  private long[][] mergeAgreeSets(List<ValidateRows.Reply> replies) {
+    if (replies.size() == 1) {
+      return replies.getFirst().agreeSets();
+    }
+    AgreeSetCollector agreeSets = new AgreeSetCollector(route.words().length);
+    session.compute.runAll(
+        replies.size(),
+        i -> agreeSets.addAll(replies.get(i).agreeSets(), replies.get(i).agreeSets()[0].length));
+    return MaximalSetFilter.retainMaximal(
+        agreeSets.toArrays(), knowledge.cover.getRhs(), session.compute);
   }
 }

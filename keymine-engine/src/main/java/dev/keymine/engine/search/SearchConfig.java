@@ -13,6 +13,9 @@ import java.time.Duration;
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param suspectLimit the most conflicting keys of a narrow shuffle that are all followed up
  * @param minPilotBytes a narrow shuffle of this size tries a small wave first
+ * @param maxInlineCandidateCount the most copies of candidates that the driver itself sends in one
+ *     round
+ * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  */
 public record SearchConfig(
     int sampleRowCount,
@@ -24,7 +27,9 @@ public record SearchConfig(
     long minPilotBytes,
     ShuffleMode shuffleMode,
     ValidationLimits validation,
-    Duration checkpointInterval) {
+    Duration checkpointInterval,
+    int maxInlineCandidateCount,
+    Duration stragglerMargin) {
   public static final SearchConfig DEFAULT =
       new SearchConfig(
           1 << 16,
@@ -36,7 +41,9 @@ public record SearchConfig(
           64 << 20,
           ShuffleMode.CHEAPEST,
           new ValidationLimits(4096, 32, ValidationLimits.Method.CHEAPEST),
-          Duration.ofSeconds(1));
+          Duration.ofSeconds(1),
+          1 << 16,
+          Duration.ofSeconds(3));
 
   /** Which kind of shuffle validates a pivot's candidates. */
   public enum ShuffleMode {

@@ -1,28 +1,32 @@
 package dev.keymine.engine.search;
 
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.shuffle.CloseExchange;
 import dev.keymine.engine.shuffle.Exchange;
-import dev.keymine.engine.shuffle.OpenExchange;
-import dev.keymine.engine.shuffle.SendRows;
-import dev.keymine.engine.shuffle.StreamPlan;
-import dev.keymine.engine.transport.RelayGrid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs shuffles as waves that fit the reducers' memory. A fault repeats only the current wave. */
+/**
+ * Runs shuffles as waves that fit the reducers' memory. The next wave is sent while one is reduced,
+ * and a fault repeats only those two.
+ */
 final class Shuffler {
   /** The share of a worker's memory pool that one wave of one job may reserve. */
-  private static final double WAVE_MEMORY_SHARE = 0.4;
+  private static final double WAVE_MEMORY_SHARE = 0.25;
+
+  private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
+
+  /**
+   * A smaller pool has no room for the senders' buffers of two waves, so its waves are sequential.
+   */
+  private static final long MIN_OVERLAP_MEMORY_BYTES = 32 << 20;
 
   /** Keeps the largest group within one array. */
   private static final double MAX_CAPACITY_BYTES = 4e9;
@@ -43,10 +47,16 @@ final class Shuffler {
   private static final long MAX_SMALL_ROW_COUNT = 1 << 18;
 
   private final ClusterSession session;
-  private final AtomicLong nextExchangeId = new AtomicLong();
+  private final ExchangeClient exchanges;
+
+  /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
+  private final Map<String, Double> assignedBytes = new HashMap<>();
+
+  private @Nullable Wave prefetched;
 
   Shuffler(ClusterSession session) {
     this.session = session;
+    exchanges = new ExchangeClient(session);
   }
 
   /** Returns the most record bytes that a reducer holds at once. */
@@ -55,9 +65,9 @@ final class Shuffler {
   }
 
   double getMemoryCapacityBytes() {
+    double share = canOverlapWaves() ? WAVE_MEMORY_SHARE : SEQUENTIAL_WAVE_MEMORY_SHARE;
     return Math.min(
-        MAX_CAPACITY_BYTES,
-        session.getWorkerMemoryBytes() * WAVE_MEMORY_SHARE / Exchange.MEMORY_FACTOR);
+        MAX_CAPACITY_BYTES, session.getWorkerMemoryBytes() * share / Exchange.MEMORY_FACTOR);
   }
 
   int chooseReducerCount(double rowCount, double totalBytes) {
@@ -80,40 +90,112 @@ final class Shuffler {
   }
 
   /**
-   * Sends the rows of every bucket whose estimated size is positive, and passes each wave to {@code
-   * reduce}. If that throws, it is called again with the same rows, possibly in several waves.
+   * Passes each wave of {@code plan} to {@code reduce}. If that throws, it is called again with the
+   * same rows, possibly in several waves.
+   *
+   * @param next the likely next shuffle, or null. Its first wave stays in flight on return, until
+   *     the next shuffle or {@link #discardPrefetch}.
    */
-  void shuffleStreams(
-      List<StreamPlan> streams, double[] bucketBytes, int reducerCount, Consumer<Wave> reduce) {
+  void shuffleRows(ShufflePlan plan, @Nullable ShufflePlan next, Consumer<Wave> reduce) {
     session.meter.countShuffle();
-    double[] remainingBytes = bucketBytes.clone();
     double[] capacityBytes = {getWaveCapacityBytes()};
-    for (int waveIndex = 0; Arrays.stream(remainingBytes).sum() > 0; waveIndex++) {
+    ShufflePlan remainder = plan;
+    for (int waveIndex = 0; !remainder.isEmpty(); waveIndex++) {
       session.meter.addCount("later_waves", Math.min(waveIndex, 1));
-      WaveAssignment finished =
-          session.retryAttempt(() -> {
-            List<String> reducerIds = chooseReducers(reducerCount);
-            double[] shares = new double[reducerIds.size()];
-            Arrays.setAll(shares, i -> session.speeds.getShare(reducerIds.get(i)));
-            WaveAssignment assignment =
-                WaveAssignment.create(remainingBytes, shares, capacityBytes[0]);
-            try {
-              runWave(streams, assignment, reducerIds, reduce);
-            } catch (KeymineException e) {
-              if (e.getCode() == ErrorCode.MEMORY_EXHAUSTED) {
-                capacityBytes[0] =
-                    Math.max(
-                        getWaveCapacityBytes() / 64,
-                        Math.min(capacityBytes[0], assignment.reducerBytes()[0]) / 2);
-              }
-              throw e;
-            }
-            return assignment;
-          });
-      for (int bucket = 0; bucket < remainingBytes.length; bucket++) {
-        remainingBytes[bucket] *= finished.reducerByBucket()[bucket] < 0 ? 1 : 0;
-      }
+      ShufflePlan current = remainder;
+      remainder = session.retryAttempt(() -> runWave(current, next, capacityBytes, reduce));
     }
+  }
+
+  void discardPrefetch() {
+    if (prefetched != null) {
+      session.meter.addCount("discarded_waves", 1);
+      prefetched.close();
+      prefetched = null;
+    }
+  }
+
+  /** Reduces the first wave of {@code plan}, and returns the remaining buckets. */
+  private ShufflePlan runWave(
+      ShufflePlan plan, @Nullable ShufflePlan next, double[] capacityBytes, Consumer<Wave> reduce) {
+    Wave wave = takeWave(plan, capacityBytes[0]);
+    try (wave) {
+      ShufflePlan remainder = wave.getRemainder();
+      ShufflePlan following = remainder.isEmpty() ? next : remainder;
+      // After a lack of memory, the waves are both smaller and sequential.
+      if (following != null
+          && !following.isEmpty()
+          && canOverlapWaves()
+          && capacityBytes[0] >= getWaveCapacityBytes()) {
+        prefetched = startWave(following, capacityBytes[0]);
+      }
+      reduceWave(wave, reduce);
+      return remainder;
+    } catch (RuntimeException | Error e) {
+      discardPrefetch();
+      if (KeymineException.from(e).getCode() == ErrorCode.MEMORY_EXHAUSTED) {
+        capacityBytes[0] =
+            Math.max(getWaveCapacityBytes() / 64, wave.getAssignment().getReservedBytes(0) / 2.0);
+      }
+      throw e;
+    }
+  }
+
+  private boolean canOverlapWaves() {
+    return session.getWorkerMemoryBytes() >= MIN_OVERLAP_MEMORY_BYTES;
+  }
+
+  private void reduceWave(Wave wave, Consumer<Wave> reduce) {
+    long startNanos = System.nanoTime();
+    int streamCount = session.meter.measureTime("send_microseconds", wave::awaitReceipts).size();
+    long residentNanos = System.nanoTime();
+    reduce.accept(wave);
+    List<ReducerSpeeds.Measurement> measurements = wave.listMeasurements();
+    session.speeds.updateSpeeds(measurements);
+    session.logDetail(() -> {
+      LongSummaryStatistics reducerMillis =
+          measurements.stream()
+              .mapToLong(part -> part.elapsedNanos() / 1_000_000)
+              .summaryStatistics();
+      return "wave streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
+          .formatted(
+              streamCount,
+              measurements.stream().mapToLong(ReducerSpeeds.Measurement::recordCount).sum(),
+              measurements.size(),
+              (residentNanos - startNanos) / 1_000_000,
+              (System.nanoTime() - residentNanos) / 1_000_000,
+              reducerMillis.getAverage(),
+              reducerMillis.getMax());
+    });
+  }
+
+  private Wave takeWave(ShufflePlan plan, double capacityBytes) {
+    Wave wave = prefetched;
+    if (wave == null || !wave.startsPlan(plan)) {
+      discardPrefetch();
+      return startWave(plan, capacityBytes);
+    }
+    session.meter.addCount("prefetched_waves", 1);
+    prefetched = null;
+    return wave;
+  }
+
+  private Wave startWave(ShufflePlan plan, double capacityBytes) {
+    List<String> reducerIds = chooseReducers(plan.reducerCount());
+    double[] shares = new double[reducerIds.size()];
+    Arrays.setAll(shares, i -> session.speeds.getShare(reducerIds.get(i)));
+    WaveAssignment assignment =
+        WaveAssignment.create(plan.bucketBytes(), reducerIds, shares, capacityBytes);
+    for (int i = 0; i < shares.length; i++) {
+      assignedBytes.put(
+          reducerIds.get(i), getAssignedBytes(reducerIds.get(i)) + assignment.reducerBytes()[i]);
+    }
+    return new Wave(session, exchanges, plan, assignment);
+  }
+
+  private double getAssignedBytes(String workerId) {
+    return assignedBytes.computeIfAbsent(
+        workerId, id -> (double) session.meter.getReceivedBytes(id));
   }
 
   /**
@@ -126,110 +208,9 @@ final class Shuffler {
       ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
           .clear();
     }
-    ids.sort((a, b) ->
-        Long.compare(session.meter.getReceivedBytes(a), session.meter.getReceivedBytes(b)));
+    ids.sort((a, b) -> Double.compare(getAssignedBytes(a), getAssignedBytes(b)));
     ids.sort(
         (a, b) -> Boolean.compare(session.speeds.getShare(a) < 1, session.speeds.getShare(b) < 1));
     return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
-  }
-
-  private void runWave(
-      List<StreamPlan> streams,
-      WaveAssignment assignment,
-      List<String> reducerIds,
-      Consumer<Wave> reduce) {
-    long exchangeId = nextExchangeId.incrementAndGet();
-    CloseExchange close = new CloseExchange(session.tag, exchangeId);
-    boolean reduced = false;
-    Thread leaseRenewal = session.startRenewingLeases(reducerIds);
-    try {
-      Wave wave =
-          session.meter.measureTime(
-              "send_microseconds", () -> sendRows(exchangeId, streams, assignment, reducerIds));
-      reduce.accept(wave);
-      reduced = true;
-    } finally {
-      leaseRenewal.interrupt();
-      if (reduced && reducerIds.equals(List.of(session.context.config().workerId()))) {
-        session.getTransport().call(reducerIds.getFirst(), close);
-      } else {
-        reducerIds.forEach(reducerId -> session.notifyWorker(reducerId, close));
-      }
-    }
-  }
-
-  private Wave sendRows(
-      long exchangeId,
-      List<StreamPlan> streams,
-      WaveAssignment assignment,
-      List<String> reducerIds) {
-    session.callAll(
-        reducerIds,
-        id ->
-            new OpenExchange(
-                session.tag,
-                exchangeId,
-                (long)
-                    Math.min(
-                        getWaveCapacityBytes(),
-                        assignment.reducerBytes()[reducerIds.indexOf(id)])));
-    Map<String, int[]> shardIndexes = session.getShardIndexesByWorker();
-    Function<String, SendRows.@Nullable Relays> relaysBySender = planRelays(reducerIds);
-    ReceiptTotals receipts = new ReceiptTotals(streams.size(), reducerIds.size());
-    List<Long> senderAttemptIds =
-        Futures.mapConcurrently(
-            List.copyOf(shardIndexes.entrySet()),
-            session.context.config().getCallConcurrency(),
-            sender -> {
-              SendRows.Receipt receipt =
-                  session
-                      .getTransport()
-                      .call(
-                          sender.getKey(),
-                          new SendRows(
-                              session.tag,
-                              exchangeId,
-                              session.getEncoding().id(),
-                              sender.getValue(),
-                              streams,
-                              assignment.reducerByBucket(),
-                              reducerIds,
-                              relaysBySender.apply(sender.getKey())));
-              if (receipt.failedReducerId() != null) {
-                throw session.excludeReducer(receipt.failedReducerId());
-              }
-              receipts.addReceipts(receipt.streams());
-              return receipt.attemptId();
-            });
-    long[] attemptIds = new long[senderAttemptIds.size()];
-    Arrays.setAll(attemptIds, senderAttemptIds::get);
-    List<SendRows.StreamReceipt> totals = receipts.verifyTotals(session.rowCount);
-    for (int stream = 0; stream < streams.size(); stream++) {
-      for (int reducer = 0; reducer < reducerIds.size(); reducer++) {
-        session.meter.countReceivedBytes(
-            reducerIds.get(reducer),
-            totals.get(stream).recordCounts()[reducer]
-                * streams.get(stream).layout().getByteCount());
-      }
-    }
-    return new Wave(exchangeId, attemptIds, reducerIds, streams, totals);
-  }
-
-  /**
-   * Returns each sender's relays. The grid holds all workers that can reduce, not only this wave's
-   * reducers, so that later waves reuse the connections. A relay that fails is excluded from it.
-   */
-  private Function<String, SendRows.@Nullable Relays> planRelays(List<String> reducerIds) {
-    int peerCount = Math.max(session.getShardIndexesByWorker().size(), reducerIds.size());
-    if (!session.context.config().routing().usesRelays(peerCount, session.getWorkerMemoryBytes())) {
-      return _ -> null;
-    }
-    session.meter.addCount("relayed_waves", 1);
-    RelayGrid grid = new RelayGrid(session.listReducerIds().stream().sorted().toList());
-    short[] relayByReducer = new short[reducerIds.size()];
-    for (int reducer = 0; reducer < relayByReducer.length; reducer++) {
-      relayByReducer[reducer] = (short) grid.getColumnIndex(reducerIds.get(reducer));
-    }
-    return senderId -> new SendRows.Relays(grid.listRelayIds(senderId), relayByReducer);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keymine.engine.search;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -8,13 +9,15 @@ import java.util.PriorityQueue;
  *
  * @param reducerByBucket -1 for the buckets that are not in the wave
  */
-record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
+record WaveAssignment(
+    List<String> reducerIds, short[] reducerByBucket, double[] reducerBytes, double capacityBytes) {
   /**
    * Assigns the largest buckets first, each to the reducer that is least loaded for its share, so
    * that the remaining buckets take equal waves of at most {@code capacityBytes} a reducer. Empty
    * buckets are not assigned.
    */
-  static WaveAssignment create(double[] bucketBytes, double[] shares, double capacityBytes) {
+  static WaveAssignment create(
+      double[] bucketBytes, List<String> reducerIds, double[] shares, double capacityBytes) {
     int reducerCount = shares.length;
     double totalShare = Arrays.stream(shares).sum();
     double totalBytes = 0;
@@ -48,6 +51,21 @@ record WaveAssignment(short[] reducerByBucket, double[] reducerBytes) {
         reducers.add(reducer);
       }
     }
-    return new WaveAssignment(reducerByBucket, loads);
+    return new WaveAssignment(reducerIds, reducerByBucket, loads, capacityBytes);
+  }
+
+  /** Returns the record bytes for which a reducer reserves memory before they are sent. */
+  long getReservedBytes(int reducerIndex) {
+    return (long) Math.min(capacityBytes, reducerBytes[reducerIndex]);
+  }
+
+  /** Returns a wave of only the buckets of one reducer, assigned to {@code workerId}. */
+  WaveAssignment moveBuckets(int reducerIndex, String workerId) {
+    short[] moved = new short[reducerByBucket.length];
+    for (int bucket = 0; bucket < moved.length; bucket++) {
+      moved[bucket] = (short) (reducerByBucket[bucket] == reducerIndex ? 0 : -1);
+    }
+    return new WaveAssignment(
+        List.of(workerId), moved, new double[] {reducerBytes[reducerIndex]}, capacityBytes);
   }
 }

@@ -2,7 +2,6 @@ package dev.keymine.engine.search;
 
 import dev.keymine.engine.shuffle.BucketFilter;
 import dev.keymine.engine.shuffle.StreamPlan;
-import dev.keymine.engine.validation.ValidateRows;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.AnomalyTable;
 import dev.keymine.lattice.Candidates;
@@ -10,6 +9,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.Region;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +48,7 @@ final class WideValidator {
    */
   record Plan(
       ColumnSet route,
-      StreamPlan stream,
-      double[] bucketBytes,
-      int reducerCount,
+      ShufflePlan shuffle,
       @Nullable BucketFilter heavyBuckets,
       double costBytes) {}
 
@@ -101,33 +99,29 @@ final class WideValidator {
     }
     return new Plan(
         route,
-        stream,
-        bucketBytes,
-        reducerCount,
+        new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null,
         rowCount * (recordBytes + 2 * NarrowValidator.ROW_OVERHEAD_BYTES));
   }
 
   /**
    * Decides every candidate of {@code region} on the planned rows, less the {@code skipped}
-   * buckets.
+   * buckets. The first wave of {@code next}, if given, is sent meanwhile.
    */
-  void validateRegion(Region region, Plan plan, @Nullable BucketFilter skipped) {
-    double[] bucketBytes = plan.bucketBytes.clone();
-    for (int bucket = 0; skipped != null && bucket < bucketBytes.length; bucket++) {
-      bucketBytes[bucket] *= skipped.selectedBuckets()[bucket] ? 0 : 1;
-    }
+  void validateRegion(
+      Region region, Plan plan, @Nullable BucketFilter skipped, @Nullable Plan next) {
     session.meter.addCount("wide_shuffles", 1);
     AtomicBoolean firstWave = new AtomicBoolean(true);
-    shuffler.shuffleStreams(
-        List.of(plan.stream),
-        bucketBytes,
-        plan.reducerCount,
+    shuffler.shuffleRows(
+        skipped == null
+            ? plan.shuffle
+            : plan.shuffle.selectBuckets(bucket -> !skipped.selectedBuckets()[bucket]),
+        next == null ? null : next.shuffle,
         wave -> {
           ResidentRows rows =
               new ResidentRows(
                   session, knowledge, wave, 0, plan.route, streams.getWideColumns(plan.route));
-          List<ValidateRows.Reducer> reducers = rows.getReducers();
+          List<ResidentRows.Reducer> reducers = rows.getReducers();
           // Unrefuted false candidates lower the weight thresholds, so small slices go first to
           // refute them.
           double start = 0;
@@ -176,8 +170,8 @@ final class WideValidator {
    * Finishes every partition of {@code reducers} for the whole region, in batches of bounded size.
    */
   private void validateBatches(
-      Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
-    List<ValidateRows.Reducer> pending = validateBatch(region, rows, reducers);
+      Region region, ResidentRows rows, List<ResidentRows.Reducer> reducers) {
+    List<ResidentRows.Reducer> pending = validateBatch(region, rows, reducers);
     if (!pending.isEmpty()) {
       session.meter.addCount("split_batches", 1);
       for (Region part :
@@ -192,9 +186,9 @@ final class WideValidator {
    * Alternates enumeration and validation until every partition is finished, or the region outgrows
    * a batch. Returns the reducers that are not finished.
    */
-  private List<ValidateRows.Reducer> validateBatch(
-      Region region, ResidentRows rows, List<ValidateRows.Reducer> reducers) {
-    List<ValidateRows.Reducer> pending = reducers;
+  private List<ResidentRows.Reducer> validateBatch(
+      Region region, ResidentRows rows, List<ResidentRows.Reducer> reducers) {
+    List<ResidentRows.Reducer> pending = reducers;
     while (!pending.isEmpty()) {
       Candidates candidates = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
       ItemBlock items = candidates.items();
@@ -209,16 +203,26 @@ final class WideValidator {
           Math.max(
               minBudget,
               Math.min((long) WITNESSES_PER_CANDIDATE * items.size(), knowledge.getBatchSize()));
-      List<ValidateRows.Reducer> current = pending;
-      ValidateRows.Reply reply =
+      List<ResidentRows.Reducer> current = pending;
+      long startNanos = System.nanoTime();
+      ResidentRows.Round round =
           session.meter.measureTime(
               "validate_microseconds",
               () -> rows.validateCandidates(items, chooseAnomalies(region), current, budget));
       session.meter.countCandidates(items.size());
       session.meter.addCount("rounds", 1);
-      session.meter.addCount("capped_rounds", reply.reducers().isEmpty() ? 0 : 1);
-      knowledge.addAgreeSets(reply.agreeSets());
-      pending = reply.reducers();
+      session.meter.addCount("capped_rounds", round.unfinished().isEmpty() ? 0 : 1);
+      session.logDetail(() ->
+          "round route=%s candidates=%d reducers=%d unfinished=%d agree_sets=%d validate_ms=%d"
+              .formatted(
+                  Arrays.toString(region.required().toArray()),
+                  items.size(),
+                  current.size(),
+                  round.unfinished().size(),
+                  round.agreeSets()[0].length,
+                  (System.nanoTime() - startNanos) / 1_000_000));
+      knowledge.addAgreeSets(round.agreeSets());
+      pending = round.unfinished();
     }
     return List.of();
   }

@@ -6,9 +6,9 @@ import dev.keymine.engine.transport.Request;
 
 /**
  * Prepares a reducer for one attempt at one wave. The id is never reused, so it stands for the
- * encoding and the routing plan as well, and blocks of any other attempt are refused. A job has one
- * wave at a time, so this also releases its earlier exchanges, whose {@link CloseExchange} may be
- * late or lost.
+ * encoding and the routing plan as well, and blocks of any other attempt are refused. This also
+ * releases the job's earlier exchanges other than {@code openIds}, whose {@link CloseExchange} may
+ * be late or lost.
  */
-public record OpenExchange(JobTag tag, long exchangeId, long expectedBytes)
+public record OpenExchange(JobTag tag, long exchangeId, long expectedBytes, long[] openIds)
     implements Request<Acknowledgement> {}

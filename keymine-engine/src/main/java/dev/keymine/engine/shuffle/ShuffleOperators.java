@@ -37,12 +37,15 @@ public final class ShuffleOperators {
   }
 
   private Acknowledgement openExchange(OpenExchange request) {
+    LongIndex openIds = new LongIndex(request.openIds());
     context
         .jobs()
         .releaseIf(
             request.tag(),
             key ->
-                key instanceof Exchange.Key earlier && earlier.exchangeId() < request.exchangeId());
+                key instanceof Exchange.Key earlier
+                    && earlier.exchangeId() < request.exchangeId()
+                    && openIds.find(earlier.exchangeId()) < 0);
     context
         .jobs()
         .getOrCreate(

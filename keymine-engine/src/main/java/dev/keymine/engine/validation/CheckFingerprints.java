@@ -14,7 +14,7 @@ public record CheckFingerprints(
     JobTag tag, List<StreamInput> inputs, long[] recordCounts, int suspectLimit)
     implements Request<CheckFingerprints.Reply> {
   /** The outcome for each stream. */
-  public record Reply(List<Conflicts> streams, long elapsedNanos) {}
+  public record Reply(List<Conflicts> streams) {}
 
   /**
    * The outcome for one stream.

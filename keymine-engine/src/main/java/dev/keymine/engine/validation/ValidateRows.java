@@ -7,15 +7,22 @@ import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.ItemBlock;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks reducers for the agree sets of the row pairs of a wide stream that refute some candidate. It
- * is sent to the first reducer, which passes it on to the others through a tree. Reducers keep no
- * search state, so a repeated request cannot lose a witness.
+ * Asks a reducer for the agree sets of the row pairs of a wide stream that refute some candidate.
+ * Reducers keep no search state, so a repeated request cannot lose a witness.
+ *
+ * @param task null if {@link StoreTask} has delivered it as {@code taskId}
+ * @param finished by partition, whether to skip it; its length is the partition count
  */
-public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
+public record ValidateRows(
+    JobTag tag,
+    @Nullable Task task,
+    long taskId,
+    StreamInput input,
+    long recordCount,
+    boolean[] finished)
     implements Request<ValidateRows.Reply> {
   /** A reducer's memory for a candidate, its trie nodes and its share of the witnesses. */
   public static final int BYTES_PER_CANDIDATE_WORD = 256;
@@ -46,28 +53,8 @@ public record ValidateRows(JobTag tag, Task task, List<Reducer> reducers)
       ValidationLimits limits) {}
 
   /**
-   * The rows of one reducer.
-   *
-   * @param finished by partition, whether to skip it; its length is the partition count
-   * @param elapsedNanos the time that the reducer has spent on these rows
-   */
-  public record Reducer(String workerId, long recordCount, boolean[] finished, long elapsedNanos) {
-    public boolean isFinished() {
-      for (boolean partitionFinished : finished) {
-        if (!partitionFinished) {
-          return false;
-        }
-      }
-      return true;
-    }
-  }
-
-  /**
-   * What the reducers found. A partition is finished once {@code agreeSets} refute all that its
+   * What the reducer found. A partition is finished once {@code agreeSets} refute all that its
    * violating pairs refute; that decides every superset of the candidates on it.
-   *
-   * @param failedReducerId a reducer that did not answer, which voids the reply; or null
    */
-  public record Reply(
-      long[][] agreeSets, List<Reducer> reducers, @Nullable String failedReducerId) {}
+  public record Reply(long[][] agreeSets, boolean[] finished) {}
 }

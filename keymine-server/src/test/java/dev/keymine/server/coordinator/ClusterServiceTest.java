@@ -356,7 +356,9 @@ class ClusterServiceTest {
             1 << 20,
             SearchConfig.ShuffleMode.CHEAPEST,
             SearchConfig.DEFAULT.validation(),
-            Duration.ZERO);
+            Duration.ZERO,
+            SearchConfig.DEFAULT.maxInlineCandidateCount(),
+            SearchConfig.DEFAULT.stragglerMargin());
     cluster.setRunner((context, specification, listener) -> {
       JobOutcome outcome =
           JobDriver.runJob(

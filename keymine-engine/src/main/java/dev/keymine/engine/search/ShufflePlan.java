@@ -1,0 +1,27 @@
+package dev.keymine.engine.search;
+
+import dev.keymine.engine.shuffle.StreamPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** The rows of one shuffle: those of every bucket whose estimated size is positive. */
+record ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCount) {
+  boolean isEmpty() {
+    return sumBytes() == 0;
+  }
+
+  double sumBytes() {
+    double totalBytes = 0;
+    for (double bytes : bucketBytes) {
+      totalBytes += bytes;
+    }
+    return totalBytes;
+  }
+
+  ShufflePlan selectBuckets(IntPredicate filter) {
+    double[] selectedBytes = new double[bucketBytes.length];
+    Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
+    return new ShufflePlan(streams, selectedBytes, reducerCount);
+  }
+}
