@@ -121,12 +121,12 @@ final class ColumnReducer {
     while (!open.isEmpty()
         && session.config.shuffleMode() != SearchConfig.ShuffleMode.WIDE
         && narrow.runChecks(
-            Objects.requireNonNull(narrow.planChecks(open, Double.POSITIVE_INFINITY)))) {
+            Objects.requireNonNull(narrow.planChecks(open, List.of(), Double.POSITIVE_INFINITY)))) {
       open = findOpenItems(lhsList);
     }
     for (Item item : open) {
       search.searchRegion(
-          new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()), null);
+          new Region(item.lhs(), knowledge.space.getEmptySet(), item.lhs().size()), List.of());
     }
     // Whatever decided them, the unrefuted dependencies now hold, and closures must include them.
     for (Item item : listUnrefutedItems(lhsList)) {

@@ -76,16 +76,18 @@ final class NarrowValidator {
   }
 
   /**
-   * Returns checks that imply all of {@code candidates} if they hold, or null if they would cost
-   * more than {@code budgetBytes}. Keys come first, because they need no RHS and imply the most.
+   * Returns checks that imply all of {@code candidates} if they and the {@code planned} ones hold,
+   * or null if they would cost more than {@code budgetBytes}. Keys come first, because they need no
+   * RHS and imply the most.
    */
-  @Nullable List<Check> planChecks(List<Item> candidates, double budgetBytes) {
+  @Nullable List<Check> planChecks(List<Item> candidates, List<Check> planned, double budgetBytes) {
     List<Item> ordered = new ArrayList<>(candidates);
     ordered.sort((a, b) ->
         a.isKey() == b.isKey()
             ? a.lhs().size() - b.lhs().size()
             : Boolean.compare(b.isKey(), a.isKey()));
     List<Item> assumed = new ArrayList<>(knowledge.getVerifiedItems());
+    planned.forEach(check -> assumed.add(check.item));
     List<Check> checks = new ArrayList<>();
     double bytes = 0;
     for (Item candidate : ordered) {
@@ -93,14 +95,17 @@ final class NarrowValidator {
       if (!item.rhs().isEmpty()) {
         assumed.add(item);
         checks.add(createCheck(item, false));
-        bytes +=
-            checks.getLast().getEstimatedBytes() + (double) ROW_OVERHEAD_BYTES * session.rowCount;
+        bytes += estimateCostBytes(checks.getLast());
         if (bytes > budgetBytes) {
           return null;
         }
       }
     }
     return checks;
+  }
+
+  double estimateCostBytes(Check check) {
+    return check.getEstimatedBytes() + (double) ROW_OVERHEAD_BYTES * session.rowCount;
   }
 
   /**

@@ -122,8 +122,11 @@ final class PivotResults {
   void advancePivot(int pivot, int level, RegionSearch search) {
     Region region = createRegion(pivot, level);
     if (validatedLevels[pivot] < level) {
-      boolean hasNext = pivot < getPivotCount() && validatedLevels[pivot + 1] < level;
-      search.searchRegion(region, hasNext ? createRegion(pivot + 1, level) : null);
+      List<Region> following = new ArrayList<>();
+      for (int later = pivot + 1; later < items.length && validatedLevels[later] < level; later++) {
+        following.add(createRegion(later, level));
+      }
+      search.searchRegion(region, following);
       validatedLevels[pivot] = level;
     }
     long freeCount = itemLimit + items[pivot].size();

@@ -3,11 +3,14 @@ package dev.keymine.engine.search;
 import dev.keymine.engine.shuffle.BucketFilter;
 import dev.keymine.lattice.CandidateEnumerator;
 import dev.keymine.lattice.Candidates;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.Region;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Completes the negative cover for a region, so that all of its remaining candidates hold. */
@@ -32,6 +35,7 @@ final class RegionSearch {
   private final NarrowValidator narrow;
   private final WideValidator wide;
   private final NearDuplicateProber prober;
+  private final Set<ColumnSet> checkedEarlyRoutes = new HashSet<>();
 
   /** Probes are tried while they have been removing candidates. */
   private int probeCredit;
@@ -68,9 +72,9 @@ final class RegionSearch {
   /**
    * Searches {@code region}. The regions that hold its subsets must have been searched.
    *
-   * @param next the region that follows, or null; its rows may be prefetched
+   * @param following the regions that will be searched next, whose work may start early
    */
-  void searchRegion(Region region, @Nullable Region next) {
+  void searchRegion(Region region, List<Region> following) {
     splitCount = 0;
     WideValidator.Plan plan = nextPlan;
     nextPlan = null;
@@ -80,7 +84,7 @@ final class RegionSearch {
           plan != null && plan.route().equals(region.required())
               ? plan
               : planShuffle(region, List.of()),
-          next);
+          following);
     }
   }
 
@@ -106,9 +110,7 @@ final class RegionSearch {
   private WideValidator.@Nullable Plan predictShuffle(Region region) {
     if (probeCredit > 0
         || session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
-        || !CandidateEnumerator.enumerateCandidates(
-                knowledge.cover, region, MIN_PREFETCH_CANDIDATE_COUNT, session.compute)
-            .overflowed()) {
+        || !previewCandidates(region, MIN_PREFETCH_CANDIDATE_COUNT).overflowed()) {
       return null;
     }
     WideValidator.Plan plan = planShuffle(region, List.of());
@@ -116,12 +118,12 @@ final class RegionSearch {
   }
 
   /** Searches {@code region} on the rows of {@code plan}. */
-  private void searchRows(Region region, WideValidator.Plan plan, @Nullable Region next) {
-    if (searchNarrow(region, plan)) {
+  private void searchRows(Region region, WideValidator.Plan plan, List<Region> following) {
+    if (searchNarrow(region, plan, following)) {
       return;
     }
     BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
-    nextPlan = next == null || heavy != null ? null : predictShuffle(next);
+    nextPlan = following.isEmpty() || heavy != null ? null : predictShuffle(following.getFirst());
     wide.validateRegion(region, plan, heavy, nextPlan);
     if (heavy != null) {
       // The rows of heavy values are shuffled again for each further column, which spreads them.
@@ -131,14 +133,14 @@ final class RegionSearch {
       heavyScope.add(heavy);
       for (Region part : region.splitRegion()) {
         if (hasOpenItems(part)) {
-          searchRows(part, planShuffle(part, heavyScope), null);
+          searchRows(part, planShuffle(part, heavyScope), List.of());
         }
       }
     }
   }
 
   /** Runs narrow shuffles until they finish the region, or would cost more than the wide one. */
-  private boolean searchNarrow(Region region, WideValidator.Plan plan) {
+  private boolean searchNarrow(Region region, WideValidator.Plan plan, List<Region> following) {
     // Senders merge the rows of a narrow stream, so it alone copes with a heavy value of a whole
     // LHS.
     boolean wideIsSkewed = plan.heavyBuckets() != null && !region.isSplittable();
@@ -154,14 +156,13 @@ final class RegionSearch {
         return true;
       }
       List<NarrowValidator.Check> checks =
-          open == null ? null : narrow.planChecks(open, budgetBytes);
-      long startBytes = session.meter.getShuffledBytes();
+          open == null ? null : narrow.planChecks(open, List.of(), budgetBytes);
       if (checks != null) {
+        for (NarrowValidator.Check check : checks) {
+          budgetBytes -= narrow.estimateCostBytes(check);
+        }
+        addEarlyChecks(checks, following);
         unproductiveCount += narrow.runChecks(checks) ? 0 : 1;
-        budgetBytes -=
-            session.meter.getShuffledBytes()
-                - startBytes
-                + (double) NarrowValidator.ROW_OVERHEAD_BYTES * checks.size() * session.rowCount;
       } else if (probeCredit > 0 && budgetBytes > 0) {
         probeRegion(region);
       } else {
@@ -169,6 +170,34 @@ final class RegionSearch {
       }
     }
     return false;
+  }
+
+  /**
+   * Adds the first checks of the next regions that would take narrow shuffles too, because each
+   * separate shuffle waits for the slowest worker.
+   */
+  private void addEarlyChecks(List<NarrowValidator.Check> checks, List<Region> following) {
+    for (Region region : following) {
+      if (checkedEarlyRoutes.contains(region.required())) {
+        return;
+      }
+      List<Item> open = findOpenItems(previewCandidates(region, MAX_INSPECTED_CANDIDATE_COUNT));
+      List<NarrowValidator.Check> early =
+          open == null
+              ? null
+              : narrow.planChecks(
+                  open, checks, open.isEmpty() ? 0 : planShuffle(region, List.of()).costBytes());
+      if (early == null) {
+        return;
+      }
+      checks.addAll(early);
+      checkedEarlyRoutes.add(region.required());
+    }
+  }
+
+  /** Enumerates a region whose subsets are still open, without replacing the cached enumeration. */
+  private Candidates previewCandidates(Region region, int limit) {
+    return CandidateEnumerator.enumerateCandidates(knowledge.cover, region, limit, session.compute);
   }
 
   private void probeRegion(Region region) {
@@ -184,7 +213,10 @@ final class RegionSearch {
    * Returns the candidates that are not known to hold, or null if there are too many to inspect.
    */
   private @Nullable List<Item> findOpenItems(Region region) {
-    Candidates candidates = knowledge.enumerateCandidates(region, knowledge.getBatchSize());
+    return findOpenItems(knowledge.enumerateCandidates(region, knowledge.getBatchSize()));
+  }
+
+  private @Nullable List<Item> findOpenItems(Candidates candidates) {
     if (candidates.overflowed() || candidates.items().size() > MAX_INSPECTED_CANDIDATE_COUNT) {
       return null;
     }
