@@ -39,9 +39,9 @@ class EnginePropertyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds relayed_waves",
-    "NARROW, narrow_checks suspect_checks later_waves split_batches relayed_waves",
-    "CHEAPEST, wide_shuffles narrow_checks"
+    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds relayed_waves backups_won",
+    "NARROW, narrow_checks suspect_checks later_waves split_batches relayed_waves backups_won",
+    "CHEAPEST, wide_shuffles narrow_checks prefetched_waves"
   })
   void matchesReferenceOnSmallTables(ShuffleMode mode, String expectedCounters) {
     SeedRunner.checkSeeds(
@@ -52,17 +52,13 @@ class EnginePropertyTest {
           RandomTable table = RandomTable.createNarrow(random, 200);
           checkJobs(
               table,
-              EngineScenario.drawScenario(random, mode, 2),
+              EngineScenario.drawScenario(random, mode, 1),
               List.of(drawJob(table, random)),
               random,
               directory);
         });
-    if (SeedRunner.usesDefaultSeeds()) {
-      for (String counter : expectedCounters.split(" ")) {
-        assertThat(jobCountsByCounter.getOrDefault(counter, 0))
-            .as("%s of %s", counter, jobCountsByCounter)
-            .isGreaterThanOrEqualTo(20);
-      }
+    for (String counter : expectedCounters.split(" ")) {
+      assertCounted(counter, 20);
     }
   }
 
@@ -75,8 +71,9 @@ class EnginePropertyTest {
           RandomTable table =
               RandomTable.create(random, random.nextInt(6, 14), random.nextInt(1000, 5000));
           checkJobs(
-              table, drawScenario(random, 256), List.of(drawJob(table, random)), random, directory);
+              table, drawScenario(random, 32), List.of(drawJob(table, random)), random, directory);
         });
+    assertCounted("later_waves", 20);
   }
 
   @Test
@@ -94,10 +91,11 @@ class EnginePropertyTest {
                   false,
                   random.nextBoolean());
           for (JobOutcome outcome :
-              checkJobs(table, drawScenario(random, 512), List.of(job), random, directory)) {
+              checkJobs(table, drawScenario(random, 1), List.of(job), random, directory)) {
             wordCounts.add(Math.ceilDiv(outcome.result().columnClasses().size(), Long.SIZE));
           }
         });
+    assertCounted("later_waves", 20);
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(wordCounts).as("words in a set of column classes").contains(1, 2, 3);
     }
@@ -120,7 +118,7 @@ class EnginePropertyTest {
                           random.nextInt(5) == 0,
                           random.nextBoolean()))
                   .toList();
-          checkJobs(table, drawScenario(random, 2), jobs, random, directory);
+          checkJobs(table, drawScenario(random, 1), jobs, random, directory);
         });
   }
 
@@ -133,7 +131,7 @@ class EnginePropertyTest {
         (random, directory) -> {
           RandomTable table =
               RandomTable.create(random, random.nextInt(8, 20), random.nextInt(20, 120));
-          EngineScenario scenario = drawScenario(random, 16);
+          EngineScenario scenario = drawScenario(random, 1);
           Job job =
               new Job(
                   table.listColumns(), ALL_LEVELS, random.nextInt(6) == 0, random.nextInt(3) == 0);
@@ -192,8 +190,7 @@ class EnginePropertyTest {
   }
 
   @ParameterizedTest
-  // Forcing narrow shuffles when all of their fingerprints collide takes minutes at this size.
-  @EnumSource(names = {"CHEAPEST", "WIDE"})
+  @EnumSource
   void findsThePlantedResultWithAnEightBitHash(ShuffleMode mode) throws IOException {
     List<Path> files =
         GeneratedTables.generateTable(
@@ -235,6 +232,14 @@ class EnginePropertyTest {
           .filter(item -> item.lhs().size() <= getCheckedLevel() && (item.isKey() || !keysOnly))
           .map(Item::toString)
           .toList();
+    }
+  }
+
+  private void assertCounted(String counter, int minJobCount) {
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(jobCountsByCounter.getOrDefault(counter, 0))
+          .as("%s of %s", counter, jobCountsByCounter)
+          .isGreaterThanOrEqualTo(minJobCount);
     }
   }
 

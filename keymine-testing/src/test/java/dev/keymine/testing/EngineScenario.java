@@ -42,11 +42,14 @@ record EngineScenario(
   /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
   static EngineScenario drawScenario(SplittableRandom random, ShuffleMode mode, long scale) {
     SearchConfig defaults = SearchConfig.DEFAULT;
+    int sampleRowCount = chooseElement(random, 1, 8, 32, 128, defaults.sampleRowCount());
+    int batchSize = chooseElement(random, 1, 3, 16, defaults.candidateBatchSize());
+    int witnessBudget = chooseElement(random, 1, 2, 16, defaults.minWitnessBudget());
     SearchConfig search =
         new SearchConfig(
-            chooseElement(random, 1, 8, 32, 128, defaults.sampleRowCount()),
-            chooseElement(random, 1, 3, 16, defaults.candidateBatchSize()),
-            chooseElement(random, 1, 2, 16, defaults.minWitnessBudget()),
+            sampleRowCount,
+            batchSize,
+            witnessBudget,
             chooseElement(
                 random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
             chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
@@ -58,9 +61,9 @@ record EngineScenario(
                 chooseElement(random, 2, 4, 32),
                 chooseElement(random, ValidationLimits.Method.values())),
             chooseElement(random, Duration.ZERO, defaults.checkpointInterval()),
-            chooseElement(random, 0, defaults.maxInlineCandidateCount()),
+            witnessBudget <= 2 ? 0 : defaults.maxInlineCandidateCount(),
             // A negative margin races the last task of every step.
-            chooseElement(random, Duration.ofDays(-1), defaults.stragglerMargin()));
+            sampleRowCount <= 8 ? Duration.ofDays(-1) : defaults.stragglerMargin());
     return new EngineScenario(
         random.nextInt(1, 6),
         random.nextInt(1, 8),
