@@ -39,6 +39,7 @@ enum FaultPoint {
   NARROW_CHECK(CheckFingerprints.class, "seed/narrow"),
   SUSPECT_SEND(SendRows.class, "seed/suspects"),
   SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
+  PROBE_SEND(SendRows.class, "search/narrow"),
   WIDE_SEND(SendRows.class, "search/wide"),
   WIDE_BLOCK(PushBlock.class, "search/wide"),
   VALIDATION_TREE(StoreTask.class, "search/wide"),

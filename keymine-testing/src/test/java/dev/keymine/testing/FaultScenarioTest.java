@@ -344,6 +344,27 @@ class FaultScenarioTest {
     assertWholeLevels(outcome);
   }
 
+  /** The probes take more than the 30% of the timeout that a search of all levels gets. */
+  @Test
+  void noShareOfTheTimeoutInterruptsTheProbesForNearDuplicates() throws IOException {
+    startCluster(Resources.DEFAULT);
+    AtomicBoolean probeEnded = new AtomicBoolean();
+    FaultTrigger.installTrigger(
+        cluster,
+        FaultPoint.PROBE_SEND,
+        VICTIM_ID,
+        0,
+        message -> {
+          Futures.sleep(Duration.ofSeconds(5));
+          probeEnded.set(cluster.getFinishedPivotCount() == 0);
+          return cluster.network.deliverMessage(message);
+        });
+
+    assertComplete(cluster.runJob(DRIVER_ID, TAG, snapshot, 15_000, CONFIG));
+
+    assertThat(probeEnded).isTrue();
+  }
+
   @Test
   void endsAHopelessSearchAtItsTimeoutWithWholeLevels() throws IOException {
     // Columns that are nearly constant keep the groups large, so that one task has minutes of work.

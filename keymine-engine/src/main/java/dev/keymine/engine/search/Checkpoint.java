@@ -3,6 +3,7 @@ package dev.keymine.engine.search;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.Request;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
 import java.util.Arrays;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * encoding and any epoch. The items are not stored, because the agree sets determine them.
  *
  * @param validatedLevels by pivot bit, the largest LHS size whose candidates all hold
+ * @param unprobedColumns the columns that further probes for near-duplicates may use
  */
 public record Checkpoint(
     SearchSpace space,
     long[][] agreeSets,
     List<Item> verifiedItems,
     int[] validatedLevels,
-    List<LhsStatistics> lhsStatistics) {
+    List<LhsStatistics> lhsStatistics,
+    ColumnSet unprobedColumns) {
   /** Stores a checkpoint on a worker. */
   public record Save(JobTag tag, Checkpoint checkpoint) implements Request<Acknowledgement> {}
 
@@ -34,7 +37,9 @@ public record Checkpoint(
 
   /** Returns a number that grows as the search advances. */
   long measureProgress() {
-    return Arrays.stream(validatedLevels).asLongStream().sum();
+    return Arrays.stream(validatedLevels).asLongStream().sum()
+        + space.getBitCount()
+        - unprobedColumns.size();
   }
 
   long getSizeBytes() {

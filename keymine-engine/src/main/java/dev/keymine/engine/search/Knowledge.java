@@ -28,6 +28,11 @@ final class Knowledge {
   final NegativeCover cover;
   final ColumnSet universe;
 
+  /**
+   * The columns that further probes for near-duplicates may use; none once the probes have ended.
+   */
+  ColumnSet unprobedColumns;
+
   private final ClusterSession session;
   private final long memoryBytes;
 
@@ -59,6 +64,7 @@ final class Knowledge {
     this.memoryBytes = memoryBytes;
     cover = new NegativeCover(rhs);
     universe = space.getUniverse();
+    unprobedColumns = universe;
   }
 
   /** Returns how many left-hand sides are enumerated and validated at once. */

@@ -46,7 +46,7 @@ final class LatticeSearch {
   private @Nullable Knowledge knowledge;
   private @Nullable PivotResults results;
   private List<LhsStatistics> lhsStatistics = List.of();
-  private boolean probed;
+
   private boolean allLevelsTooLarge;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
@@ -168,7 +168,7 @@ final class LatticeSearch {
       restoreCheckpoint(Objects.requireNonNull(levelOneState));
       Objects.requireNonNull(results).adoptWholeLevels(previous);
       allLevelsTooLarge = true;
-      probed = false;
+
       probeNearDuplicates(sample);
     }
     searchSingleLevels(sample);
@@ -176,10 +176,9 @@ final class LatticeSearch {
 
   /** Every band needs the near-duplicates, so no share of the timeout interrupts the probes. */
   private void probeNearDuplicates(RowSample sample) {
-    if (!probed && !hasReachedTarget()) {
+    if (!hasReachedTarget()) {
       new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler)
-          .probeNearDuplicates();
-      probed = true;
+          .probeNearDuplicates(() -> checkpointer.saveIfDue(this::createCheckpoint));
     }
   }
 
@@ -270,7 +269,8 @@ final class LatticeSearch {
         known.cover.getSets().toArrays(),
         List.copyOf(known.getVerifiedItems()),
         Objects.requireNonNull(results).copyValidatedLevels(),
-        List.copyOf(known.getLhsStatistics().values()));
+        List.copyOf(known.getLhsStatistics().values()),
+        known.unprobedColumns);
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
@@ -278,6 +278,7 @@ final class LatticeSearch {
     Knowledge restored = new Knowledge(session, space, memoryBytes);
     restored.cover.addAll(checkpoint.agreeSets(), session.compute);
     checkpoint.verifiedItems().forEach(restored::addVerified);
+    restored.unprobedColumns = checkpoint.unprobedColumns();
     for (LhsStatistics statistics : checkpoint.lhsStatistics()) {
       restored.recordDistinctCount(
           space.getEmptySet().with(statistics.classIndexes()),

@@ -29,6 +29,10 @@ final class NarrowValidator {
 
   private static final int PILOT_WAVE_DIVISOR = 32;
   private static final int MAX_STREAM_COUNT = 64;
+
+  /** About a second of network, so that sending and checking overlap, and a fault costs little. */
+  private static final double MAX_GROUP_BYTES_PER_REDUCER = 256 << 20;
+
   private static final int MIN_MERGE_SLOT_COUNT = 4096;
 
   /**
@@ -219,8 +223,9 @@ final class NarrowValidator {
         remaining.add(check);
       }
     }
-    // Each group fills about one wave, so that its columns are scanned once.
-    double groupLimitBytes = shuffler.getWaveCapacityBytes() * reducerCount;
+    // Each group fits one wave, so that its columns are scanned once.
+    double groupLimitBytes =
+        Math.min(MAX_GROUP_BYTES_PER_REDUCER, shuffler.getWaveCapacityBytes()) * reducerCount;
     List<List<Check>> groups = new ArrayList<>();
     List<ShufflePlan> plans = new ArrayList<>();
     for (int start = 0; start < remaining.size(); ) {

@@ -41,6 +41,8 @@ final class NearDuplicateProber {
   /** By bit, the column and the non-unique columns that determine it. */
   private final List<ColumnSet> determinants = new ArrayList<>();
 
+  private int blockCount;
+
   NearDuplicateProber(ClusterSession session, Knowledge knowledge, NarrowValidator narrow) {
     this.knowledge = knowledge;
     this.narrow = narrow;
@@ -55,21 +57,16 @@ final class NearDuplicateProber {
     }
   }
 
-  /** Probes disjoint blocks until one finds no new near-duplicates. */
-  void probeDisjointBlocks() {
-    ColumnSet unused = columns;
+  /** Probes a block of unprobed columns. The probes end when one finds no new near-duplicates. */
+  void probeDisjointBlock() {
+    ColumnSet unused = columns.intersect(knowledge.unprobedColumns);
     Set<ColumnSet> known = findNearDuplicates();
-    for (int i = 0; i < MAX_SEED_BLOCK_COUNT; i++) {
-      ColumnSet block = extendBlock(space.getEmptySet(), unused, known);
-      if (countBits(block) < targetBits) {
-        break;
-      }
+    ColumnSet block = extendBlock(space.getEmptySet(), unused, known);
+    if (countBits(block) >= targetBits) {
       probeBlock(block);
-      if (!known.addAll(findNearDuplicates())) {
-        break;
-      }
-      unused = unused.minus(block);
     }
+    boolean continues = known.addAll(findNearDuplicates()) && ++blockCount < MAX_SEED_BLOCK_COUNT;
+    knowledge.unprobedColumns = continues ? unused.minus(block) : space.getEmptySet();
   }
 
   /** Returns whether the table is known to have near-duplicates, so that it may have more. */

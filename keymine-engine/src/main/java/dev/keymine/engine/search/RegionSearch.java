@@ -59,8 +59,11 @@ final class RegionSearch {
   }
 
   /** Adds the near-duplicate rows of the table to the cover, before the first pivot. */
-  void probeNearDuplicates() {
-    prober.probeDisjointBlocks();
+  void probeNearDuplicates(Runnable saveProgress) {
+    while (!knowledge.unprobedColumns.isEmpty()) {
+      saveProgress.run();
+      prober.probeDisjointBlock();
+    }
     knowledge.cover.compactSets(session.compute);
   }
 
