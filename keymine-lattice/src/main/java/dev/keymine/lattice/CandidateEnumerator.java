@@ -15,13 +15,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node holds the agree sets that contain its LHS, which refute it, and for each LHS column the
  * <em>critical</em> sets that lack only that column, which prove that the column is needed.
+ * journal/enumeration.md has the measurements.
  */
 public final class CandidateEnumerator {
-  /** After a task has copied this many sets, it forks its remaining subtrees. */
-  private static final int TASK_WORK = 1 << 19;
+  /** After a task has filtered this many blocks of sets, it forks its remaining subtrees. */
+  private static final int TASK_WORK = 1 << 17;
+
+  /** The fixed cost of a node, in the unit of {@link #TASK_WORK}. */
+  private static final int NODE_WORK = 256;
 
   private static final double MIN_SHARING_FRACTION = 0.5;
+
+  /** A subtree with fewer refuting sets is too small to pay for a fork. */
   private static final int MIN_FORK_SET_COUNT = 8;
+
+  /**
+   * Forked tasks together hold at most this many copies of the cover, or {@link #MIN_FORK_BYTES}.
+   */
+  private static final int FORK_COVER_COPY_COUNT = 6;
+
+  private static final long MIN_FORK_BYTES = 2 << 20;
+
+  /** A block takes 16 bytes, and recurs in the lists of some descendants. */
+  private static final int BYTES_PER_BLOCK = 64;
 
   private final int wordCount;
   private final int maxSize;
@@ -29,12 +45,16 @@ public final class CandidateEnumerator {
   private final Compute.TaskGroup tasks;
   private final Queue<Task> finishedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong itemCount = new AtomicLong();
+  private final AtomicLong freeForkBytes;
   private volatile boolean sizeLimited;
   private volatile boolean truncated;
 
-  private CandidateEnumerator(int wordCount, int maxSize, long limit, Compute compute) {
-    this.wordCount = wordCount;
-    this.maxSize = maxSize;
+  private CandidateEnumerator(NegativeCover cover, Region region, long limit, Compute compute) {
+    this.wordCount = cover.getRhs().words().length;
+    this.maxSize = region.maxSize();
+    long coverBytes = (long) cover.getSets().size() * wordCount * Long.BYTES;
+    this.freeForkBytes =
+        new AtomicLong(Math.max(MIN_FORK_BYTES, FORK_COVER_COPY_COUNT * coverBytes));
     this.limit = limit;
     this.tasks = compute.createGroup();
   }
@@ -46,8 +66,7 @@ public final class CandidateEnumerator {
   public static Candidates enumerateCandidates(
       NegativeCover cover, Region region, long limit, Compute compute) {
     int wordCount = cover.getRhs().words().length;
-    CandidateEnumerator enumerator =
-        new CandidateEnumerator(wordCount, region.maxSize(), limit, compute);
+    CandidateEnumerator enumerator = new CandidateEnumerator(cover, region, limit, compute);
     enumerator.tasks.submit(() -> enumerator.new Task().start(cover, region));
     enumerator.tasks.await();
     List<SetList> lhs = new ArrayList<>();
@@ -117,9 +136,9 @@ public final class CandidateEnumerator {
     final long[] childRhs;
 
     /** List 0 has the refuting sets, and the others the critical sets, the newest column first. */
-    final int[] listEnds;
+    final SetSelection[] lists;
 
-    long[][] sets;
+    int refutingCount;
     @Nullable Node child;
 
     Node(int depth, int wordCount) {
@@ -129,8 +148,10 @@ public final class CandidateEnumerator {
       allowed = new long[wordCount];
       childAllowed = new long[wordCount];
       childRhs = new long[wordCount];
-      listEnds = new int[depth + 1];
-      sets = new long[wordCount][0];
+      lists = new SetSelection[depth + 1];
+      for (int i = 0; i <= depth; i++) {
+        lists[i] = new SetSelection();
+      }
     }
 
     /** Returns the buffer for the children of this node, which they use in turn. */
@@ -147,10 +168,21 @@ public final class CandidateEnumerator {
         copy.lhs[w] = lhs[w];
         copy.rhs[w] = rhs[w];
         copy.allowed[w] = allowed[w];
-        copy.sets[w] = Arrays.copyOf(sets[w], listEnds[depth]);
       }
-      System.arraycopy(listEnds, 0, copy.listEnds, 0, listEnds.length);
+      for (int i = 0; i <= depth; i++) {
+        copy.lists[i] = lists[i].copy();
+      }
+      copy.refutingCount = refutingCount;
       return copy;
+    }
+
+    /** Estimates the memory of a task for this subtree. */
+    long estimateTaskBytes() {
+      long bytes = 0;
+      for (SetSelection list : lists) {
+        bytes += BYTES_PER_BLOCK * (list.getBlockCount() + 2L);
+      }
+      return bytes;
     }
   }
 
@@ -159,11 +191,12 @@ public final class CandidateEnumerator {
     final SetList rhs = new SetList(wordCount);
     private final long[] unrefuted = new long[wordCount];
     private long work;
+    private long nextLimitCheckWork = TASK_WORK;
+    private int countedItemCount;
 
     void start(NegativeCover cover, Region region) {
       Node node = new Node(0, wordCount);
-      node.sets = cover.getSets().getWords();
-      node.listEnds[0] = cover.getSets().size();
+      node.lists[0].selectAll(cover.getMatrix());
       System.arraycopy(cover.getRhs().words(), 0, node.rhs, 0, wordCount);
       ColumnSet allowed = region.allowed().union(region.required());
       int[] required = region.required().toArray();
@@ -182,31 +215,42 @@ public final class CandidateEnumerator {
     }
 
     void resumeNode(Node node) {
-      if (itemCount.get() <= limit) {
-        expandNode(node);
-        finishEnumeration();
-      } else {
-        truncated = true;
-      }
+      checkLimit();
+      expandNode(node);
+      finishEnumeration();
     }
 
     private void finishEnumeration() {
-      itemCount.addAndGet(lhs.size());
-      finishedTasks.add(this);
+      if (lhs.size() > 0) {
+        itemCount.addAndGet(lhs.size() - countedItemCount);
+        finishedTasks.add(this);
+      }
+    }
+
+    /** Stops all tasks if they have found more than {@code limit} items, or one has failed. */
+    private void checkLimit() {
+      if (itemCount.addAndGet(lhs.size() - countedItemCount) > limit || tasks.hasFailed()) {
+        truncated = true;
+      }
+      countedItemCount = lhs.size();
     }
 
     private void expandNode(Node node) {
+      if (truncated) {
+        return;
+      }
+      long[][] sets = node.lists[0].getSets();
       int edge;
       do {
         // The right-hand sides that this set refutes need a column that it lacks.
-        edge = chooseEdge(node);
+        edge = node.lists[0].findSmallestEdge(node.allowed, node.rhs);
         boolean shared = isWorthSharing(node, edge);
         for (int w = 0; w < wordCount; w++) {
-          node.childAllowed[w] = node.allowed[w] & node.sets[w][edge];
-          node.childRhs[w] = shared ? node.rhs[w] : node.rhs[w] & ~node.sets[w][edge];
+          node.childAllowed[w] = node.allowed[w] & sets[w][edge];
+          node.childRhs[w] = shared ? node.rhs[w] : node.rhs[w] & ~sets[w][edge];
         }
         for (int w = 0; w < wordCount; w++) {
-          for (long rest = node.allowed[w] & ~node.sets[w][edge]; rest != 0; rest &= rest - 1) {
+          for (long rest = node.allowed[w] & ~sets[w][edge]; rest != 0; rest &= rest - 1) {
             int column = w * Long.SIZE + Long.numberOfTrailingZeros(rest);
             if (evaluateChild(node, column, true)) {
               if (buildChild(node, column)) {
@@ -215,9 +259,9 @@ public final class CandidateEnumerator {
               node.childAllowed[w] |= 1L << column;
             }
           }
-          node.allowed[w] &= shared ? node.sets[w][edge] : -1;
+          node.allowed[w] &= shared ? sets[w][edge] : -1;
         }
-      } while (SetList.retainMembers(node.sets, edge, node.rhs));
+      } while (SetList.retainMembers(sets, edge, node.rhs));
     }
 
     /**
@@ -230,31 +274,35 @@ public final class CandidateEnumerator {
       for (long word : node.rhs) {
         rhsCount += Long.bitCount(word);
       }
-      return SetList.countMissing(node.sets, edge, node.rhs) >= MIN_SHARING_FRACTION * rhsCount;
+      return SetList.countMissing(node.lists[0].getSets(), edge, node.rhs)
+          >= MIN_SHARING_FRACTION * rhsCount;
     }
 
     private void visitChildren(Node node) {
-      work += node.listEnds[node.depth] + 32;
-      if (work > TASK_WORK && (node.listEnds[0] >= MIN_FORK_SET_COUNT || work > 4L * TASK_WORK)) {
-        Node copy = node.copy();
-        tasks.fork(() -> new Task().resumeNode(copy));
-      } else {
+      work += node.lists[node.depth].getBlockCount() + NODE_WORK;
+      if (work > nextLimitCheckWork) {
+        nextLimitCheckWork = work + TASK_WORK;
+        checkLimit();
+      }
+      long maxWork = node.refutingCount >= MIN_FORK_SET_COUNT ? TASK_WORK : 16L * TASK_WORK;
+      if (work <= maxWork || !tryFork(node)) {
         expandNode(node);
       }
     }
 
-    /** Returns the refuting set that lacks the fewest allowed columns. */
-    private int chooseEdge(Node node) {
-      int best = 0;
-      int bestCount = Integer.MAX_VALUE;
-      for (int i = 0; i < node.listEnds[0]; i++) {
-        int count = SetList.countMissing(node.sets, i, node.allowed);
-        if (count < bestCount && SetList.countMissing(node.sets, i, node.rhs) > 0) {
-          best = i;
-          bestCount = count;
-        }
+    /** Forks the subtree of {@code node}, unless that would exceed the memory for forked tasks. */
+    private boolean tryFork(Node node) {
+      long bytes = node.estimateTaskBytes();
+      if (freeForkBytes.addAndGet(-bytes) < 0) {
+        freeForkBytes.addAndGet(bytes);
+        return false;
       }
-      return best;
+      Node copy = node.copy();
+      tasks.fork(() -> {
+        new Task().resumeNode(copy);
+        freeForkBytes.addAndGet(bytes);
+      });
+      return true;
     }
 
     /**
@@ -262,33 +310,18 @@ public final class CandidateEnumerator {
      */
     private boolean evaluateChild(Node node, int column, boolean report) {
       Node child = node.getChild();
-      long[] test = node.sets[column >>> 6];
       long anyUnrefuted = 0;
       long anyRefuted = 0;
       for (int w = 0; w < wordCount; w++) {
-        long[] words = node.sets[w];
         long columnBit = w == column >>> 6 ? 1L << column : 0;
-        long commonWith = -1;
-        long commonWithout = -1;
-        for (int i = 0; i < node.listEnds[0]; i++) {
-          long lacks = (test[i] >>> column & 1) - 1;
-          commonWith &= words[i] | lacks;
-          commonWithout &= words[i] | ~lacks;
+        long minimal = node.childRhs[w] & ~columnBit;
+        // The critical sets of the new column are the refuting sets that lack it.
+        for (int list = 0; list <= node.depth && minimal != 0; list++) {
+          minimal &= ~node.lists[list].intersectMatching(column, list > 0, w, minimal);
         }
-        long minimal = node.childRhs[w] & ~columnBit & ~commonWithout;
-        for (int list = 1; list <= node.depth && minimal != 0; list++) {
-          long unproven = minimal;
-          int end = node.listEnds[list];
-          int i = node.listEnds[list - 1];
-          while (unproven != 0 && i < end) {
-            unproven &= words[i] | ((test[i] >>> column & 1) - 1);
-            i++;
-          }
-          minimal &= ~unproven;
-        }
+        unrefuted[w] = minimal == 0 ? 0 : node.lists[0].intersectMatching(column, true, w, minimal);
         child.lhs[w] = node.lhs[w] | columnBit;
-        child.rhs[w] = minimal & ~commonWith;
-        unrefuted[w] = minimal & commonWith;
+        child.rhs[w] = minimal & ~unrefuted[w];
         anyUnrefuted |= unrefuted[w];
         anyRefuted |= child.rhs[w];
       }
@@ -305,40 +338,20 @@ public final class CandidateEnumerator {
         return false;
       }
       Node child = node.getChild();
-      int parentSetCount = node.listEnds[node.depth];
-      if (child.sets[0].length <= parentSetCount) {
-        child.sets = new long[wordCount][parentSetCount + parentSetCount / 4 + 1];
+      for (int w = 0; w < wordCount; w++) {
+        child.allowed[w] = node.childAllowed[w];
       }
-      System.arraycopy(node.childAllowed, 0, child.allowed, 0, wordCount);
-      int end =
-          SetList.copyRefuting(node.sets, 0, node.listEnds[0], column, 1, child.rhs, child.sets, 0);
-      child.listEnds[0] = end;
-      for (int i = 0; i < end; i++) {
-        if (SetList.countMissing(child.sets, i, child.allowed) == 0
-            && !SetList.retainMembers(child.sets, i, child.rhs)) {
-          return false;
-        }
+      child.lists[0].selectMatching(node.lists[0], column, true);
+      child.refutingCount = child.lists[0].pruneRefuting(child.allowed, child.rhs);
+      if (child.refutingCount == 0) {
+        return false;
       }
       if (child.depth >= maxSize) {
         sizeLimited = true;
         return false;
       }
-      end =
-          SetList.copyRefuting(
-              node.sets, 0, node.listEnds[0], column, 0, child.rhs, child.sets, end);
-      child.listEnds[1] = end;
-      for (int list = 1; list <= node.depth; list++) {
-        end =
-            SetList.copyRefuting(
-                node.sets,
-                node.listEnds[list - 1],
-                node.listEnds[list],
-                column,
-                1,
-                child.rhs,
-                child.sets,
-                end);
-        child.listEnds[list + 1] = end;
+      for (int list = 0; list <= node.depth; list++) {
+        child.lists[list + 1].selectMatching(node.lists[list], column, list > 0);
       }
       return true;
     }

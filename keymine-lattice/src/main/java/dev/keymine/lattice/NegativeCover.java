@@ -1,6 +1,7 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The known agree sets. A set refutes {@code X -> A} if it contains X and not A. Not thread-safe.
@@ -12,6 +13,7 @@ public final class NegativeCover {
   private SetList sets;
   private int compactedSize;
   private long version;
+  private @Nullable SetMatrix matrix;
 
   /** Creates an empty cover that keeps what refutes the right-hand sides {@code rhs}. */
   public NegativeCover(ColumnSet rhs) {
@@ -27,6 +29,7 @@ public final class NegativeCover {
       return;
     }
     version++;
+    matrix = null;
     sets.addAll(agreeSets, agreeSets[0].length);
     if (sets.size() >= Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize)) {
       compactSets(compute);
@@ -35,6 +38,7 @@ public final class NegativeCover {
 
   /** Removes the sets that refute nothing that the others do not. */
   public void compactSets(Compute compute) {
+    matrix = null;
     AgreeSetCollector distinct = new AgreeSetCollector(rhs.words().length);
     distinct.addAll(sets.getWords(), sets.size());
     long[][] maximal = MaximalSetFilter.retainMaximal(distinct.toArrays(), rhs, compute);
@@ -61,6 +65,13 @@ public final class NegativeCover {
 
   public SetList getSets() {
     return sets;
+  }
+
+  SetMatrix getMatrix() {
+    if (matrix == null) {
+      matrix = new SetMatrix(sets);
+    }
+    return matrix;
   }
 
   /** Returns a number that changes whenever sets are added. */

@@ -89,36 +89,6 @@ public final class SetList {
     return targetEnd;
   }
 
-  /**
-   * Like {@link #copyMatching}, but drops the sets that contain all of {@code rhs}, and so refute
-   * none.
-   */
-  static int copyRefuting(
-      long[][] source,
-      int start,
-      int end,
-      int bit,
-      long expected,
-      long[] rhs,
-      long[][] target,
-      int targetStart) {
-    long[] test = source[bit >>> 6];
-    long[] from = source[0];
-    long[] to = target[0];
-    long firstRhsWord = rhs[0];
-    int targetEnd = targetStart;
-    for (int i = start; i < end; i++) {
-      to[targetEnd] = from[i];
-      long refuted = firstRhsWord & ~from[i];
-      for (int w = 1; w < rhs.length; w++) {
-        target[w][targetEnd] = source[w][i];
-        refuted |= rhs[w] & ~source[w][i];
-      }
-      targetEnd += (int) (~(test[i] >>> bit ^ expected) & (refuted | -refuted) >>> 63);
-    }
-    return targetEnd;
-  }
-
   static boolean areEqual(long[][] sets, int first, int second) {
     long difference = 0;
     for (long[] words : sets) {

@@ -1,0 +1,131 @@
+package dev.keymine.lattice;
+
+import java.util.Arrays;
+
+/**
+ * Some sets of a {@link SetMatrix}, as the nonzero words of a bitmap. Filtering them by a column
+ * takes one operation for each word, and sorted sets need few words. Reusable.
+ */
+final class SetSelection {
+  private static final SetMatrix EMPTY_MATRIX = new SetMatrix(new SetList(1));
+
+  private SetMatrix matrix = EMPTY_MATRIX;
+
+  /** Pairs of a block index and the block's selected sets. */
+  private long[] blocks = {};
+
+  private int length;
+
+  void selectAll(SetMatrix source) {
+    matrix = source;
+    length = 2 * matrix.blockCount;
+    ensureCapacity(length);
+    for (int block = 0; block < matrix.blockCount; block++) {
+      blocks[2 * block] = block;
+      blocks[2 * block + 1] = ColumnSet.maskBelow(matrix.sets[0].length, block);
+    }
+  }
+
+  /** Selects the sets of {@code parent} that contain {@code column}, or those that lack it. */
+  void selectMatching(SetSelection parent, int column, boolean contained) {
+    matrix = parent.matrix;
+    ensureCapacity(parent.length);
+    long[] setsByBit = matrix.setsByBit;
+    long[] source = parent.blocks;
+    long[] target = blocks;
+    int offset = column * matrix.blockCount;
+    long inversion = contained ? 0 : -1;
+    int end = 0;
+    for (int i = 0; i < parent.length; i += 2) {
+      long matching = source[i + 1] & (setsByBit[offset + (int) source[i]] ^ inversion);
+      target[end] = source[i];
+      target[end + 1] = matching;
+      end += (int) ((matching | -matching) >>> 62) & 2;
+    }
+    length = end;
+  }
+
+  SetSelection copy() {
+    SetSelection copy = new SetSelection();
+    copy.matrix = matrix;
+    copy.blocks = Arrays.copyOf(blocks, length);
+    copy.length = length;
+    return copy;
+  }
+
+  /** Returns the word-major list that set indexes refer to. */
+  long[][] getSets() {
+    return matrix.sets;
+  }
+
+  int getBlockCount() {
+    return length / 2;
+  }
+
+  /**
+   * Returns the bits of {@code mask}, which is word {@code w} of a set, that are in every set that
+   * {@link #selectMatching} would select.
+   */
+  long intersectMatching(int column, boolean contained, int w, long mask) {
+    long[] setsByBit = matrix.setsByBit;
+    long[] words = matrix.sets[w];
+    int offset = column * matrix.blockCount;
+    long inversion = contained ? 0 : -1;
+    long common = mask;
+    for (int i = 0; i < length; i += 2) {
+      long matching = blocks[i + 1] & (setsByBit[offset + (int) blocks[i]] ^ inversion);
+      for (; matching != 0; matching &= matching - 1) {
+        common &= words[(int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(matching)];
+        if (common == 0) {
+          return 0;
+        }
+      }
+    }
+    return common;
+  }
+
+  /**
+   * Deselects the sets that refute none of {@code rhs}, and removes from {@code rhs} what a
+   * superset of {@code allowed} refutes. Returns the number of sets left, or 0 if no RHS is left.
+   */
+  int pruneRefuting(long[] allowed, long[] rhs) {
+    int count = 0;
+    for (int i = 0; i < length; i += 2) {
+      long kept = 0;
+      for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {
+        int index = (int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        if (SetList.countMissing(matrix.sets, index, allowed) == 0
+            && !SetList.retainMembers(matrix.sets, index, rhs)) {
+          return 0;
+        }
+        kept |= (long) (-SetList.countMissing(matrix.sets, index, rhs) >>> 31) << index;
+      }
+      blocks[i + 1] = kept;
+      count += Long.bitCount(kept);
+    }
+    return count;
+  }
+
+  /**
+   * Returns the index of the set that lacks the fewest {@code allowed} columns, among those that
+   * refute some of {@code rhs}.
+   */
+  int findSmallestEdge(long[] allowed, long[] rhs) {
+    long best = Long.MAX_VALUE;
+    for (int i = 0; i < length; i += 2) {
+      for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {
+        int index = (int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        long refutesNone = (SetList.countMissing(matrix.sets, index, rhs) - 1) >>> 31;
+        long size = SetList.countMissing(matrix.sets, index, allowed);
+        best = Math.min(best, refutesNone << 62 | size << Integer.SIZE | index);
+      }
+    }
+    return (int) best;
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (blocks.length < capacity) {
+      blocks = new long[capacity + capacity / 4];
+    }
+  }
+}
