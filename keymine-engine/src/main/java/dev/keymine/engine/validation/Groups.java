@@ -8,11 +8,13 @@ final class Groups {
   int[] ends = {};
   int count;
 
-  /** Returns one group of all the records of a padded array. */
-  static Groups createSingle(long[] records, int wordCount) {
+  /** Returns one group of the first {@code rowCount} records of an array. */
+  static Groups createSingle(int rowCount, int wordCount) {
     Groups groups = new Groups();
-    groups.rows = new int[(records.length - 1) / wordCount];
-    Arrays.setAll(groups.rows, i -> i * wordCount);
+    groups.rows = new int[rowCount];
+    for (int i = 0; i < rowCount; i++) {
+      groups.rows[i] = i * wordCount;
+    }
     groups.ends = new int[] {groups.rows.length};
     groups.count = groups.rows.length > 1 ? 1 : 0;
     return groups;

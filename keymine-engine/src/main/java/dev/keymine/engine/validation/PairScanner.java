@@ -31,10 +31,10 @@ final class PairScanner {
   }
 
   // By position in the batch.
-  private final int[] rows = new int[CAPACITY];
-  private final long[] codes = new long[CAPACITY];
-  private final int[] groupStarts = new int[CAPACITY];
-  private final int[] groupEnds = new int[CAPACITY];
+  private int[] rows = {};
+  private long[] codes = {};
+  private int[] groupStarts = {};
+  private int[] groupEnds = {};
   private final List<short[]> signatures = new ArrayList<>();
   private int rowCount;
 
@@ -44,6 +44,14 @@ final class PairScanner {
   private final ThresholdAdder adder = new ThresholdAdder(ENTRY_CAPACITY);
   private int entryCount;
 
+  /** Estimates the size of a scanner whose batches have up to {@code rowCount} rows. */
+  static long estimateBytes(int columnCount, int rowCount) {
+    long capacity = Math.min(2L * rowCount, CAPACITY);
+    return capacity * (3 * Integer.BYTES + Long.BYTES)
+        + Math.min(columnCount, MAX_COLUMN_COUNT)
+            * (capacity * Short.BYTES + 2 * ENTRY_CAPACITY * Long.BYTES);
+  }
+
   boolean hasCapacity(int groupSize) {
     return rowCount + groupSize <= CAPACITY;
   }
@@ -51,6 +59,13 @@ final class PairScanner {
   /** Adds the group {@code groupRows[start..end)} to the batch. */
   void addGroup(int[] groupRows, int start, int end) {
     int batchEnd = rowCount + end - start;
+    if (rows.length < batchEnd) {
+      rows = Arrays.copyOf(rows, Math.min(2 * batchEnd, CAPACITY));
+      groupStarts = Arrays.copyOf(groupStarts, rows.length);
+      groupEnds = Arrays.copyOf(groupEnds, rows.length);
+      codes = new long[rows.length];
+      signatures.clear();
+    }
     System.arraycopy(groupRows, start, rows, rowCount, end - start);
     Arrays.fill(groupStarts, rowCount, batchEnd, rowCount);
     Arrays.fill(groupEnds, rowCount, batchEnd, batchEnd);
@@ -71,7 +86,7 @@ final class PairScanner {
     for (int c = 0; c < columns.length; c++) {
 
       if (c == signatures.size()) {
-        signatures.add(new short[CAPACITY]);
+        signatures.add(new short[rows.length]);
       }
       computeSignatures(records, comparator, columns[c], signatures.get(c));
     }

@@ -104,6 +104,19 @@ final class RowComparator {
   }
 
   /**
+   * Writes to {@code digits[start..end)} the byte of {@code column} that starts at bit {@code
+   * shift}.
+   */
+  void readDigits(
+      long[] records, int[] rows, int start, int end, int column, int shift, byte[] digits) {
+    int offset = offsets[column] + shift;
+    long mask = RecordLayout.createMask(codeBits[column] - shift);
+    for (int i = start; i < end; i++) {
+      digits[i] = (byte) (RecordLayout.readBits(records, rows[i], offset) & mask);
+    }
+  }
+
+  /**
    * Writes the agree set of the records that start at {@code first} and {@code second}. Only the
    * first {@code comparedWordCount} words are compared; the fields beyond them may count as equal.
    */

@@ -4,17 +4,15 @@ import dev.keymine.lattice.CandidateTrie;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Validates groups of rows against a subtree of candidates, on one thread at a time. Large groups
- * are refined by the columns of the trie, and the pairs of small ones are examined directly. Work
- * beyond a cache-sized chunk is copied and forked.
+ * are refined by the columns of the trie, and the pairs of small ones are examined directly. The
+ * rows are at most one chunk.
  */
 final class TrieValidator {
-  /** How many witnesses a group that is too large for all its pairs gives. */
-  private static final int MAX_SAMPLED_WITNESS_COUNT = 64;
-
   /** A task forks what it has left once it has examined about this many pairs. */
   private static final long TASK_PAIR_COUNT = 1 << 25;
 
@@ -24,7 +22,7 @@ final class TrieValidator {
   private final ValidationRound round;
   private final RowComparator comparator;
   private final ValidationLimits limits;
-  private final GroupRefiner refiner = new GroupRefiner();
+  private final GroupRefiner refiner;
   private final List<Groups> groupsByDepth = new ArrayList<>();
   private final long[] agreeSet;
   private @Nullable PairScanner scanner;
@@ -32,40 +30,36 @@ final class TrieValidator {
   private long work;
   private long survivorCount;
 
-  TrieValidator(ValidationRound round) {
+  TrieValidator(ValidationRound round, GroupRefiner refiner) {
+    this.refiner = refiner;
     this.round = round;
     comparator = round.comparator;
-    limits = round.task.limits();
+    limits = round.limits;
     agreeSet = new long[round.task.candidates().wordCount()];
   }
 
-  void setPartition(int partition) {
+  void startTask(int partition) {
     this.partition = partition;
     work = 0;
   }
 
-  void validatePartition(CandidateTrie root, long[] records) {
-    if (root.getDescendantCount() > 0) {
-      validateChildren(root, 0, records);
+  /**
+   * Validates the subtree of {@code node} on the first {@code rowCount} records, which agree on the
+   * path of its parent.
+   */
+  void validateChunk(CandidateTrie node, int depth, long[] records, int rowCount) {
+    if (rowCount < 2) {
+      return;
+    }
+    Groups group = Groups.createSingle(rowCount, comparator.getWordCount());
+    if (depth == 0) {
+      validateNode(node, 0, records, group);
     } else {
-      // The route is empty, so the only candidate is at the root.
-      validateOwnItem(root, records, Groups.createSingle(records, comparator.getWordCount()));
+      comparator.computeCommonSet(records, group.rows, 0, rowCount, agreeSet);
+      GroupSelection selection = new GroupSelection(group, agreeSet.length);
+      selection.add(0, agreeSet);
+      validateChild(node, depth, records, selection);
     }
-  }
-
-  /** Validates the descendants of {@code node} on {@code records}, which form one group. */
-  private void validateChildren(CandidateTrie node, int depth, long[] records) {
-    Groups group = Groups.createSingle(records, comparator.getWordCount());
-    comparator.computeCommonSet(records, group.rows, 0, group.rows.length, agreeSet);
-    GroupSelection selection = new GroupSelection(group, agreeSet.length);
-    selection.add(0, agreeSet);
-    CandidateTrie[] children = node.getChildren();
-    for (int i = 1; i < children.length; i++) {
-      CandidateTrie child = children[i];
-      round.fork(
-          partition, validator -> validator.validateChild(child, depth + 1, records, selection));
-    }
-    validateChild(children[0], depth + 1, records, selection);
   }
 
   /**
@@ -78,17 +72,15 @@ final class TrieValidator {
     }
     Groups groups = groupsByDepth.get(depth);
     refineGroups(child, records, parent, groups);
-    if (groups.count == 0 || round.abandonIfBudgetSpent(partition)) {
-      return;
+    if (groups.count > 0 && !round.abandonIfBudgetSpent(partition)) {
+      validateNode(child, depth, records, groups);
     }
-    validateOwnItem(child, records, groups);
-    if (child.getDescendantCount() == 0) {
-      return;
-    }
-    if (groups.count > 1 && groups.getRowCount() > 2 * limits.chunkRowCount()) {
-      forkChunks(child, depth, records, groups, 0);
-    } else {
-      validateDescendants(child, depth, records, groups);
+  }
+
+  private void validateNode(CandidateTrie node, int depth, long[] records, Groups groups) {
+    validateOwnItem(node, records, groups);
+    if (node.getDescendantCount() > 0) {
+      validateDescendants(node, depth, records, groups);
     }
   }
 
@@ -134,28 +126,17 @@ final class TrieValidator {
   /** Reports all violating pairs of a small group, and some of a large one. */
   private void reportOwnViolations(
       CandidateTrie node, long[] records, int[] rows, int start, int end) {
-    int violationCount = 0;
-    for (int i = start + 1; i < end && violationCount < MAX_SAMPLED_WITNESS_COUNT; i++) {
-      violationCount += checkOwnPair(node, records, rows[i - 1], rows[i]) ? 1 : 0;
-    }
+    Predicate<long[]> refutes = node::refutesOwn;
+    round.sampleViolations(refutes, records, rows, start, end);
     if (end - start > limits.exhaustiveGroupSize()) {
       round.markUnfinished(partition);
       return;
     }
     for (int i = start + 2; i < end; i++) {
       for (int j = start; j < i - 1; j++) {
-        checkOwnPair(node, records, rows[j], rows[i]);
+        round.reportIfRefuting(refutes, records, rows[j], rows[i], agreeSet);
       }
     }
-  }
-
-  private boolean checkOwnPair(CandidateTrie node, long[] records, int first, int second) {
-    comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
-    boolean refuted = node.refutesOwn(agreeSet);
-    if (refuted && (round.testedSets == null || round.testedSets.add(agreeSet[0]))) {
-      round.addWitness(agreeSet);
-    }
-    return refuted;
   }
 
   private void validateDescendants(CandidateTrie node, int depth, long[] records, Groups groups) {
@@ -176,8 +157,8 @@ final class TrieValidator {
     long pairCount = 0;
     survivorCount = 0;
     for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
-      if (work + pairCount > TASK_PAIR_COUNT) {
-        forkChunks(node, depth, records, groups, group);
+      if (work + pairCount > TASK_PAIR_COUNT
+          && tryForkGroups(node, depth, records, groups, group)) {
         break;
       }
       int start = groups.getStart(group);
@@ -190,9 +171,6 @@ final class TrieValidator {
           scanPairs(node, plan, records);
         }
         getScanner().addGroup(groups.rows, start, start + size);
-      } else if (size > limits.chunkRowCount()) {
-        long[] copy = copyRecords(records, groups.rows, start, start + size);
-        round.fork(partition, validator -> validator.validateChildren(node, depth, copy));
       } else {
         comparator.computeCommonSet(records, groups.rows, start, start + size, agreeSet);
         selection.add(group, agreeSet);
@@ -269,34 +247,31 @@ final class TrieValidator {
     }
   }
 
-  /** Forks the groups from {@code firstGroup} on, in chunks of whole groups. */
-  private void forkChunks(
+  /** Forks a copy of the groups from {@code firstGroup} on, if the round has memory for it. */
+  private boolean tryForkGroups(
       CandidateTrie node, int depth, long[] records, Groups groups, int firstGroup) {
-    for (int first = firstGroup; first < groups.count; ) {
-      int start = groups.getStart(first);
-      int last = first;
-      while (last + 1 < groups.count && groups.ends[last + 1] - start <= limits.chunkRowCount()) {
-        last++;
-      }
-      long[] copy = copyRecords(records, groups.rows, start, groups.ends[last]);
-      Groups chunk = Groups.createSingle(copy, comparator.getWordCount());
-      chunk.count = last - first + 1;
-      chunk.ends = Arrays.copyOfRange(groups.ends, first, last + 1);
-      for (int i = 0; i < chunk.count; i++) {
-        chunk.ends[i] -= start;
-      }
-      round.fork(partition, validator -> validator.validateDescendants(node, depth, copy, chunk));
-      first = last + 1;
-    }
-  }
-
-  private long[] copyRecords(long[] records, int[] rows, int start, int end) {
+    int start = groups.getStart(firstGroup);
+    int rowCount = groups.getRowCount() - start;
     int wordCount = comparator.getWordCount();
-    long[] copy = new long[(end - start) * wordCount + 1];
-    for (int i = start; i < end; i++) {
-      System.arraycopy(records, rows[i], copy, (i - start) * wordCount, wordCount);
+    long bytes = (wordCount + 1L) * Long.BYTES * rowCount;
+    if (!round.tryReserveForkBytes(bytes)) {
+      return false;
     }
-    return copy;
+    long[] copy = new long[rowCount * wordCount + 1];
+    Workspace.copyRecords(records, groups.rows, start, start + rowCount, wordCount, copy);
+    Groups forked = Groups.createSingle(rowCount, wordCount);
+    forked.count = groups.count - firstGroup;
+    forked.ends = Arrays.copyOfRange(groups.ends, firstGroup, groups.count);
+    for (int i = 0; i < forked.count; i++) {
+      forked.ends[i] -= start;
+    }
+    round.fork(
+        partition,
+        workspace -> {
+          workspace.trieValidator.validateDescendants(node, depth, copy, forked);
+          round.releaseForkBytes(bytes);
+        });
+    return true;
   }
 
   private PairScanner getScanner() {

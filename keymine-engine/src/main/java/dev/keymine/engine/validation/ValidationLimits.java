@@ -8,6 +8,15 @@ package dev.keymine.engine.validation;
  * @param method how the pairs of a group are examined
  */
 public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Method method) {
+  /** Returns the most rows that are validated without being split into chunks first. */
+  int getMaxChunkRowCount() {
+    return 2 * chunkRowCount;
+  }
+
+  ValidationLimits halveChunks() {
+    return new ValidationLimits(chunkRowCount / 2, exhaustiveGroupSize, method);
+  }
+
   /** How a group of rows at a trie node is checked against the node's descendants. */
   public enum Method {
     /**

@@ -6,8 +6,6 @@ import dev.keymine.engine.shuffle.Exchange;
 import dev.keymine.engine.shuffle.ShuffleOperators;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
-import dev.keymine.lattice.CandidateTrie;
-import dev.keymine.lattice.MaximalSetFilter;
 import java.util.List;
 
 /** The reducer's side of validation. */
@@ -61,21 +59,7 @@ public final class ValidationOperators {
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
             .getPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
-    long trieBytes =
-        (long) task.candidates().size()
-            * task.candidates().wordCount()
-            * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-    context.memory().reserve(trieBytes);
-    try {
-      CandidateTrie root =
-          compute.call(
-              () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
-      ValidationRound round = new ValidationRound(task, root, partitions.length, compute);
-      boolean[] finished = round.validatePartitions(partitions, request.finished());
-      return new ValidateRows.Reply(
-          MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute), finished);
-    } finally {
-      context.memory().release(trieBytes);
-    }
+    return ValidationRound.validatePartitions(
+        task, partitions, request.finished(), context.memory(), compute);
   }
 }

@@ -1,19 +1,27 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
+import dev.keymine.engine.worker.MemoryPool;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.AnomalyTable;
 import dev.keymine.lattice.CandidateTrie;
+import dev.keymine.lattice.MaximalSetFilter;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One reducer's validation of one batch of candidates: the state that its tasks share. */
 final class ValidationRound {
+  /** How many witnesses a group that is too large for all its pairs gives. */
+  private static final int MAX_SAMPLED_WITNESS_COUNT = 64;
+
   final ValidateRows.Task task;
+  final ValidationLimits limits;
   final RowComparator comparator;
   final int routeSize;
   final AnomalyTable anomalyTable;
@@ -21,46 +29,111 @@ final class ValidationRound {
   final @Nullable AgreeSetCache testedSets;
 
   private final Compute.TaskGroup tasks;
-  private final Queue<TrieValidator> idleValidators = new ConcurrentLinkedQueue<>();
   private final AgreeSetCollector witnesses;
   private final AtomicInteger witnessCount = new AtomicInteger();
+  private final AtomicLong freeForkBytes;
+
+  // Guarded by this. Work runs only in a workspace, which bounds the number of threads.
+  private final Deque<Work> queuedWork = new ArrayDeque<>();
+  private final Deque<Workspace> idleWorkspaces = new ArrayDeque<>();
 
   /** By partition. Tasks only ever clear it, and it is read after all have ended. */
   private final boolean[] finished;
 
   private volatile boolean budgetSpent;
 
-  ValidationRound(ValidateRows.Task task, CandidateTrie root, int partitionCount, Compute compute) {
-    this.root = root;
-    testedSets = AgreeSetCache.supportsTask(task) ? new AgreeSetCache(task) : null;
+  private record Work(int partition, Consumer<Workspace> action) {}
+
+  private ValidationRound(
+      ValidateRows.Task task, RoundBudget budget, int partitionCount, Compute compute) {
     this.task = task;
+    limits = budget.limits();
+    root =
+        compute.call(
+            () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
+    testedSets = AgreeSetCache.supportsTask(task) ? new AgreeSetCache(task) : null;
     comparator = new RowComparator(task);
     routeSize = task.route().size();
     anomalyTable = new AnomalyTable(task.anomalies(), task.candidates().wordCount());
     tasks = compute.createGroup();
     witnesses = new AgreeSetCollector(task.candidates().wordCount());
+    freeForkBytes = new AtomicLong(budget.forkBytes());
     finished = new boolean[partitionCount];
     Arrays.fill(finished, true);
   }
 
-  /** Validates the partitions that are not {@code skipped}, and returns which are finished. */
-  boolean[] validatePartitions(long[][] partitions, boolean[] skipped) {
-    for (int i = 0; i < partitions.length; i++) {
-      long[] records = partitions[i];
-      if (!skipped[i] && records.length > comparator.getWordCount() + 1) {
-        tasks.submit(createTask(i, validator -> validator.validatePartition(root, records)));
+  /**
+   * Validates the partitions that are not {@code skipped}, within a reservation in {@code memory}.
+   */
+  static ValidateRows.Reply validatePartitions(
+      ValidateRows.Task task,
+      long[][] partitions,
+      boolean[] skipped,
+      MemoryPool memory,
+      Compute compute) {
+    int wordCount = task.input().layout().getWordCount();
+    int[] rowCounts = new int[partitions.length];
+    Arrays.setAll(rowCounts, i -> skipped[i] ? 0 : (partitions[i].length - 1) / wordCount);
+    RoundBudget budget =
+        RoundBudget.create(task, rowCounts, memory.getCapacityBytes(), compute.getThreadCount());
+    memory.reserve(budget.totalBytes());
+    try {
+      ValidationRound round = new ValidationRound(task, budget, partitions.length, compute);
+      round.queuePartitions(new TrieSplitNode(round.root, 0), partitions, rowCounts);
+      for (int i = 0; i < budget.threadCount(); i++) {
+        round.offerWorkspace(new Workspace(round));
       }
+      round.tasks.await();
+      return new ValidateRows.Reply(
+          MaximalSetFilter.retainMaximal(round.witnesses.toArrays(), task.coverRhs(), compute),
+          round.finished);
+    } finally {
+      memory.release(budget.totalBytes());
     }
-    tasks.await();
-    return finished;
   }
 
-  long[][] getWitnesses() {
-    return witnesses.toArrays();
+  /** Queues {@code action} ahead of all other work. It must hold no copy of rows. */
+  synchronized void fork(int partition, Consumer<Workspace> action) {
+    queuedWork.addFirst(new Work(partition, action));
+    if (!idleWorkspaces.isEmpty()) {
+      offerWorkspace(idleWorkspaces.removeFirst());
+    }
   }
 
-  void fork(int partition, Consumer<TrieValidator> work) {
-    tasks.fork(createTask(partition, work));
+  /** Returns whether a forked task may hold {@code bytes}. If so, it must release them. */
+  boolean tryReserveForkBytes(long bytes) {
+    if (freeForkBytes.get() < bytes) {
+      return false;
+    }
+    boolean reserved = freeForkBytes.addAndGet(-bytes) >= 0;
+    if (!reserved) {
+      releaseForkBytes(bytes);
+    }
+    return reserved;
+  }
+
+  void releaseForkBytes(long bytes) {
+    freeForkBytes.addAndGet(bytes);
+  }
+
+  /** Reports some adjacent pairs of {@code rows[start..end)} whose agree set {@code refutes}. */
+  void sampleViolations(Predicate<long[]> refutes, long[] records, int[] rows, int start, int end) {
+    long[] agreeSet = new long[task.candidates().wordCount()];
+    int violationCount = 0;
+    for (int i = start + 1; i < end && violationCount < MAX_SAMPLED_WITNESS_COUNT; i++) {
+      violationCount += reportIfRefuting(refutes, records, rows[i - 1], rows[i], agreeSet) ? 1 : 0;
+    }
+  }
+
+  /** Writes the {@code agreeSet} of two records, and returns whether it {@code refutes}. */
+  boolean reportIfRefuting(
+      Predicate<long[]> refutes, long[] records, int first, int second, long[] agreeSet) {
+    comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
+    boolean refuted = refutes.test(agreeSet);
+    if (refuted && (testedSets == null || testedSets.add(agreeSet[0]))) {
+      addWitness(agreeSet);
+    }
+    return refuted;
   }
 
   void addWitness(long[] agreeSet) {
@@ -82,15 +155,40 @@ final class ValidationRound {
     finished[partition] = false;
   }
 
-  private Runnable createTask(int partition, Consumer<TrieValidator> work) {
-    return () -> {
-      if (!abandonIfBudgetSpent(partition)) {
-        TrieValidator idle = idleValidators.poll();
-        TrieValidator validator = idle != null ? idle : new TrieValidator(this);
-        validator.setPartition(partition);
-        work.accept(validator);
-        idleValidators.add(validator);
+  private synchronized void queuePartitions(SplitNode node, long[][] partitions, int[] rowCounts) {
+    for (int i = 0; i < partitions.length; i++) {
+      long[] records = partitions[i];
+      int rowCount = rowCounts[i];
+      if (rowCount > 1) {
+        queuedWork.addLast(
+            new Work(i, workspace -> validatePartition(workspace, node, records, rowCount)));
       }
-    };
+    }
+  }
+
+  private void validatePartition(
+      Workspace workspace, SplitNode node, long[] records, int rowCount) {
+    if (rowCount <= limits.getMaxChunkRowCount()) {
+      node.validateChunk(workspace, records, rowCount);
+    } else {
+      new GroupSplitter(this, workspace.partition, records, rowCount)
+          .validatePartition(workspace, node);
+    }
+  }
+
+  /** Starts the next queued work in {@code workspace}, as a task that the pool schedules fairly. */
+  private synchronized void offerWorkspace(Workspace workspace) {
+    Work work = queuedWork.pollFirst();
+    if (work == null) {
+      idleWorkspaces.addFirst(workspace);
+      return;
+    }
+    tasks.submit(() -> {
+      if (!abandonIfBudgetSpent(work.partition)) {
+        workspace.startTask(work.partition);
+        work.action.accept(workspace);
+      }
+      offerWorkspace(workspace);
+    });
   }
 }

@@ -3,6 +3,7 @@ package dev.keymine.engine.validation;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.shuffle.Exchange;
+import dev.keymine.engine.shuffle.KeyFunction;
 import dev.keymine.engine.shuffle.RecordLayout;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,8 +13,10 @@ import java.util.Map;
 
 /** Executes {@link CountViolations}. */
 final class ViolationCounter {
-  private static final int PARTITION_RECORD_COUNT = 1 << 13;
-  private static final int MAX_PARTITION_COUNT = 4096;
+  /** Records are boxed, at some hundred bytes each, about this many at a time. */
+  private static final int PARTITION_RECORD_COUNT = 1 << 10;
+
+  private static final int MAX_PARTITION_COUNT = 1 << 14;
 
   private ViolationCounter() {}
 
@@ -43,16 +46,45 @@ final class ViolationCounter {
   private static Collection<CountViolations.Group> collectGroups(
       long[] records, CountViolations request) {
     RecordLayout layout = request.input().layout();
+    int wordCount = layout.getWordCount();
+    // A frequent LHS value makes its partition large, so records are chained by a hash of all
+    // codes.
+    int[] nextRecords = new int[(records.length - 1) / wordCount];
+    int[] firstRecords = new int[nextRecords.length / PARTITION_RECORD_COUNT + 1];
+    Arrays.fill(firstRecords, -1);
+    for (int record = 0; record < nextRecords.length; record++) {
+      long hash = 0;
+      for (int field = 1; field < layout.columnIndexes().length; field++) {
+        hash = KeyFunction.mixBits(hash + layout.readField(records, record * wordCount, field));
+      }
+      int chain = Math.floorMod(hash, firstRecords.length);
+      nextRecords[record] = firstRecords[chain];
+      firstRecords[chain] = record;
+    }
+    Map<List<Long>, CountViolations.Group> groups = new HashMap<>();
+    for (int firstRecord : firstRecords) {
+      mergeChain(records, nextRecords, firstRecord, request, groups);
+    }
+    return groups.values();
+  }
+
+  private static void mergeChain(
+      long[] records,
+      int[] nextRecords,
+      int firstRecord,
+      CountViolations request,
+      Map<List<Long>, CountViolations.Group> groups) {
+    RecordLayout layout = request.input().layout();
     int codeCount = layout.columnIndexes().length - 1;
     Map<List<Long>, Long> rowCountsByCodes = new HashMap<>();
-    for (int start = 0; start < records.length - 1; start += layout.getWordCount()) {
+    for (int record = firstRecord; record >= 0; record = nextRecords[record]) {
+      int start = record * layout.getWordCount();
       Long[] codes = new Long[codeCount];
       for (int i = 0; i < codeCount; i++) {
         codes[i] = layout.readField(records, start, i + 1);
       }
       rowCountsByCodes.merge(List.of(codes), layout.readField(records, start, 0), Long::sum);
     }
-    Map<List<Long>, CountViolations.Group> groups = new HashMap<>();
     boolean isKey = codeCount == request.lhsColumnCount();
     rowCountsByCodes.forEach((codes, rowCount) -> {
       List<Long> lhsCodes = List.copyOf(codes.subList(0, request.lhsColumnCount()));
@@ -66,6 +98,5 @@ final class ViolationCounter {
             CountViolations.Group::merge);
       }
     });
-    return groups.values();
   }
 }

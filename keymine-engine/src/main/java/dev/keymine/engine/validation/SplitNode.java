@@ -1,0 +1,24 @@
+package dev.keymine.engine.validation;
+
+import java.util.List;
+
+/**
+ * A node of the tree of columns by which {@link GroupSplitter} cuts rows into chunks. It stands for
+ * candidates that only rows that agree on its path can refute.
+ */
+interface SplitNode {
+  /** Returns the last column of the path. It is not called for a root. */
+  int getColumn();
+
+  /** Returns whether {@code agreeSet} refutes the candidate whose LHS is the path. */
+  boolean refutesOwn(long[] agreeSet);
+
+  /**
+   * Returns the nodes for the other candidates in a group of {@code rowCount} rows that agree on
+   * {@code commonSet}, which contains the path.
+   */
+  List<SplitNode> listChildren(int rowCount, long[] commonSet);
+
+  /** Validates the first {@code rowCount} records, which agree on the path of the parent. */
+  void validateChunk(Workspace workspace, long[] records, int rowCount);
+}

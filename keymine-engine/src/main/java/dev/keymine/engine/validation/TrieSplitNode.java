@@ -1,0 +1,35 @@
+package dev.keymine.engine.validation;
+
+import dev.keymine.lattice.CandidateTrie;
+import dev.keymine.lattice.ColumnSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits large groups along the prefix trie of the candidates. */
+record TrieSplitNode(CandidateTrie node, int depth) implements SplitNode {
+  @Override
+  public int getColumn() {
+    return node.getColumn();
+  }
+
+  @Override
+  public boolean refutesOwn(long[] agreeSet) {
+    return node.refutesOwn(agreeSet);
+  }
+
+  @Override
+  public List<SplitNode> listChildren(int rowCount, long[] commonSet) {
+    List<SplitNode> children = new ArrayList<>();
+    for (CandidateTrie child : node.getChildren()) {
+      if (!new ColumnSet(commonSet).containsAll(child.getSubtreeRhs())) {
+        children.add(new TrieSplitNode(child, depth + 1));
+      }
+    }
+    return children;
+  }
+
+  @Override
+  public void validateChunk(Workspace workspace, long[] records, int rowCount) {
+    workspace.trieValidator.validateChunk(node, depth, records, rowCount);
+  }
+}

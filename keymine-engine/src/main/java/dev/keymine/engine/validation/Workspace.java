@@ -1,0 +1,51 @@
+package dev.keymine.engine.validation;
+
+/** The buffers of one running task. Their size depends on the chunk size, and on no group's. */
+final class Workspace {
+  /** For each row of a chunk: the refiner's tables, the groups at each depth, and row indexes. */
+  private static final int BYTES_PER_ROW = 160;
+
+  final GroupRefiner refiner = new GroupRefiner();
+  final TrieValidator trieValidator;
+
+  /** The partition of the current task. */
+  int partition;
+
+  private final int wordCount;
+  private long[] chunk = {};
+
+  Workspace(ValidationRound round) {
+    wordCount = round.comparator.getWordCount();
+    trieValidator = new TrieValidator(round, refiner);
+  }
+
+  /** Estimates the size of a workspace whose chunks have up to {@code rowCount} rows. */
+  static long estimateBytes(ValidateRows.Task task, int rowCount) {
+    return rowCount * (BYTES_PER_ROW + (long) Long.BYTES * task.input().layout().getWordCount())
+        + PairScanner.estimateBytes(task.sentColumns().size(), rowCount);
+  }
+
+  void startTask(int partition) {
+    this.partition = partition;
+    trieValidator.startTask(partition);
+  }
+
+  /** Returns the records {@code rows[start..end)} in a buffer that the next call overwrites. */
+  long[] gatherRecords(long[] records, int[] rows, int start, int end) {
+    if (chunk.length <= (end - start) * wordCount) {
+      chunk = new long[(end - start) * wordCount * 9 / 8 + 1];
+    }
+    copyRecords(records, rows, start, end, wordCount, chunk);
+    return chunk;
+  }
+
+  static void copyRecords(
+      long[] records, int[] rows, int start, int end, int wordCount, long[] target) {
+    // One word of every record at a time keeps the most cache misses in flight.
+    for (int w = 0; w < wordCount; w++) {
+      for (int i = start, position = w; i < end; i++, position += wordCount) {
+        target[position] = records[rows[i] + w];
+      }
+    }
+  }
+}
