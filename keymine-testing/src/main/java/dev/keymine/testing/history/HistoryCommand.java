@@ -8,6 +8,7 @@ import dev.keymine.testing.history.client.ApiEndpoints;
 import dev.keymine.testing.history.client.Workload;
 import dev.keymine.testing.history.fault.FaultSchedule;
 import dev.keymine.testing.history.fault.NamespaceCluster;
+import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.record.HistoryFile;
 import dev.keymine.testing.history.table.TableCatalog;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine;
@@ -37,6 +39,7 @@ public final class HistoryCommand {
   private static final int REPORTED_VIOLATIONS_PER_PROMISE = 5;
   private static final int WORKER_COUNT = 5;
   private static final Duration LOCAL_RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** The options from which every machine derives the tables. */
   static final class CatalogOptions {
@@ -114,7 +117,7 @@ public final class HistoryCommand {
         cluster.dumpThreads();
       }
     }
-    int exitStatus = checkHistory(historyFile);
+    int exitStatus = checkHistory(List.of(historyFile));
     if (exitStatus == 0) {
       FileUtils.deleteDirectory(directory.resolve("nodes").toFile());
     }
@@ -137,11 +140,18 @@ public final class HistoryCommand {
               description = "How long the clients start new requests.")
           Duration duration,
       @Option(
+              names = "--stop-file",
+              description = "Stop the clients before --duration, as soon as this file exists.")
+          Optional<Path> stopFile,
+      @Option(
               names = "--recovery-timeout",
               defaultValue = "3m",
               description = "The limit for the last requests, and again for the audit.")
           Duration recoveryTimeout)
       throws Exception {
+    if (stopFile.isPresent() && Files.exists(stopFile.get())) {
+      throw new IllegalArgumentException("--stop-file already exists: " + stopFile.get());
+    }
     try (HistoryFile history = new HistoryFile(historyFile);
         ApiEndpoints endpoints = new ApiEndpoints(configFile);
         Workload workload =
@@ -151,12 +161,14 @@ public final class HistoryCommand {
                 history,
                 recoveryTimeout)) {
       workload.startClients();
-      System.err.println(
-          "The clients are running; heal all faults by " + Instant.now().plus(duration));
-      Thread.sleep(duration);
+      Instant deadline = Instant.now().plus(duration);
+      System.err.println("The clients are running; heal all faults by " + deadline);
+      while (Instant.now().isBefore(deadline) && stopFile.filter(Files::exists).isEmpty()) {
+        Thread.sleep(STOP_POLL_INTERVAL);
+      }
       workload.stopAndAudit();
     }
-    return checkHistory(historyFile);
+    return checkHistory(List.of(historyFile));
   }
 
   @Command(name = "write-shards", description = "Write one worker's shards for run-clients.")
@@ -173,8 +185,18 @@ public final class HistoryCommand {
   }
 
   @Command(name = "check", description = "Check a recorded history.")
-  int checkHistory(@Parameters(paramLabel = "FILE") Path historyFile) throws IOException {
-    HistoryChecker checker = new HistoryChecker(HistoryFile.readEvents(historyFile));
+  int checkHistory(
+      @Parameters(
+              paramLabel = "FILE",
+              arity = "1..*",
+              description = "The history, and any files with the faults that you injected.")
+          List<Path> files)
+      throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (Path file : files) {
+      events.addAll(HistoryFile.readEvents(file));
+    }
+    HistoryChecker checker = new HistoryChecker(events);
     checker.countCoverage().forEach((name, count) -> System.out.printf("%7d %s%n", count, name));
     List<Violation> violations = checker.findViolations();
     for (Promise promise : Promise.values()) {
