@@ -21,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -69,15 +70,20 @@ final class RaftReceiver {
     incarnations.add(request.sender());
     RejoinPhase phase = guard.getPhase();
     boolean hasJoinedBefore = directory.hasJoinedBefore();
-    LogPosition logEnd = LogPosition.of(division.getRaftLog().getLastEntryTermIndex());
-    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-    LogPosition snapshotEnd = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    LogPosition logEnd = getLogEnd();
     return new MemberStatus(
         getEffectiveTerm(),
-        logEnd.isBehind(snapshotEnd) ? snapshotEnd : logEnd,
+        logEnd,
         phase,
         hasJoinedBefore,
         incarnations.createUpdate(request.cursor()));
+  }
+
+  private LogPosition getLogEnd() {
+    LogPosition logEnd = LogPosition.of(division.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    LogPosition snapshotEnd = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    return logEnd.isBehind(snapshotEnd) ? snapshotEnd : logEnd;
   }
 
   private RaftReply handleCall(RaftCall call) {
@@ -106,11 +112,24 @@ final class RaftReceiver {
     if (!RaftReplies.isVoteAllowed(fence, request)) {
       return RaftReplies.rejectVote(request, getEffectiveTerm());
     }
+    // Ratis counts a pre-vote that it grants as contact with the leader. The follower would then
+    // reject other candidates, and never time out while one that cannot win keeps asking.
+    if (request.getPreVote() && isFollowerWithoutLeaderContact()) {
+      return RaftReplies.answerPreVote(request, getLogEnd(), getEffectiveTerm());
+    }
     RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
     if (!request.getPreVote()) {
       directory.syncLogDirectory();
     }
     return reply;
+  }
+
+  private boolean isFollowerWithoutLeaderContact() {
+    RoleInfoProto role = division.getInfo().getRoleInfoProto();
+    return role.hasFollowerInfo()
+        && (division.getInfo().getLeaderId() == null
+            || role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs()
+                >= division.properties().minRpcTimeoutMs());
   }
 
   private AppendEntriesReplyProto appendEntries(

@@ -17,8 +17,7 @@ final class RaftReplies {
   static boolean isVoteAllowed(RejoinGuard.Fence fence, RequestVoteRequestProto request) {
     // A pre-vote carries the term before the one that the candidate would run in.
     long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-    return fence.allowsVote(
-        term, LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())));
+    return fence.allowsVote(term, getCandidateLogEnd(request));
   }
 
   static RequestVoteReplyProto rejectVote(RequestVoteRequestProto request, long term) {
@@ -26,6 +25,14 @@ final class RaftReplies {
         .setServerReply(createHeader(request.getServerRequest()))
         .setTerm(term)
         .build();
+  }
+
+  /** Grants a pre-vote unless the candidate's log is behind {@code logEnd}. */
+  static RequestVoteReplyProto answerPreVote(
+      RequestVoteRequestProto request, LogPosition logEnd, long term) {
+    RequestVoteReplyProto.Builder reply = rejectVote(request, term).toBuilder();
+    reply.getServerReplyBuilder().setSuccess(!getCandidateLogEnd(request).isBehind(logEnd));
+    return reply.build();
   }
 
   static AppendEntriesReplyProto rejectLeader(AppendEntriesRequestProto request, long term) {
@@ -41,6 +48,10 @@ final class RaftReplies {
         .setTerm(request.getLeaderTerm())
         .setNextIndex(nextIndex)
         .build();
+  }
+
+  private static LogPosition getCandidateLogEnd(RequestVoteRequestProto request) {
+    return LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
   }
 
   private static AppendEntriesReplyProto.Builder createAppendReply(

@@ -13,8 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,31 @@ class ReplicatedStoreTest {
       cluster.stop(cluster.getMemberIds());
       cluster.startAll();
       cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @Test
+  void forgetsASilentLeaderInSpiteOfPreVotes() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      String leaderId = cluster.startAll();
+      cluster.submit(leaderId, "a");
+      cluster.waitForValues(List.of("a"));
+      // The first follower to time out keeps asking the others, and never gets an answer.
+      List<TestCluster.Call> preVotes = new CopyOnWriteArrayList<>();
+      cluster.dropCalls(call -> {
+        if (call.isRaftMethod(MemberMessages.RaftMethod.REQUEST_VOTE)) {
+          preVotes.add(call);
+        }
+        return true;
+      });
+      Instant deadline = Instant.now().plus(TestCluster.ELECTION_PERIOD.multipliedBy(2));
+      while (Instant.now().isBefore(deadline)) {
+        preVotes.forEach(cluster::replayCall);
+        Thread.sleep(10);
+      }
+      assertThat(cluster.getOtherIds(leaderId))
+          .extracting(id -> cluster.getStore(id).getLeadership().leaderId())
+          .doesNotContain(leaderId);
     }
   }
 

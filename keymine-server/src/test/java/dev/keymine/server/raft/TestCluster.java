@@ -99,6 +99,11 @@ final class TestCluster implements AutoCloseable {
     replyMapper = mapper;
   }
 
+  /** Delivers {@code call} regardless of the drop filter, and discards the reply. */
+  void replayCall(Call call) {
+    members.get(call.targetId()).router().handle(call.request());
+  }
+
   List<String> getMemberIds() {
     return memberIds;
   }
