@@ -1,7 +1,10 @@
 package dev.keymine.testing;
 
+import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
-import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
+import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
+import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
@@ -31,7 +34,7 @@ enum FaultPoint {
   ENCODE_PLAN(PrepareShard.class, "encode"),
   TEMPLATES(RegisterTemplates.class, "encode"),
   DICTIONARY(AddValues.class, "encode"),
-  COMMIT(CommitShard.class, "encode"),
+  STORE_COLUMNS(EncodeColumns.class, "encode"),
   SAMPLE(SampleRows.class, "seed"),
   OPEN_EXCHANGE(OpenExchange.class, "seed"),
   NARROW_SEND(SendRows.class, "seed/narrow"),
@@ -55,7 +58,10 @@ enum FaultPoint {
   NARROW_FIRST_HOP(RelayBlocks.class, "seed/narrow", Routing.TWO_HOP),
   NARROW_SECOND_HOP(PushBlock.class, "seed/narrow", Routing.TWO_HOP),
   WIDE_FIRST_HOP(RelayBlocks.class, "search/wide", Routing.TWO_HOP),
-  WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP);
+  WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP),
+  ACTIVATE_ENCODING(ActivateRun.class, "encode"),
+  SAVE_DICTIONARIES(CloseDictionaries.class, "encode"),
+  FINISH_ENCODING(FinishRun.class, "encode");
 
   final Routing routing;
   private final Class<?> requestType;

@@ -122,7 +122,7 @@ class FaultScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NARROW_SEND", "SUSPECT_SEND", "WIDE_SEND"})
+  @EnumSource(names = {"OPEN_ENCODING", "DICTIONARY", "NARROW_SEND", "SUSPECT_SEND", "WIDE_SEND"})
   void completesWhileTwoWorkersStayCutOffFromEachOther(FaultPoint point) throws IOException {
     startCluster(Resources.DEFAULT);
     FaultTrigger.installTrigger(
@@ -137,6 +137,20 @@ class FaultScenarioTest {
 
     assertComplete(runJob());
     assertThat(cluster.network.listDroppedMessages()).isNotEmpty();
+  }
+
+  @Test
+  void holdsTheJobWhileAHolderCanSendToNoOtherWorker() throws IOException {
+    startCluster(Resources.DEFAULT);
+    cluster.network.dropLink(VICTIM_ID, PEER_ID);
+    cluster.network.dropLink(VICTIM_ID, DRIVER_ID);
+
+    CompletableFuture<JobOutcome> job = startJob(DRIVER_ID, TAG);
+    waitUntil("the job is held", () -> cluster.getUnreachableShards().equals(VICTIM_SHARDS));
+    cluster.network.restoreLinks();
+
+    assertComplete(job.join());
+    assertThat(cluster.getUnreachableShards()).isEmpty();
   }
 
   @Test
@@ -246,7 +260,7 @@ class FaultScenarioTest {
       names = {
         "ENCODE_PLAN",
         "DICTIONARY",
-        "COMMIT",
+        "STORE_COLUMNS",
         "SAMPLE",
         "NARROW_BLOCK",
         "SUSPECT_SEND",

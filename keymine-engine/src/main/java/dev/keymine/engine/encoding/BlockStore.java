@@ -110,6 +110,13 @@ final class BlockStore {
     return block;
   }
 
+  /** Stores {@code data} in the file only. */
+  Block appendToFile(byte[] data) {
+    Block block = new Block(NOT_WRITTEN, data.length, 0);
+    write(block, data);
+    return block;
+  }
+
   /** Returns a block, or throws {@code STATE_LOST} if it is corrupt or the store is closed. */
   byte[] read(Block block) {
     byte[] data = block.data;

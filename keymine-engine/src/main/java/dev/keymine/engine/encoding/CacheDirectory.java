@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 
 /** The files of the encoder on one worker, and their disk budget. It is created on first use. */
 final class CacheDirectory {
-  private static final String TEMPORARY_SUFFIX = ".tmp";
+  static final String TEMPORARY_SUFFIX = ".tmp";
 
   private final Path path;
   private final long capacityBytes;

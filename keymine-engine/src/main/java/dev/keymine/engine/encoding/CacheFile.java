@@ -92,15 +92,18 @@ final class CacheFile {
     return sizeBytes;
   }
 
-  /** Gives the complete file its final name. */
-  synchronized void publishFile(String fileName) {
+  /** Marks the file as complete by giving its name {@code suffix}, and closes the descriptor. */
+  synchronized void publishFile(String suffix) {
     checkOpen();
     Path source = Objects.requireNonNull(path);
+    String fileName =
+        source.getFileName().toString().replace(CacheDirectory.TEMPORARY_SUFFIX, suffix);
     try {
       path = Files.move(source, source.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
+    releaseHandle();
   }
 
   /** Closes the descriptor of a published file. The next read reopens it. */

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,17 +15,22 @@ final class DictionaryClient {
   private static final int REQUESTS_PER_THREAD = 4;
 
   private final RunState run;
+  private final WavePlan plan;
   private final DictionaryWave wave;
+  private final long[] ownerIndexes;
   private final List<PartitionedValues> inputs;
 
-  private DictionaryClient(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
+  private DictionaryClient(RunState run, WavePlan plan, List<PartitionedValues> inputs) {
     this.run = run;
-    this.wave = wave;
+    this.plan = plan;
     this.inputs = inputs;
+    wave = plan.wave();
+    ownerIndexes = plan.ownerIndexes().unpack();
   }
 
   /** Gives every value of {@code inputs} its index in the owner's partition. */
-  static void resolveCodes(RunState run, DictionaryWave wave, List<PartitionedValues> inputs) {
+  static void resolveCodes(RunState run, WavePlan plan, List<PartitionedValues> inputs) {
+    DictionaryWave wave = plan.wave();
     List<Integer> partitionIndexes = new ArrayList<>();
     for (int i = 0; i < wave.partitionCount(); i++) {
       partitionIndexes.add(i);
@@ -35,31 +41,36 @@ final class DictionaryClient {
     Futures.runForEach(
         partitionIndexes,
         REQUESTS_PER_THREAD * run.getCompute().getThreadCount(),
-        new DictionaryClient(run, wave, inputs)::resolvePartition);
+        new DictionaryClient(run, plan, inputs)::resolvePartition);
   }
 
   private void resolvePartition(int partitionIndex) {
+    if (inputs.stream().allMatch(input -> input.getCount(partitionIndex) == 0)) {
+      return;
+    }
     Compute compute = run.getCompute();
-    int ownerIndex = wave.getOwnerIndex(partitionIndex, run.getOwnerCount());
+    int ownerIndex = (int) ownerIndexes[partitionIndex];
+    String savedRunId = plan.findSavedRunId(partitionIndex);
     if (run.isLocal(ownerIndex)) {
-      DictionaryPartitions partitions = run.getPartitions(wave);
+      DictionaryPartitions partitions = run.getOwner().getPartitions(wave);
       MemoryAccount.retryWhileExhausted(() ->
           compute.runAll(
               1,
               _ ->
                   partitions.updatePartition(
-                      partitionIndex, table -> addInputs(table, partitionIndex))));
-    } else if (inputs.stream().anyMatch(input -> input.getCount(partitionIndex) > 0)) {
+                      partitionIndex, savedRunId, table -> addInputs(table, partitionIndex))));
+    } else {
       CompressedValues distinct =
           compute.call(() ->
               CompressedValues.compress(deduplicateValues(partitionIndex), run.getWorkerCount()));
       EncodingProtocol.PackedLongs reply =
-          run.callOwner(ownerIndex, new AddValues(run.getTag(), wave, partitionIndex, distinct));
+          run.callOwner(
+              ownerIndex, new AddValues(run.getTag(), wave, partitionIndex, savedRunId, distinct));
       compute.runAll(
           1,
           _ -> {
-            long[] ownerIndexes = reply.unpack();
-            inputs.forEach(input -> input.translateIndexes(partitionIndex, ownerIndexes));
+            long[] entryIndexes = reply.unpack();
+            inputs.forEach(input -> input.translateIndexes(partitionIndex, entryIndexes));
           });
     }
   }

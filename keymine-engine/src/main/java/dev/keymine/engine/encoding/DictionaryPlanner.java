@@ -1,12 +1,13 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
+import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
-/**
- * Decides the partitions, owners and waves of the dictionaries, and groups the waves into rounds
- * that fit every owner's memory.
- */
+/** Decides the partitions, owners and waves of dictionaries, so that each wave fits in memory. */
 final class DictionaryPlanner {
   /** A partition of this size stays in the CPU cache while one task fills it. */
   private static final long TARGET_PARTITION_BYTES = 1 << 20;
@@ -20,31 +21,50 @@ final class DictionaryPlanner {
   /** A column uses another owner for each multiple of this, however small its messages become. */
   private static final long MAX_OWNER_BYTES = 32 << 20;
 
-  /** With no network to overlap, large columns run one after another and reuse the same memory. */
-  private static final long MAX_SINGLE_WORKER_ROUND_BYTES = 256 << 20;
+  /** How far owners may exceed their budget when they take over lost partitions. */
+  private static final double MAX_OVERCOMMIT = 1.5;
 
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
   private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 8;
 
   private final int workerCount;
   private final long budgetBytes;
-  private final long maxRoundBytes;
-  private final List<List<DictionaryWave>> rounds = new ArrayList<>();
-  private final List<long[]> roundBytesByWorker = new ArrayList<>();
   private int nextOwnerIndex;
+
+  /** The partitions of a wave that one owner has saved. */
+  record SavedWave(DictionaryWave wave, int ownerIndex, int[] partitionIndexes) {}
 
   DictionaryPlanner(int workerCount, long workerMemoryBytes) {
     this.workerCount = workerCount;
     budgetBytes = getBudgetBytes(workerMemoryBytes);
-    maxRoundBytes =
-        workerCount == 1 ? Math.min(budgetBytes, MAX_SINGLE_WORKER_ROUND_BYTES) : budgetBytes;
   }
 
   static long getBudgetBytes(long workerMemoryBytes) {
     return Math.max(1, workerMemoryBytes / 3);
   }
 
-  void addColumn(int columnIndex, ColumnSummary column) {
+  /** Returns the most memory that each owner needs for one of {@code waves}. */
+  static long[] countOwnerBytes(List<WavePlan> waves, int ownerCount) {
+    long[] maxBytes = new long[ownerCount];
+    for (WavePlan plan : waves) {
+      long[] bytes = new long[ownerCount];
+      for (long ownerIndex : plan.ownerIndexes().unpack()) {
+        bytes[(int) ownerIndex] += plan.wave().partitionBytes();
+      }
+      Arrays.setAll(maxBytes, i -> Math.max(maxBytes[i], bytes[i]));
+    }
+    return maxBytes;
+  }
+
+  /** Returns the owners in turn. */
+  int selectNextOwner() {
+    int ownerIndex = nextOwnerIndex;
+    nextOwnerIndex = (ownerIndex + 1) % workerCount;
+    return ownerIndex;
+  }
+
+  /** Returns the waves of a new dictionary. */
+  List<WavePlan> planDictionary(ColumnHeader header, ColumnSummary column) {
     // A table's byte array may be half empty.
     long allDistinctBytes =
         1 + 2 * column.entryBytes() + column.entryCount() * ValueTable.ENTRY_OVERHEAD_BYTES;
@@ -70,45 +90,74 @@ final class DictionaryPlanner {
         Math.max(preferredPerOwner, Math.ceilDiv(ownerBytes, MAX_PARTITION_BYTES));
     int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);
     long partitionSize = distinctCount / waveCount / partitionCount;
-    int roundIndex = -1;
+    int[] ownerIndexes = new int[partitionCount];
+    Arrays.setAll(
+        ownerIndexes, i -> i < ownerCount ? selectNextOwner() : ownerIndexes[i - ownerCount]);
+    PackedLongs owners = PackedLongs.pack(ownerIndexes);
+    List<WavePlan> waves = new ArrayList<>();
     for (int waveIndex = 0; waveIndex < waveCount; waveIndex++) {
       DictionaryWave wave =
           new DictionaryWave(
-              columnIndex,
+              header.version().columnIndex(),
               waveIndex,
               waveCount,
               partitionCount,
               partitionSize,
-              nextOwnerIndex,
-              ownerCount);
-      do {
-        roundIndex++;
-      } while (!tryAddToRound(roundIndex, wave, ownerBytes));
+              ownerBytes / partitionsPerOwner);
+      waves.add(new WavePlan(header, wave, owners, null, new long[0]));
     }
-    nextOwnerIndex = (nextOwnerIndex + ownerCount) % workerCount;
+    return waves;
   }
 
-  /** Returns the rounds. A column's waves are in different rounds, in order. */
-  List<List<DictionaryWave>> getRounds() {
-    return rounds;
-  }
-
-  private boolean tryAddToRound(int roundIndex, DictionaryWave wave, long ownerBytes) {
-    if (roundIndex == rounds.size()) {
-      rounds.add(new ArrayList<>());
-      roundBytesByWorker.add(new long[workerCount]);
+  /**
+   * Returns the waves of a dictionary that reuses the {@code saved} partitions of the version in
+   * {@code header}, or none if nothing is saved or the owners lack the memory. If a partition is
+   * lost, the waves have the new version of {@code runId}.
+   */
+  List<WavePlan> planFromSaved(ColumnHeader header, String runId, List<SavedWave> saved) {
+    if (saved.isEmpty()) {
+      return List.of();
     }
-    long[] bytesByWorker = roundBytesByWorker.get(roundIndex);
-    for (int i = 0; i < wave.ownerCount(); i++) {
-      long usedBytes = bytesByWorker[wave.getOwnerIndex(i, workerCount)];
-      if (usedBytes > 0 && usedBytes + ownerBytes > maxRoundBytes) {
-        return false;
+    DictionaryWave layout = saved.getFirst().wave();
+    int[][] ownerIndexes = new int[layout.waveCount()][layout.partitionCount()];
+    BitSet[] savedPartitions = new BitSet[layout.waveCount()];
+    Arrays.setAll(savedPartitions, _ -> new BitSet());
+    for (SavedWave part : saved) {
+      for (int partitionIndex : part.partitionIndexes()) {
+        ownerIndexes[part.wave().waveIndex()][partitionIndex] = part.ownerIndex();
+        savedPartitions[part.wave().waveIndex()].set(partitionIndex);
       }
     }
-    for (int i = 0; i < wave.ownerCount(); i++) {
-      bytesByWorker[wave.getOwnerIndex(i, workerCount)] += ownerBytes;
+    boolean complete =
+        Arrays.stream(savedPartitions)
+            .allMatch(set -> set.cardinality() == layout.partitionCount());
+    List<WavePlan> waves = new ArrayList<>();
+    for (int waveIndex = 0; waveIndex < layout.waveCount(); waveIndex++) {
+      assignLostPartitions(ownerIndexes[waveIndex], savedPartitions[waveIndex]);
+      waves.add(
+          new WavePlan(
+              complete ? header : header.withRunId(runId),
+              layout.withWaveIndex(waveIndex),
+              PackedLongs.pack(ownerIndexes[waveIndex]),
+              header.version().runId(),
+              savedPartitions[waveIndex].toLongArray()));
     }
-    rounds.get(roundIndex).add(wave);
-    return true;
+    long maxBytes = Arrays.stream(countOwnerBytes(waves, workerCount)).max().orElseThrow();
+    return maxBytes <= MAX_OVERCOMMIT * budgetBytes ? waves : List.of();
+  }
+
+  /** Gives each partition that is not saved to the next owner that has the fewest. */
+  private void assignLostPartitions(int[] ownerIndexes, BitSet savedPartitions) {
+    int[] partitionCounts = new int[workerCount];
+    savedPartitions.stream().forEach(i -> partitionCounts[ownerIndexes[i]]++);
+    for (int i = savedPartitions.nextClearBit(0);
+        i < ownerIndexes.length;
+        i = savedPartitions.nextClearBit(i + 1)) {
+      int minCount = Arrays.stream(partitionCounts).min().orElseThrow();
+      do {
+        ownerIndexes[i] = selectNextOwner();
+      } while (partitionCounts[ownerIndexes[i]] > minCount);
+      partitionCounts[ownerIndexes[i]]++;
+    }
   }
 }

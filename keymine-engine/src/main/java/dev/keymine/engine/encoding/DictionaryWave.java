@@ -1,11 +1,15 @@
 package dev.keymine.engine.encoding;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
 /**
- * One hash range of a column's dictionary. Its partitions are in memory together, spread over
- * {@code ownerCount} consecutive participants of the run.
+ * One hash range of a column's dictionary. Its partitions are in their owners' memory together.
  *
  * @param partitionCount in each wave
  * @param partitionSize the entries of a partition for which memory is planned
+ * @param partitionBytes that memory
  */
 public record DictionaryWave(
     int columnIndex,
@@ -13,17 +17,36 @@ public record DictionaryWave(
     int waveCount,
     int partitionCount,
     long partitionSize,
-    int firstOwnerIndex,
-    int ownerCount) {
+    long partitionBytes) {
+  static DictionaryWave readFrom(DataInputStream input) throws IOException {
+    return new DictionaryWave(
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readLong(),
+        input.readLong());
+  }
+
+  void writeTo(DataOutputStream output) throws IOException {
+    output.writeInt(columnIndex);
+    output.writeInt(waveIndex);
+    output.writeInt(waveCount);
+    output.writeInt(partitionCount);
+    output.writeLong(partitionSize);
+    output.writeLong(partitionBytes);
+  }
+
+  DictionaryWave withWaveIndex(int index) {
+    return new DictionaryWave(
+        columnIndex, index, waveCount, partitionCount, partitionSize, partitionBytes);
+  }
+
   /** Returns the partition of a hash, or {@code partitionCount} if it belongs to another wave. */
   int getPartitionIndex(long hash) {
     long index =
         (((hash >>> 32) * countAllPartitions()) >>> 32) - (long) waveIndex * partitionCount;
     return index >= 0 && index < partitionCount ? (int) index : partitionCount;
-  }
-
-  int getOwnerIndex(int partitionIndex, int workerCount) {
-    return (firstOwnerIndex + partitionIndex % ownerCount) % workerCount;
   }
 
   /** Returns the code of the value with {@code entryIndex}, counted from 1, in a partition. */

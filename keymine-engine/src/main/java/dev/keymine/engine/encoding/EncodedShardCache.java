@@ -2,135 +2,176 @@ package dev.keymine.engine.encoding;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.EncodingProtocol.CachedEncoding;
-import java.nio.file.Path;
+import dev.keymine.engine.encoding.EncodingProtocol.CachedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The committed encoded shards of a worker. Those in files are found again after a restart. */
+/**
+ * The encoded columns of a worker's shards. Those in files are found again after a restart. All
+ * files of one shard have the same chunks.
+ */
 final class EncodedShardCache implements AutoCloseable {
-  /** A shard used more recently than this belongs to a running job, and is not evicted. */
+  /** A file used more recently than this belongs to a running job, and is not evicted. */
   private static final long ACTIVE_NANOS = Duration.ofMinutes(1).toNanos();
 
   // Guarded by this.
-  private final Map<String, StoredShard> shardsByName = new HashMap<>();
+  private final Map<String, Map<Integer, List<ColumnFile>>> filesBySnapshotAndShard =
+      new HashMap<>();
+  private boolean closed;
 
-  static String getFileName(String encodingId, int shardIndex) {
-    return encodingId + "-" + shardIndex + ".codes";
-  }
-
-  /** Loads the valid files of an earlier process, and deletes the others. */
-  void recoverShards(CacheDirectory directory, BlockCache blockCache) {
-    for (Path path : directory.recoverFiles()) {
-      CacheFile file = CacheFile.openExisting(directory, path);
-      try {
-        ShardMetadata metadata = ShardMetadata.readFrom(file);
-        file.releaseHandle();
-        BlockStore store = blockCache.openPersistentStore(file);
-        store.markIdle(
-            ACTIVE_NANOS
-                + Math.max(0, System.currentTimeMillis() - path.toFile().lastModified())
-                    * 1_000_000);
-        add(metadata, store);
-      } catch (KeymineException e) {
-        file.delete();
-      }
-    }
-  }
-
-  /** Takes ownership of {@code store}, whose file, if persistent, ends with {@code metadata}. */
-  synchronized void commitShard(ShardMetadata metadata, BlockStore store) {
-    String name = getFileName(metadata.encodingId(), metadata.shardIndex());
-    if (shardsByName.containsKey(name)) {
+  /** Loads a file of an earlier process, or deletes it if it is invalid. */
+  synchronized void recoverFile(BlockStore store, long modifiedMillis) {
+    try {
+      ColumnFile file = ColumnFile.readFrom(store);
+      store.getFile().releaseHandle();
+      store.markIdle(
+          ACTIVE_NANOS + Math.max(0, System.currentTimeMillis() - modifiedMillis) * 1_000_000);
+      indexFile(file);
+    } catch (KeymineException e) {
       store.delete();
-      return;
     }
+  }
+
+  /** Takes ownership of the store of {@code file}, which, if persistent, has its trailer. */
+  void addFile(ColumnFile file) {
+    BlockStore store = file.store();
     if (store.isPersistent()) {
-      store.getFile().publishFile(name);
+      store.getFile().publishFile(ColumnFile.SUFFIX);
     }
     store.markUsed();
-    add(metadata, store);
+    indexFile(file);
   }
 
-  private synchronized void add(ShardMetadata metadata, BlockStore store) {
-    shardsByName.put(
-        getFileName(metadata.encodingId(), metadata.shardIndex()),
-        new StoredShard(
-            metadata, store, failed -> removeIf(shard -> shard.store().equals(failed.store()))));
+  private synchronized void indexFile(ColumnFile file) {
+    if (closed) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The cache of encoded shards is closed");
+    }
+    for (ColumnFile other : listFiles(file.snapshotId(), file.shardIndex())) {
+      if (!Arrays.equals(other.chunkRowCounts(), file.chunkRowCounts())) {
+        removeFile(other);
+      }
+    }
+    filesBySnapshotAndShard
+        .computeIfAbsent(file.snapshotId(), _ -> new HashMap<>())
+        .computeIfAbsent(file.shardIndex(), _ -> new ArrayList<>())
+        .add(file);
   }
 
-  synchronized boolean contains(String encodingId, int shardIndex) {
-    return shardsByName.containsKey(getFileName(encodingId, shardIndex));
+  /** Returns the chunks of a shard's files, or null if it has none. */
+  synchronized int @Nullable [] findChunkRowCounts(String snapshotId, int shardIndex) {
+    List<ColumnFile> files = listFiles(snapshotId, shardIndex);
+    return files.isEmpty() ? null : files.getFirst().chunkRowCounts();
   }
 
-  synchronized StoredShard get(String encodingId, int shardIndex) {
-    StoredShard shard = shardsByName.get(getFileName(encodingId, shardIndex));
+  /** Returns a shard whose columns are {@code versions}, or null if one of them is missing. */
+  synchronized @Nullable StoredShard findShard(
+      String snapshotId, int shardIndex, List<ColumnVersion> versions) {
+    Map<ColumnVersion, ColumnFile> filesByVersion = new HashMap<>();
+    for (ColumnFile file : listFiles(snapshotId, shardIndex)) {
+      file.columns().keySet().forEach(version -> filesByVersion.putIfAbsent(version, file));
+    }
+    List<ColumnFile> files = new ArrayList<>();
+    List<StoredColumn> columns = new ArrayList<>();
+    for (ColumnVersion version : versions) {
+      ColumnFile file = filesByVersion.get(version);
+      if (file == null) {
+        return null;
+      }
+      file.store().markUsed();
+      files.add(file);
+      columns.add(Objects.requireNonNull(file.columns().get(version)));
+    }
+    return new StoredShard(
+        files.getFirst().chunkRowCounts(), columns, failed -> removeDamaged(files, failed));
+  }
+
+  /** As {@link #findShard}, but throws {@code STATE_LOST} if a version is missing. */
+  StoredShard getShard(String snapshotId, int shardIndex, List<ColumnVersion> versions) {
+    StoredShard shard = findShard(snapshotId, shardIndex, versions);
     if (shard == null) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,
-          "This worker has no shardIndex=%d of encodingId=%s".formatted(shardIndex, encodingId));
+          "This worker has no shardIndex=%d of encodingId=%s"
+              .formatted(shardIndex, new EncodingId(snapshotId, versions).format()));
     }
-    shard.store().markUsed();
     return shard;
   }
 
-  synchronized List<CachedEncoding> listEncodings(String snapshotId) {
-    Map<String, CachedEncoding> encodings = new HashMap<>();
-    for (StoredShard shard : shardsByName.values()) {
-      ShardMetadata metadata = shard.metadata();
-      if (metadata.snapshotId().equals(snapshotId)) {
-        encodings
-            .computeIfAbsent(
-                metadata.encodingId(),
-                id -> new CachedEncoding(id, metadata.columns(), new ArrayList<>()))
-            .shardIndexes()
-            .add(metadata.shardIndex());
-      }
+  /**
+   * Removes all {@code files} of a shard, unless the read failed because its store was evicted.
+   * Otherwise each further damaged file would cost another scan of the shard.
+   */
+  private synchronized void removeDamaged(List<ColumnFile> files, BlockStore failed) {
+    List<ColumnFile> cached =
+        listFiles(files.getFirst().snapshotId(), files.getFirst().shardIndex());
+    if (cached.stream().anyMatch(file -> file.store().equals(failed))) {
+      cached.stream().filter(files::contains).forEach(this::removeFile);
     }
-    return List.copyOf(encodings.values());
   }
 
-  void dropSnapshot(String snapshotId) {
-    removeIf(shard -> shard.metadata().snapshotId().equals(snapshotId));
+  synchronized List<CachedColumn> listColumns(String snapshotId) {
+    Map<ColumnVersion, CachedColumn> columns = new HashMap<>();
+    for (ColumnFile file : listFiles(snapshotId)) {
+      file.columns()
+          .forEach((version, stored) -> {
+            CachedColumn earlier =
+                columns.getOrDefault(version, new CachedColumn(stored.column(), new ArrayList<>()));
+            earlier.shardIndexes().add(file.shardIndex());
+            columns.put(
+                version,
+                new CachedColumn(earlier.column().merge(stored.column()), earlier.shardIndexes()));
+          });
+    }
+    return List.copyOf(columns.values());
   }
 
-  /** Makes the shards of a snapshot that is being encoded again the first to be evicted. */
-  synchronized void markSuperseded(String snapshotId) {
-    for (StoredShard shard : shardsByName.values()) {
-      if (shard.metadata().snapshotId().equals(snapshotId)) {
-        shard.store().markIdle(Duration.ofDays(365).toNanos());
-      }
-    }
+  synchronized void dropSnapshot(String snapshotId) {
+    listFiles(snapshotId).forEach(this::removeFile);
   }
 
   /**
-   * Removes the least recently used shard that is not active, and returns whether there was one.
+   * Protects the files that have a {@code needed} version from eviction for a minute. With {@code
+   * supersedesOthers}, the snapshot's other files become the first to be evicted.
    */
+  synchronized void retainColumns(
+      String snapshotId, Predicate<ColumnVersion> needed, boolean supersedesOthers) {
+    for (ColumnFile file : listFiles(snapshotId)) {
+      if (file.columns().keySet().stream().anyMatch(needed)) {
+        file.store().markUsed();
+      } else if (supersedesOthers) {
+        file.store().markIdle(Duration.ofDays(365).toNanos());
+      }
+    }
+  }
+
+  /** Removes the least recently used file that is not active, and returns whether there was one. */
   synchronized boolean evictOne() {
-    StoredShard oldest = null;
+    ColumnFile oldest = null;
     long maxIdleNanos = ACTIVE_NANOS;
-    for (StoredShard shard : shardsByName.values()) {
-      long idleNanos = shard.store().getIdleNanos();
+    for (ColumnFile file : listAllFiles()) {
+      long idleNanos = file.store().getIdleNanos();
       if (idleNanos >= maxIdleNanos) {
-        oldest = shard;
+        oldest = file;
         maxIdleNanos = idleNanos;
       }
     }
     if (oldest != null) {
-      oldest.onFailure().accept(oldest);
+      removeFile(oldest);
     }
     return oldest != null;
   }
 
-  /** Releases the memory and the descriptors of the idle shards that are in files. */
+  /** Releases the memory and the descriptors of the idle columns that are in files. */
   synchronized void expireIdle() {
-    for (StoredShard shard : shardsByName.values()) {
-      BlockStore store = shard.store();
+    for (ColumnFile file : listAllFiles()) {
+      BlockStore store = file.store();
       if (store.isPersistent() && store.getIdleNanos() > ACTIVE_NANOS) {
         store.evictBlocks(Long.MAX_VALUE);
         store.getFile().releaseHandle();
@@ -140,17 +181,36 @@ final class EncodedShardCache implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    shardsByName.values().forEach(shard -> shard.store().close());
-    shardsByName.clear();
+    closed = true;
+    listAllFiles().forEach(file -> file.store().close());
+    filesBySnapshotAndShard.clear();
   }
 
-  private synchronized void removeIf(Predicate<StoredShard> filter) {
-    for (Iterator<StoredShard> shards = shardsByName.values().iterator(); shards.hasNext(); ) {
-      StoredShard shard = shards.next();
-      if (filter.test(shard)) {
-        shards.remove();
-        shard.store().delete();
-      }
-    }
+  private List<ColumnFile> listAllFiles() {
+    List<ColumnFile> files = new ArrayList<>();
+    filesBySnapshotAndShard.keySet().forEach(snapshotId -> files.addAll(listFiles(snapshotId)));
+    return files;
+  }
+
+  private List<ColumnFile> listFiles(String snapshotId) {
+    List<ColumnFile> files = new ArrayList<>();
+    filesBySnapshotAndShard.getOrDefault(snapshotId, Map.of()).values().forEach(files::addAll);
+    return files;
+  }
+
+  private List<ColumnFile> listFiles(String snapshotId, int shardIndex) {
+    return List.copyOf(
+        filesBySnapshotAndShard
+            .getOrDefault(snapshotId, Map.of())
+            .getOrDefault(shardIndex, List.of()));
+  }
+
+  private void removeFile(ColumnFile file) {
+    Map<Integer, List<ColumnFile>> filesByShard =
+        Objects.requireNonNull(filesBySnapshotAndShard.get(file.snapshotId()));
+    Objects.requireNonNull(filesByShard.get(file.shardIndex())).remove(file);
+    filesByShard.remove(file.shardIndex(), List.of());
+    filesBySnapshotAndShard.remove(file.snapshotId(), Map.of());
+    file.store().delete();
   }
 }

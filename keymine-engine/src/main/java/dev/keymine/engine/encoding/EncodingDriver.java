@@ -1,5 +1,7 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.EncodingProtocol.RunOutcome;
 import dev.keymine.engine.job.JobTag;
@@ -17,25 +19,40 @@ public final class EncodingDriver {
    * Returns an encoding whose shards are all on live workers, after one round trip if they have one
    * cached. Jobs that call it concurrently for one snapshot share one run.
    *
+   * @param driverId the calling worker, which relays for workers whose link is cut
    * @throws ShardsUnreachableException if a shard has no good copy on a live worker
    * @throws KeymineException with {@code UNAVAILABLE}, {@code STATE_LOST} or {@code
    *     MEMORY_EXHAUSTED} if the caller should call again later
    */
   public static Encoding ensureEncoded(
-      Transport transport, JobTag tag, Snapshot snapshot, List<WorkerCapacity> liveWorkers) {
+      Transport transport,
+      String driverId,
+      JobTag tag,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers) {
     EncodingInventory inventory =
-        EncodingInventory.collectInventory(transport, snapshot, liveWorkers);
-    Encoding encoding = inventory.findCompleteEncoding();
+        EncodingInventory.collectInventory(transport::call, snapshot, liveWorkers);
+    Encoding encoding = inventory.selectColumns().findCompleteEncoding();
     if (encoding == null) {
       // Drivers that see the same holders choose the same leader.
       List<String> holderIds = inventory.listHolders();
       String leaderId = holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
-      RunOutcome outcome =
-          transport.call(leaderId, new EncodeSnapshot(tag, snapshot, inventory.listLiveWorkers()));
+      EncodeSnapshot request =
+          new EncodeSnapshot(tag, driverId, snapshot, inventory.listLiveWorkers());
+      RunOutcome outcome = transport.call(leaderId, request);
+      if (outcome.equals(RunOutcome.DECLINED)) {
+        outcome = transport.call(driverId, request);
+      }
+      String failure = outcome.failure();
+      if (failure != null) {
+        throw new KeymineException(ErrorCode.UNAVAILABLE, failure);
+      }
       encoding = outcome.encoding();
       if (encoding == null) {
         throw new ShardsUnreachableException(outcome.unreachableShardIds());
       }
+    } else {
+      inventory.discardStagedShards(transport);
     }
     inventory.startReplication(transport, encoding);
     return encoding;

@@ -1,45 +1,45 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
-import dev.keymine.engine.encoding.EncodingProtocol.CachedEncodings;
+import dev.keymine.engine.encoding.EncodingProtocol.CachedColumns;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
-import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
 import dev.keymine.engine.encoding.EncodingProtocol.CopyShard;
-import dev.keymine.engine.encoding.EncodingProtocol.EncodeDictionaryColumns;
-import dev.keymine.engine.encoding.EncodingProtocol.EncodeDirectColumns;
+import dev.keymine.engine.encoding.EncodingProtocol.DiscardStagedShards;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
 import dev.keymine.engine.encoding.EncodingProtocol.GetRunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
-import dev.keymine.engine.encoding.EncodingProtocol.ListEncodings;
-import dev.keymine.engine.encoding.EncodingProtocol.MaxCode;
+import dev.keymine.engine.encoding.EncodingProtocol.ListColumns;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
-import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenedRun;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
-import dev.keymine.engine.encoding.EncodingProtocol.ReadShardFile;
+import dev.keymine.engine.encoding.EncodingProtocol.ReadColumnFile;
 import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
-import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.StepResult;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.ShardReaders;
 import java.time.Duration;
+import java.util.List;
 
 /** The worker side of the encoding: staging, dictionaries and the cache of encoded shards. */
 public final class EncodingOperators implements AutoCloseable {
   private static final String RUN_STATE_KEY = "encoding run";
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
 
+  /** Differs from the index of every {@link EncodeColumns}. */
+  private static final int REGISTRATION_STEP_INDEX = -1;
+
   private final WorkerContext context;
-  private final BlockCache blockCache;
-  private final StagingArea staging;
-  private final EncodedShardCache shards = new EncodedShardCache();
+  private final WorkerCaches caches;
   private final ShardReplicator replicator;
   private final SharedRuns sharedRuns;
   private final Thread expiryThread;
@@ -50,48 +50,37 @@ public final class EncodingOperators implements AutoCloseable {
 
   EncodingOperators(WorkerContext context, StagingArea.ReaderFactory readerFactory) {
     this.context = context;
-    CacheDirectory directory = new CacheDirectory(context.config());
-    blockCache = new BlockCache(context.memory(), directory);
-    staging = new StagingArea(context, blockCache, readerFactory);
-    replicator = new ShardReplicator(context, blockCache, shards, staging);
+    caches = WorkerCaches.openCaches(context, readerFactory);
+    replicator = new ShardReplicator(context, caches);
     sharedRuns = new SharedRuns(context);
-    directory.addEvictor(shards::evictOne);
-    directory.addEvictor(staging::evictOne);
-    context.memory().addReclaimer(blockCache::reclaimMemory);
-    context.memory().addReclaimer(staging::reclaimMemory);
-    if (context.config().persistCache()) {
-      shards.recoverShards(directory, blockCache);
-    }
     expiryThread = Thread.startVirtualThread(this::expireIdleState);
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(ScanShard.class, staging::scanShard);
+    router.register(ScanShard.class, caches.staging()::scanShard);
     router.register(DropSnapshot.class, this::dropSnapshot);
-    router.register(
-        ListEncodings.class,
-        request -> new CachedEncodings(shards.listEncodings(request.snapshotId())));
+    router.register(ListColumns.class, this::listColumns);
+    router.register(DiscardStagedShards.class, this::discardStagedShards);
     router.register(EncodeSnapshot.class, sharedRuns::joinRun);
     router.register(CopyShard.class, replicator::startCopy);
-    router.register(ReadShardFile.class, replicator::readPart);
+    router.register(ReadColumnFile.class, replicator::readPart);
+    router.register(
+        RelayRequest.class, request -> RelayRouter.forwardRequest(context.transport(), request));
     router.register(OpenRun.class, this::openRun);
-    router.register(GetRunStatus.class, request -> getRun(request.tag()).getStatus());
+    router.register(ActivateRun.class, request -> getRun(request.tag()).activateState(request));
+    router.register(GetRunStatus.class, request -> getRun(request.tag()).renewLease());
     router.register(FinishRun.class, this::finishRun);
     router.register(PrepareShard.class, request -> getRun(request.tag()).prepareShard(request));
     router.register(RegisterTemplates.class, this::registerTemplates);
     router.register(AddTemplates.class, request -> getRun(request.tag()).addTemplates(request));
     router.register(
-        SealTemplates.class,
-        request ->
-            new MaxCode(getRun(request.tag()).getTemplates(request.columnIndex()).sealTemplates()));
-    router.register(GetTemplateBases.class, this::getTemplateBases);
-    router.register(EncodeDirectColumns.class, this::encodeDirectColumns);
-    router.register(EncodeDictionaryColumns.class, this::encodeDictionaryColumns);
+        GetTemplateBases.class,
+        request -> getRun(request.tag()).getOwner().getTemplateBases(request));
+    router.register(EncodeColumns.class, this::encodeColumns);
     router.register(AddValues.class, request -> getRun(request.tag()).addValues(request));
     router.register(
         CloseDictionaries.class, request -> getRun(request.tag()).closeDictionaries(request));
     router.register(RelayToOwner.class, request -> getRun(request.tag()).forwardRequest(request));
-    router.register(CommitShard.class, this::commitShard);
   }
 
   /**
@@ -99,7 +88,8 @@ public final class EncodingOperators implements AutoCloseable {
    * eviction for a minute.
    */
   public EncodedShard getShard(String encodingId, int shardIndex) {
-    return shards.get(encodingId, shardIndex);
+    EncodingId id = EncodingId.parse(encodingId);
+    return caches.shards().getShard(id.snapshotId(), shardIndex, id.versions());
   }
 
   @Override
@@ -107,24 +97,36 @@ public final class EncodingOperators implements AutoCloseable {
     expiryThread.interrupt();
     sharedRuns.close();
     replicator.close();
-    staging.close();
-    shards.close();
+    caches.close();
   }
 
   private void expireIdleState() {
     try {
       while (true) {
         Thread.sleep(EXPIRY_INTERVAL);
-        staging.expireIdle();
-        shards.expireIdle();
+        caches.staging().expireIdle();
+        caches.shards().expireIdle();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
+  private CachedColumns listColumns(ListColumns request) {
+    return new CachedColumns(
+        caches.shards().listColumns(request.snapshotId()),
+        caches.staging().hasShardsForNextRun(request.snapshotId()));
+  }
+
+  private Acknowledgement discardStagedShards(DiscardStagedShards request) {
+    caches.staging().discardSnapshot(request.snapshotId());
+    return Acknowledgement.INSTANCE;
+  }
+
   private Acknowledgement dropSnapshot(DropSnapshot request) {
-    shards.dropSnapshot(request.snapshotId());
+    caches.staging().discardSnapshot(request.snapshotId());
+    caches.shards().dropSnapshot(request.snapshotId());
+    caches.dictionaries().dropSnapshot(request.snapshotId());
     return Acknowledgement.INSTANCE;
   }
 
@@ -132,68 +134,45 @@ public final class EncodingOperators implements AutoCloseable {
     return context.jobs().get(tag, RUN_STATE_KEY, RunState.class);
   }
 
-  private RunStatus openRun(OpenRun request) {
-    String encodingId = request.tag().jobId();
-    // The id becomes part of a file name.
-    if (!encodingId.chars().allMatch(c -> c == '-' || Character.isLetterOrDigit(c))) {
-      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "Invalid encodingId=" + encodingId);
-    }
-    shards.markSuperseded(request.snapshotId());
-    return context
-        .jobs()
-        .getOrCreate(
-            request.tag(),
-            RUN_STATE_KEY,
-            RunState.class,
-            () -> new RunState(context, request, staging, blockCache))
-        .getStatus();
+  private OpenedRun openRun(OpenRun request) {
+    RunState run =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                RUN_STATE_KEY,
+                RunState.class,
+                () -> new RunState(context, request, caches));
+    return new OpenedRun(
+        run.getStateId(), caches.dictionaries().listDictionaries(request.snapshotId()));
   }
 
-  private Acknowledgement finishRun(FinishRun request) {
+  private RunStatus finishRun(FinishRun request) {
     try {
-      getRun(request.tag()).close(request.committed());
+      RunState run = getRun(request.tag());
+      run.close(request.complete());
+      return run.getStatus();
     } finally {
       context.jobs().finishJob(request.tag());
     }
-    return Acknowledgement.INSTANCE;
   }
 
-  private Acknowledgement registerTemplates(RegisterTemplates request) {
+  private StepResult registerTemplates(RegisterTemplates request) {
     return getRun(request.tag())
         .runStep(
             request.shardIndex(),
-            "templates",
-            encoder -> encoder.registerTemplates(request.plans()));
+            REGISTRATION_STEP_INDEX,
+            encoder -> {
+              encoder.registerTemplates(request.plans());
+              return List.of();
+            });
   }
 
-  private PackedLongs getTemplateBases(GetTemplateBases request) {
-    TemplateTable table = getRun(request.tag()).getTemplates(request.columnIndex());
-    return PackedLongs.pack(table.getBases(request.indexes().unpack()));
-  }
-
-  private Acknowledgement encodeDirectColumns(EncodeDirectColumns request) {
+  private StepResult encodeColumns(EncodeColumns request) {
     return getRun(request.tag())
         .runStep(
             request.shardIndex(),
-            "direct",
-            encoder -> encoder.encodeDirectColumns(request.offsets(), request.templates()));
-  }
-
-  private Acknowledgement encodeDictionaryColumns(EncodeDictionaryColumns request) {
-    return getRun(request.tag())
-        .runStep(
-            request.shardIndex(),
-            "dictionary " + request.waves().getFirst().getKey(),
-            encoder -> encoder.encodeDictionaryColumns(request.waves()));
-  }
-
-  private Acknowledgement commitShard(CommitShard request) {
-    RunState run = getRun(request.tag());
-    return run.runStep(
-        request.shardIndex(),
-        "commit",
-        encoder ->
-            encoder.commitShard(
-                run.getSnapshotId(), request.shardIndex(), request.columns(), shards));
+            request.stepIndex(),
+            encoder -> encoder.encodeColumns(request.plans(), context.config().persistCache()));
   }
 }

@@ -8,6 +8,7 @@ import dev.keymine.storage.Shard;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.storage.TableSchema;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,117 +18,177 @@ import org.jspecify.annotations.Nullable;
 public final class EncodingProtocol {
   private EncodingProtocol() {}
 
-  /** Asks which encoded shards of a snapshot a worker has. */
-  public record ListEncodings(String snapshotId) implements Request<CachedEncodings> {}
+  /** A request that {@link RelayRequest} can carry. */
+  public sealed interface Relayable {}
 
-  public record CachedEncodings(List<CachedEncoding> encodings) {}
+  /** The reply to a {@link Relayable} request. */
+  public sealed interface RelayableReply {}
 
-  public record CachedEncoding(
-      String id, List<Encoding.Column> columns, List<Integer> shardIndexes) {}
+  /** Makes a worker pass {@code request} to a worker that the sender cannot reach. */
+  public record RelayRequest(JobTag tag, String targetId, Relayable request)
+      implements Request<RelayableReply> {}
 
-  /** Joins the receiver's run for the snapshot, starting one if needed, and waits for it. */
-  public record EncodeSnapshot(JobTag tag, Snapshot snapshot, List<WorkerCapacity> liveWorkers)
-      implements Request<RunOutcome> {}
+  /** Asks which encoded columns of a snapshot a worker has. */
+  public record ListColumns(String snapshotId) implements Request<CachedColumns>, Relayable {}
 
-  /** An encoding, or else the shards that prevented it. */
-  public record RunOutcome(@Nullable Encoding encoding, List<String> unreachableShardIds) {}
+  /** The columns, and whether a failed run has left staged shards. */
+  public record CachedColumns(List<CachedColumn> columns, boolean hasStagedShards)
+      implements RelayableReply {}
+
+  /** Releases the staged shards of a run that failed after it had stored all columns. */
+  public record DiscardStagedShards(String snapshotId) implements Request<Acknowledgement> {}
+
+  public record CachedColumn(EncodedColumn column, List<Integer> shardIndexes) {}
 
   /**
-   * Creates the state of a run. No other request does, so lost state is never silently replaced.
+   * Joins the receiver's run for the snapshot, starting one if needed, and waits for it.
+   *
+   * @param driverId the sender, which reaches every holder in {@code liveWorkers}
+   */
+  public record EncodeSnapshot(
+      JobTag tag, String driverId, Snapshot snapshot, List<WorkerCapacity> liveWorkers)
+      implements Request<RunOutcome> {}
+
+  /**
+   * An encoding, or else what prevented it.
+   *
+   * @param failure the message of an {@code UNAVAILABLE}; thrown, it would blame the run's leader
+   */
+  public record RunOutcome(
+      @Nullable Encoding encoding, List<String> unreachableShardIds, @Nullable String failure) {
+    /** The receiver has no route to a holder that the driver reaches, so the driver should lead. */
+    static final RunOutcome DECLINED =
+        new RunOutcome(null, List.of(), "The leader cannot reach every holder");
+  }
+
+  /**
+   * Creates the state of a run. No other request does.
    *
    * @param ownerIds the dictionary owners, to which owner indexes refer
    * @param workerCount the owners and the holders of shards
+   * @param relayIds the workers to try as relays if a link is cut
+   * @param savesDictionaries false if there is one shard, whose loss would leave nothing to reuse
    */
-  public record OpenRun(JobTag tag, String snapshotId, List<String> ownerIds, int workerCount)
-      implements Request<RunStatus> {}
+  public record OpenRun(
+      JobTag tag,
+      String snapshotId,
+      List<String> ownerIds,
+      int workerCount,
+      List<String> relayIds,
+      boolean savesDictionaries)
+      implements Request<OpenedRun>, Relayable {}
 
-  /** Renews the lease of a run, or fails with {@code STATE_LOST}. */
-  public record GetRunStatus(JobTag tag) implements Request<RunStatus> {}
+  /** The random id of a run's state on one worker, and what that worker has saved. */
+  public record OpenedRun(long stateId, List<SavedDictionary> dictionaries)
+      implements RelayableReply {}
 
   /**
-   * The state of a run on one worker.
+   * The partitions of one wave that a worker has saved. They contain the values of all shards.
    *
-   * @param stateId differs if a repeated {@link OpenRun} has replaced lost state
+   * @param wave null for a column's templates, which are partition 0
    */
-  public record RunStatus(long stateId, long receivedBytes) {}
+  public record SavedDictionary(
+      ColumnVersion version, @Nullable DictionaryWave wave, int[] partitionIndexes) {}
 
-  /** Releases the state of a run and, if it is {@code committed}, its staged shards. */
-  public record FinishRun(JobTag tag, boolean committed) implements Request<Acknowledgement> {}
+  /**
+   * Allows the state with {@code stateId} to assign codes. A state that a repeated {@link OpenRun}
+   * has created in place of a lost one has another id, so it never gives a value a second code.
+   *
+   * @param reusedVersions those that must not be evicted during the run
+   */
+  public record ActivateRun(JobTag tag, long stateId, Set<ColumnVersion> reusedVersions)
+      implements Request<RunStatus>, Relayable {}
 
-  /** Stages a shard unless it is staged already, or fails with {@code SHARD_UNAVAILABLE}. */
+  /** Renews the lease of a run, or fails with {@code STATE_LOST}. */
+  public record GetRunStatus(JobTag tag) implements Request<RunStatus>, Relayable {}
+
+  public record RunStatus(long receivedBytes) implements RelayableReply {}
+
+  /** Releases the state of a run and, if it is {@code complete}, its staged shards. */
+  public record FinishRun(JobTag tag, boolean complete) implements Request<RunStatus>, Relayable {}
+
+  /**
+   * Stages columns of a shard unless they are staged already, or fails with {@code
+   * SHARD_UNAVAILABLE}.
+   */
   public record PrepareShard(
-      JobTag tag, int shardIndex, Shard shard, String path, TableSchema schema)
-      implements Request<ShardSummary> {}
+      JobTag tag, int shardIndex, Shard shard, String path, TableSchema schema, int[] columnIndexes)
+      implements Request<ShardSummary>, Relayable {}
 
-  public record ShardSummary(List<ColumnSummary> columns) {}
-
-  /** A request of a shard's holder to the owner of templates or of a dictionary partition. */
-  public sealed interface OwnerRequest extends Request<PackedLongs> {}
-
-  /** Makes a relay pass {@code request} to an owner, and return the owner's reply. */
-  public record RelayToOwner(JobTag tag, int ownerIndex, OwnerRequest request)
-      implements Request<PackedLongs> {}
-
-  /** A column whose digit templates are merged by one owner. */
-  public record TemplatePlan(int columnIndex, int ownerIndex) {}
-
-  /** A fixed-width column whose code is {@code value - minimum + 1}. */
-  public record OffsetPlan(int columnIndex, long minimum) {}
+  /** The summaries of the requested columns. */
+  public record ShardSummary(List<ColumnSummary> columns) implements RelayableReply {}
 
   /** Makes a shard's worker send its templates to their owners. */
-  public record RegisterTemplates(JobTag tag, int shardIndex, List<TemplatePlan> plans)
-      implements Request<Acknowledgement> {}
+  public record RegisterTemplates(JobTag tag, int shardIndex, List<ColumnPlan.TemplatePlan> plans)
+      implements Request<StepResult>, Relayable {}
+
+  /**
+   * Encodes columns of a shard, and stores those that are then finished in one file. A column whose
+   * templates turn out to need a dictionary is left out.
+   */
+  public record EncodeColumns(JobTag tag, int shardIndex, int stepIndex, List<ColumnPlan> plans)
+      implements Request<StepResult>, Relayable {}
+
+  /**
+   * The end of a step on one shard.
+   *
+   * @param columns those that the step has stored
+   * @param ownerUnreachable whether it failed because no route led to an owner
+   */
+  public record StepResult(List<EncodedColumn> columns, boolean ownerUnreachable)
+      implements RelayableReply {}
+
+  /** A request of a shard's holder to the owner of templates or of a dictionary partition. */
+  public sealed interface OwnerRequest extends Request<PackedLongs>, Relayable {}
+
+  /** Makes a relay of the two-hop grid pass {@code request} to an owner. */
+  public record RelayToOwner(JobTag tag, int ownerIndex, OwnerRequest request)
+      implements Request<PackedLongs> {}
 
   /**
    * Merges templates, with the minimum and the maximum number of each, and returns their indexes.
    */
-  public record AddTemplates(JobTag tag, int columnIndex, PackedValues templates, long[] bounds)
-      implements OwnerRequest {}
-
-  /** Assigns code ranges. The result is -1 if the column needs a dictionary instead. */
-  public record SealTemplates(JobTag tag, int columnIndex) implements Request<MaxCode> {}
-
-  /** Returns the code bases of the templates with the given bit-packed indexes. */
-  public record GetTemplateBases(JobTag tag, int columnIndex, PackedLongs indexes)
-      implements OwnerRequest {}
-
-  /** Writes the codes of the columns that need no dictionary. */
-  public record EncodeDirectColumns(
-      JobTag tag, int shardIndex, List<OffsetPlan> offsets, List<TemplatePlan> templates)
-      implements Request<Acknowledgement> {}
-
-  /** Looks up one wave of each of some columns in their dictionaries. */
-  public record EncodeDictionaryColumns(JobTag tag, int shardIndex, List<DictionaryWave> waves)
-      implements Request<Acknowledgement> {}
-
-  /** Returns the index of each value in one dictionary partition, adding those that are new. */
-  public record AddValues(
-      JobTag tag, DictionaryWave wave, int partitionIndex, CompressedValues values)
+  public record AddTemplates(
+      JobTag tag, ColumnVersion version, PackedValues templates, long[] bounds)
       implements OwnerRequest {}
 
   /**
-   * Releases the receiver's partitions of some waves, and returns the largest code of each wave.
+   * Seals the templates, and returns the code bases of those with {@code indexes}, or none if the
+   * column needs a dictionary instead.
    */
-  public record CloseDictionaries(JobTag tag, List<DictionaryWave> waves)
-      implements Request<PackedLongs> {}
+  public record GetTemplateBases(JobTag tag, ColumnVersion version, PackedLongs indexes)
+      implements OwnerRequest {}
 
-  /** Moves a fully encoded shard into the worker's cache. */
-  public record CommitShard(JobTag tag, int shardIndex, List<Encoding.Column> columns)
-      implements Request<Acknowledgement> {}
+  /**
+   * Returns the index of each value in one dictionary partition, adding those that are new.
+   *
+   * @param savedRunId the run that saved the partition, which is then read-only, or null
+   */
+  public record AddValues(
+      JobTag tag,
+      DictionaryWave wave,
+      int partitionIndex,
+      @Nullable String savedRunId,
+      CompressedValues values)
+      implements OwnerRequest {}
+
+  /** Saves and releases the receiver's partitions of waves that all shards have finished. */
+  public record CloseDictionaries(JobTag tag, List<ColumnPlan.WavePlan> plans)
+      implements Request<RunStatus>, Relayable {}
 
   /** Starts a background copy of the encoded form of the shard file with {@code checksum}. */
   public record CopyShard(String encodingId, int shardIndex, String checksum, String sourceWorkerId)
       implements Request<Acknowledgement> {}
 
-  public record ReadShardFile(String encodingId, int shardIndex, long position)
+  /** Reads a part of the file that contains one column of a shard. */
+  public record ReadColumnFile(
+      String snapshotId, int shardIndex, ColumnVersion version, long position)
       implements Request<FilePart> {}
 
   public record FilePart(byte[] data, boolean last) {}
 
-  public record MaxCode(long value) {}
-
   /** Bit-packed integers. */
-  public record PackedLongs(int count, byte[] block) {
+  public record PackedLongs(int count, byte[] block) implements RelayableReply {
     static PackedLongs pack(long[] values) {
       return new PackedLongs(values.length, BitPacking.pack(values, values.length));
     }

@@ -3,21 +3,14 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
-import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
-import dev.keymine.engine.encoding.EncodingProtocol.EncodeDictionaryColumns;
-import dev.keymine.engine.encoding.EncodingProtocol.EncodeDirectColumns;
-import dev.keymine.engine.encoding.EncodingProtocol.OffsetPlan;
+import dev.keymine.engine.encoding.ColumnPlan.OffsetPlan;
+import dev.keymine.engine.encoding.ColumnPlan.TemplatePlan;
+import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
-import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
-import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
-import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
+import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Transport;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
@@ -26,18 +19,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Leads one attempt to encode a snapshot. Any failure ends it, and the next attempt has a new id.
+ * Leads one attempt to encode a snapshot. Any failure ends it. The workers keep the columns that
+ * they have stored, and the next run, under any leader, encodes the rest.
  */
 final class EncodingRun {
   /** A small snapshot has few owners, since each costs every holder a connection. */
@@ -45,46 +35,42 @@ final class EncodingRun {
 
   private static final int MIN_PREFERRED_OWNER_COUNT = 8;
 
-  private final Transport transport;
+  private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
+
+  private final RelayRouter router;
   private final int callConcurrency;
   private final Snapshot snapshot;
   private final EncodingInventory inventory;
   private final JobTag tag;
   private final RunParticipants participants;
-  private final long minMemoryBytes;
-  private final List<Integer> shardIndexes;
-  private final String[] shardWorkerIds;
+  private final DictionaryPlanner planner;
+  private final DictionaryScheduler scheduler;
 
-  // Each is guarded by itself while replies arrive.
+  /** By column, of the shards that encode it. Guarded by itself while replies arrive. */
   private final ColumnSummary[] summaries;
-  private final long[] maxCodes;
 
   EncodingRun(
-      WorkerContext context, JobTag requester, Snapshot snapshot, EncodingInventory inventory) {
-    transport = context.transport();
+      WorkerContext context,
+      RelayRouter router,
+      JobTag requester,
+      Snapshot snapshot,
+      EncodingInventory inventory) {
+    this.router = router;
     callConcurrency = context.config().getCallConcurrency();
     this.snapshot = snapshot;
     this.inventory = inventory;
-    // Ids sort by age.
-    String id =
-        "encoding-"
-            + Long.toHexString(System.currentTimeMillis())
-            + "-"
-            + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    tag = new JobTag(id, 0, requester.user(), requester.priority());
-    List<WorkerCapacity> workers = selectOwners(snapshot, inventory);
+    tag = new JobTag(inventory.createRunId(), 0, requester.user(), requester.priority());
+    List<WorkerCapacity> owners = selectOwners(snapshot, inventory);
     participants =
         new RunParticipants(
-            transport,
+            router,
             tag,
-            workers.stream().map(WorkerCapacity::workerId).toList(),
+            owners.stream().map(WorkerCapacity::workerId).toList(),
             inventory.listHolders());
-    minMemoryBytes = workers.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
-    shardIndexes = IntStream.range(0, snapshot.shards().size()).boxed().toList();
-    shardWorkerIds = new String[shardIndexes.size()];
+    long minMemoryBytes = owners.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
+    planner = new DictionaryPlanner(owners.size(), minMemoryBytes);
+    scheduler = new DictionaryScheduler(owners.size(), minMemoryBytes);
     summaries = new ColumnSummary[snapshot.schema().columns().size()];
-    Arrays.fill(summaries, ColumnSummary.EMPTY);
-    maxCodes = new long[summaries.length];
   }
 
   /**
@@ -113,166 +99,165 @@ final class EncodingRun {
   }
 
   Encoding execute() {
-    boolean committed = false;
     try {
-      participants.open(snapshot.id());
-      prepareShards();
-      encodeColumns();
-      Map<String, Long> receivedBytes = participants.verifyState();
-      List<Encoding.Column> columns = describeColumns();
-      callShards(shardIndex -> new CommitShard(tag, shardIndex, columns));
-      committed = true;
-      return new Encoding(tag.jobId(), columns, List.of(shardWorkerIds), receivedBytes);
-    } finally {
-      participants.finishRun(committed);
-    }
-  }
-
-  private void prepareShards() {
-    List<List<ShardLocation>> locations =
-        ShardAssignment.orderByLoad(
-            snapshot, snapshot.shards().stream().map(inventory::listLiveLocations).toList());
-    List<Boolean> prepared =
-        Futures.mapConcurrently(
-            shardIndexes, callConcurrency, i -> prepareShard(i, locations.get(i)));
-    List<String> unreachableIds = new ArrayList<>();
-    for (int shardIndex : shardIndexes) {
-      if (!prepared.get(shardIndex)) {
-        unreachableIds.add(snapshot.shards().get(shardIndex).id());
-      }
-    }
-    if (!unreachableIds.isEmpty()) {
-      throw new ShardsUnreachableException(unreachableIds);
-    }
-  }
-
-  /**
-   * Stages a shard at the first location that has the manifest's file, and returns whether any has.
-   */
-  private boolean prepareShard(int shardIndex, List<ShardLocation> locations) {
-    Shard shard = snapshot.shards().get(shardIndex);
-    for (ShardLocation location : locations) {
-      try {
-        PrepareShard request =
-            new PrepareShard(tag, shardIndex, shard, location.path(), snapshot.schema());
-        List<ColumnSummary> columns = transport.call(location.workerId(), request).columns();
-        synchronized (summaries) {
-          Arrays.setAll(summaries, i -> summaries[i].merge(columns.get(i)));
-        }
-        shardWorkerIds[shardIndex] = location.workerId();
-        return true;
-      } catch (KeymineException e) {
-        if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
-          throw e;
-        }
+      ReusePlan reuse = prepareShards(participants.openRun(snapshot));
+      if (!reuse.getSelection().columns().isEmpty()) {
         System.getLogger(EncodingRun.class.getName())
             .log(
-                System.Logger.Level.WARNING,
-                "Shard {0} on {1}: {2}",
-                shard.id(),
-                location.workerId(),
-                e.getMessage());
+                LOG_LEVEL,
+                "Encoding of snapshot {0} resumes: {1}",
+                snapshot.name(),
+                reuse.describePlan());
       }
+      StepRunner steps = new StepRunner(tag, participants, reuse, callConcurrency);
+      encodeColumns(reuse, steps);
+      return reuse.getSelection().createEncoding(steps.getColumns(), participants.finishRun());
+    } catch (RuntimeException | Error e) {
+      participants.abortRun();
+      if (e instanceof KeymineException failure) {
+        throw participants.findCause(failure);
+      }
+      throw e;
     }
-    return false;
   }
 
-  /** Chooses each column's kind of code, and writes the codes of all shards. */
-  private void encodeColumns() {
-    Set<Integer> dictionaryColumns = new TreeSet<>();
-    List<OffsetPlan> offsets = new ArrayList<>();
-    List<TemplatePlan> candidates = new ArrayList<>();
-    for (int columnIndex = 0; columnIndex < summaries.length; columnIndex++) {
+  /** Returns a worker that made {@link #execute} fail because its links are cut. */
+  @Nullable String findIsolatedWorker() {
+    return participants.findIsolatedWorker();
+  }
+
+  /** Stages the columns that each shard must encode, and plans again if one cannot. */
+  private ReusePlan prepareShards(List<List<SavedDictionary>> dictionariesByOwner) {
+    Set<Integer> rejectedColumns = new HashSet<>();
+    while (true) {
+      ReusePlan reuse =
+          new ReusePlan(
+              tag.jobId(),
+              inventory.selectColumns(),
+              dictionariesByOwner,
+              planner,
+              rejectedColumns);
+      participants.activateRun(reuse.getReusedVersions());
+      Arrays.fill(summaries, ColumnSummary.EMPTY);
+      List<Integer> shardIndexes = IntStream.range(0, snapshot.shards().size()).boxed().toList();
+      boolean feasible =
+          !Futures.mapConcurrently(shardIndexes, callConcurrency, i -> prepareShard(reuse, i))
+              .contains(false);
+      for (ColumnPlan plan : reuse.getDirectPlans()) {
+        // A shard that is staged with less memory than before may have no templates.
+        if (summaries[plan.getColumnIndex()].form() == ColumnSummary.Form.RAW) {
+          rejectedColumns.add(plan.getColumnIndex());
+          feasible = false;
+        }
+      }
+      if (feasible) {
+        return reuse;
+      }
+    }
+  }
+
+  /** Returns false, and excludes the shard's copy, if its file is not the manifest's. */
+  private boolean prepareShard(ReusePlan reuse, int shardIndex) {
+    int[] columnIndexes =
+        IntStream.range(0, summaries.length)
+            .filter(i -> reuse.getPendingShards(i).get(shardIndex))
+            .toArray();
+    if (columnIndexes.length == 0) {
+      return true;
+    }
+    Shard shard = snapshot.shards().get(shardIndex);
+    ShardLocation location = reuse.getSelection().locations().get(shardIndex);
+    try {
+      ShardSummary summary =
+          router.call(
+              location.workerId(),
+              new PrepareShard(
+                  tag, shardIndex, shard, location.path(), snapshot.schema(), columnIndexes));
+      synchronized (summaries) {
+        for (int i = 0; i < columnIndexes.length; i++) {
+          summaries[columnIndexes[i]] = summaries[columnIndexes[i]].merge(summary.columns().get(i));
+        }
+      }
+      return true;
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw e;
+      }
+      System.getLogger(EncodingRun.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "Shard {0} on {1}: {2}",
+              shard.id(),
+              location.workerId(),
+              e.getMessage());
+      inventory.excludeCopy(shardIndex, location);
+      return false;
+    }
+  }
+
+  /** Chooses each fresh column's kind of code, and writes the codes that the shards lack. */
+  private void encodeColumns(ReusePlan reuse, StepRunner steps) {
+    List<ColumnPlan> directPlans = new ArrayList<>(reuse.getDirectPlans());
+    List<List<WavePlan>> dictionaries = new ArrayList<>(reuse.getDictionaryPlans());
+    for (int columnIndex : reuse.getFreshColumns()) {
       ColumnSummary summary = summaries[columnIndex];
       long range = summary.entryCount() == 0 ? 0 : summary.maximum() - summary.minimum();
-      if (summary.form() == ColumnSummary.Form.TEMPLATES) {
-        candidates.add(
-            new TemplatePlan(columnIndex, candidates.size() % participants.getOwnerCount()));
-      } else if (summary.form() == ColumnSummary.Form.NUMBERS
-          && Long.compareUnsigned(range, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0) {
-        offsets.add(new OffsetPlan(columnIndex, summary.minimum()));
-        maxCodes[columnIndex] = range + 1;
+      boolean offsetCoded =
+          summary.form() == ColumnSummary.Form.NUMBERS
+              && Long.compareUnsigned(range, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0;
+      ColumnHeader header =
+          new ColumnHeader(
+              new ColumnVersion(columnIndex, tag.jobId()),
+              summary.nullCount(),
+              summary.valueBytes(),
+              offsetCoded,
+              summary.minimum());
+      if (offsetCoded) {
+        directPlans.add(new OffsetPlan(header));
+      } else if (summary.form() == ColumnSummary.Form.TEMPLATES) {
+        directPlans.add(new TemplatePlan(header, planner.selectNextOwner()));
       } else {
-        dictionaryColumns.add(columnIndex);
+        dictionaries.add(planner.planDictionary(header, summary));
       }
     }
-    List<TemplatePlan> templates = new ArrayList<>();
-    List<Long> templateMaxCodes = candidates.isEmpty() ? List.of() : mergeTemplates(candidates);
-    for (int i = 0; i < candidates.size(); i++) {
-      TemplatePlan plan = candidates.get(i);
-      if (templateMaxCodes.get(i) == NumberRanges.TOO_WIDE) {
-        dictionaryColumns.add(plan.columnIndex());
-      } else {
-        templates.add(plan);
-        maxCodes[plan.columnIndex()] = templateMaxCodes.get(i);
-      }
-    }
-    DictionaryPlanner planner = new DictionaryPlanner(participants.getOwnerCount(), minMemoryBytes);
-    dictionaryColumns.forEach(
-        columnIndex -> planner.addColumn(columnIndex, summaries[columnIndex]));
     // The direct columns need only CPU and disk, which the dictionaries leave idle in part.
-    List<Runnable> steps = new ArrayList<>();
-    steps.add(() -> planner.getRounds().forEach(this::encodeRound));
-    if (!offsets.isEmpty() || !templates.isEmpty()) {
-      steps.add(() ->
-          callShards(shardIndex -> new EncodeDirectColumns(tag, shardIndex, offsets, templates)));
-    }
-    Futures.runForEach(steps, steps.size(), Runnable::run);
-  }
-
-  private List<Long> mergeTemplates(List<TemplatePlan> plans) {
-    callShards(shardIndex -> new RegisterTemplates(tag, shardIndex, plans));
-    return Futures.mapConcurrently(
-        plans,
-        EncodingInventory.CALL_CONCURRENCY,
-        plan ->
-            participants
-                .call(plan.ownerIndex(), new SealTemplates(tag, plan.columnIndex()))
-                .value());
-  }
-
-  private void encodeRound(List<DictionaryWave> waves) {
-    callShards(shardIndex -> new EncodeDictionaryColumns(tag, shardIndex, waves));
-    Map<Integer, List<DictionaryWave>> wavesByOwner = new HashMap<>();
-    for (DictionaryWave wave : waves) {
-      for (int i = 0; i < wave.ownerCount(); i++) {
-        wavesByOwner
-            .computeIfAbsent(
-                wave.getOwnerIndex(i, participants.getOwnerCount()), _ -> new ArrayList<>())
-            .add(wave);
-      }
-    }
     Futures.runForEach(
-        List.copyOf(wavesByOwner.entrySet()),
-        EncodingInventory.CALL_CONCURRENCY,
-        entry -> closeDictionaries(entry.getKey(), entry.getValue()));
+        List.<Runnable>of(
+            () -> encodeDictionaries(dictionaries, steps),
+            () -> encodeDirectColumns(directPlans, steps)),
+        2,
+        Runnable::run);
   }
 
-  private void closeDictionaries(int ownerIndex, List<DictionaryWave> waves) {
-    long[] ownerMaxCodes =
-        participants.call(ownerIndex, new CloseDictionaries(tag, waves)).unpack();
-    synchronized (maxCodes) {
-      for (int i = 0; i < waves.size(); i++) {
-        int columnIndex = waves.get(i).columnIndex();
-        maxCodes[columnIndex] = Math.max(maxCodes[columnIndex], ownerMaxCodes[i]);
+  private void encodeDirectColumns(List<ColumnPlan> plans, StepRunner steps) {
+    List<TemplatePlan> templates = new ArrayList<>();
+    for (ColumnPlan plan : plans) {
+      if (plan instanceof TemplatePlan template) {
+        templates.add(template);
       }
     }
-  }
-
-  private List<Encoding.Column> describeColumns() {
-    List<Encoding.Column> columns = new ArrayList<>();
-    for (int i = 0; i < summaries.length; i++) {
-      int codeBits = Long.SIZE - Long.numberOfLeadingZeros(maxCodes[i] | 1);
-      columns.add(
-          new Encoding.Column(codeBits, summaries[i].nullCount(), summaries[i].valueBytes()));
+    steps.registerTemplates(templates);
+    steps.encodeColumns(plans);
+    List<List<WavePlan>> tooWide = new ArrayList<>();
+    for (TemplatePlan plan : templates) {
+      if (steps.isAbsent(plan.getColumnIndex())) {
+        tooWide.add(planner.planDictionary(plan.header(), summaries[plan.getColumnIndex()]));
+      }
     }
-    return columns;
+    encodeDictionaries(tooWide, steps);
   }
 
-  private void callShards(IntFunction<Request<Acknowledgement>> createRequest) {
-    Futures.mapConcurrently(
-        shardIndexes,
-        callConcurrency,
-        i -> transport.call(shardWorkerIds[i], createRequest.apply(i)));
+  private void encodeDictionaries(List<List<WavePlan>> dictionaries, StepRunner steps) {
+    List<DictionaryScheduler.Column> columns = new ArrayList<>();
+    for (List<WavePlan> waves : dictionaries) {
+      long shardBytes = summaries[waves.getFirst().getColumnIndex()].maxShardEntryBytes();
+      columns.add(new DictionaryScheduler.Column(waves, shardBytes));
+    }
+    scheduler.runRounds(
+        columns,
+        round -> {
+          steps.encodeColumns(round);
+          participants.closeDictionaries(round);
+        });
   }
 }

@@ -36,6 +36,10 @@ final class NumberRanges {
     }
   }
 
+  boolean contains(int index, long minimum, long maximum) {
+    return minimum >= bounds[2 * index] && maximum <= bounds[2 * index + 1];
+  }
+
   /** Returns the minimum and the maximum of each template, alternating. */
   long[] copyBounds(int templateCount) {
     return Arrays.copyOf(bounds, 2 * templateCount);

@@ -1,6 +1,8 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
@@ -12,6 +14,7 @@ import dev.keymine.engine.worker.WorkerContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 
 /** Sends one worker's requests to the dictionary owners of a run, directly or through relays. */
@@ -21,30 +24,41 @@ final class OwnerRouter {
 
   private final Transport transport;
   private final OpenRun run;
+  private final RelayRouter relays;
+
+  /** By owner. It is the owner itself without a grid, and once the grid's route has failed. */
   private final List<String> firstHopIds;
+
   private final Map<Integer, Semaphore> permitsByOwner = new ConcurrentHashMap<>();
 
   OwnerRouter(WorkerContext context, OpenRun run) {
     this.run = run;
     transport = context.transport();
+    relays = new RelayRouter(context, run.tag(), run.relayIds());
+    firstHopIds = new CopyOnWriteArrayList<>(run.ownerIds());
     EngineConfig config = context.config();
     if (config.routing().usesRelays(run.workerCount(), config.memoryBytes())) {
       RelayGrid grid = new RelayGrid(run.ownerIds());
       List<String> relayIds = grid.listRelayIds(config.workerId());
-      firstHopIds =
-          run.ownerIds().stream().map(id -> relayIds.get(grid.getColumnIndex(id))).toList();
-    } else {
-      firstHopIds = run.ownerIds();
+      firstHopIds.replaceAll(ownerId -> relayIds.get(grid.getColumnIndex(ownerId)));
     }
   }
 
+  /** Calls an owner, or throws {@code UNAVAILABLE} if no route leads to it. */
   PackedLongs callOwner(int ownerIndex, OwnerRequest request) {
+    String ownerId = run.ownerIds().get(ownerIndex);
     String firstHopId = firstHopIds.get(ownerIndex);
-    return transport.call(
-        firstHopId,
-        firstHopId.equals(run.ownerIds().get(ownerIndex))
-            ? request
-            : new RelayToOwner(run.tag(), ownerIndex, request));
+    if (!firstHopId.equals(ownerId)) {
+      try {
+        return transport.call(firstHopId, new RelayToOwner(run.tag(), ownerIndex, request));
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        firstHopIds.set(ownerIndex, ownerId);
+      }
+    }
+    return relays.callOnAnyRoute(ownerId, request);
   }
 
   PackedLongs forwardRequest(RelayToOwner relayed) {

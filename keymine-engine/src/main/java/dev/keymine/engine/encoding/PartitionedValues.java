@@ -1,10 +1,12 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.storage.ColumnValues;
+import java.util.BitSet;
 
 /**
  * A list of values, counting-sorted by dictionary partition into one buffer. NULLs and the values
- * of other waves are left out. Different partitions may be resolved concurrently.
+ * of other waves or skipped partitions are left out. Different partitions may be resolved
+ * concurrently.
  */
 final class PartitionedValues {
   /** The start, length, hash, index and row of a value. */
@@ -17,7 +19,8 @@ final class PartitionedValues {
   private final int[] rowIndexes;
   private final int[] entryIndexes;
 
-  PartitionedValues(ValueBuffer rows, DictionaryWave wave, ValueHasher hasher) {
+  PartitionedValues(
+      ValueBuffer rows, DictionaryWave wave, BitSet skippedPartitions, ValueHasher hasher) {
     this.wave = wave;
     int rowCount = rows.getCount();
     byte[] data = rows.getData();
@@ -32,6 +35,9 @@ final class PartitionedValues {
       int length = lengths[row];
       long hash = hasher.hash(data, starts[row], length);
       int partitionIndex = length < 0 ? skipped : wave.getPartitionIndex(hash);
+      if (skippedPartitions.get(partitionIndex)) {
+        partitionIndex = skipped;
+      }
       rowHashes[row] = (int) hash;
       rowPartitions[row] = partitionIndex;
       cursors[partitionIndex + 1]++;

@@ -3,114 +3,189 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
+import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
 import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
 import dev.keymine.engine.encoding.EncodingProtocol.GetRunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenedRun;
+import dev.keymine.engine.encoding.EncodingProtocol.Relayable;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
+import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.EncodingProtocol.StepResult;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.Snapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The workers of one encoding run, as its leader sees them. It renews their leases until finished.
+ * The workers of one encoding run, as its leader sees them. Until the run is finished it renews
+ * their leases, and interrupts the thread that created it if one of them fails.
  */
 final class RunParticipants {
-  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
-  private final Transport transport;
+  private final RelayRouter router;
   private final JobTag tag;
   private final List<String> ownerIds;
+  private final Set<String> holderIds;
 
   /** The dictionary owners and the shards' holders. */
   private final List<String> workerIds;
 
-  private final Map<String, Long> stateIds = new ConcurrentHashMap<>();
+  private final Map<String, OpenedRun> openedRuns = new ConcurrentHashMap<>();
+  private final Thread runThread = Thread.currentThread();
   private final Thread leaseThread = Thread.ofVirtual().unstarted(this::renewLeases);
+  private volatile @Nullable KeymineException renewalFailure;
+  private volatile @Nullable String isolatedWorkerId;
 
-  RunParticipants(Transport transport, JobTag tag, List<String> ownerIds, List<String> holderIds) {
-    this.transport = transport;
+  RunParticipants(RelayRouter router, JobTag tag, List<String> ownerIds, List<String> holderIds) {
+    this.router = router;
     this.tag = tag;
     this.ownerIds = ownerIds;
+    this.holderIds = Set.copyOf(holderIds);
     workerIds = Stream.concat(ownerIds.stream(), holderIds.stream()).distinct().toList();
   }
 
-  int getOwnerCount() {
-    return ownerIds.size();
-  }
-
-  void open(String snapshotId) {
+  /** Creates the run's state on every worker, and returns what each owner has saved. */
+  List<List<SavedDictionary>> openRun(Snapshot snapshot) {
+    OpenRun request =
+        new OpenRun(
+            tag,
+            snapshot.id(),
+            ownerIds,
+            workerIds.size(),
+            router.getRelayIds(),
+            snapshot.shards().size() > 1);
+    runForWorkers(workerId -> {
+      try {
+        openedRuns.put(workerId, router.callOnAnyRoute(workerId, request));
+      } catch (KeymineException e) {
+        // The next inventory finds a lost holder, but it does not ask the other workers.
+        if (e.getCode() == ErrorCode.UNAVAILABLE && !holderIds.contains(workerId)) {
+          isolatedWorkerId = workerId;
+        }
+        throw e;
+      }
+    });
     leaseThread.start();
-    List<RunStatus> statuses = callAll(new OpenRun(tag, snapshotId, ownerIds, workerIds.size()));
-    for (int i = 0; i < statuses.size(); i++) {
-      stateIds.put(workerIds.get(i), statuses.get(i).stateId());
+    return ownerIds.stream().map(id -> getOpenedRun(id).dictionaries()).toList();
+  }
+
+  void activateRun(Set<ColumnVersion> reusedVersions) {
+    runForWorkers(workerId ->
+        router.call(
+            workerId, new ActivateRun(tag, getOpenedRun(workerId).stateId(), reusedVersions)));
+  }
+
+  /** Runs a step on a holder, and returns the columns that it has stored. */
+  <Q extends Request<StepResult> & Relayable> List<EncodedColumn> runStep(
+      String workerId, Q request) {
+    StepResult result = router.call(workerId, request);
+    if (result.ownerUnreachable()) {
+      // This fails if the owner is at fault.
+      checkWorkers();
+      isolatedWorkerId = workerId;
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Worker " + workerId + " has no route to a dictionary owner");
     }
+    return result.columns();
   }
 
-  <R> R call(int ownerIndex, Request<R> request) {
-    return transport.call(ownerIds.get(ownerIndex), request);
-  }
-
-  private <R> List<R> callAll(Request<R> request) {
-    return Futures.mapConcurrently(
-        workerIds,
+  void closeDictionaries(List<ColumnPlan.WavePlan> plans) {
+    Map<String, List<ColumnPlan.WavePlan>> plansByOwner = new HashMap<>();
+    for (ColumnPlan.WavePlan plan : plans) {
+      for (long ownerIndex : Arrays.stream(plan.ownerIndexes().unpack()).distinct().toArray()) {
+        plansByOwner
+            .computeIfAbsent(ownerIds.get((int) ownerIndex), _ -> new ArrayList<>())
+            .add(plan);
+      }
+    }
+    Futures.runForEach(
+        List.copyOf(plansByOwner.entrySet()),
         EncodingInventory.CALL_CONCURRENCY,
-        workerId -> transport.call(workerId, request));
+        entry -> router.call(entry.getKey(), new CloseDictionaries(tag, entry.getValue())));
+  }
+
+  /** Returns a worker that made the run fail, and would make the next run fail too. */
+  @Nullable String findIsolatedWorker() {
+    return isolatedWorkerId;
   }
 
   /**
-   * Throws {@code STATE_LOST} unless every worker has kept its state since {@link #open}, and
-   * returns the bytes that each has received.
+   * Returns the failure of a lease renewal if that interrupted the run, or else {@code failure}.
    */
-  Map<String, Long> verifyState() {
-    List<RunStatus> statuses = callAll(new GetRunStatus(tag));
-    Map<String, Long> receivedBytes = new TreeMap<>();
-    for (int i = 0; i < statuses.size(); i++) {
-      String workerId = workerIds.get(i);
-      if (!Objects.equals(stateIds.get(workerId), statuses.get(i).stateId())) {
-        throw new KeymineException(
-            ErrorCode.STATE_LOST, "Worker " + workerId + " lost its state of " + tag.jobId());
-      }
-      receivedBytes.put(workerId, statuses.get(i).receivedBytes());
-    }
-    return receivedBytes;
+  KeymineException findCause(KeymineException failure) {
+    return Objects.requireNonNullElse(renewalFailure, failure);
   }
 
-  /** Releases the run's state. A worker that misses the request releases it when the lease ends. */
-  void finishRun(boolean committed) {
+  /**
+   * Releases the state and the staged shards of a complete run, since the search needs their
+   * memory. Returns the bytes that each worker has received.
+   */
+  Map<String, Long> finishRun() {
     leaseThread.interrupt();
-    if (committed) {
-      // The search needs the memory of the staged shards.
-      Futures.await(sendToAll(new FinishRun(tag, true)).exceptionally(_ -> null));
-    } else {
-      Thread.startVirtualThread(() -> {
-        var _ = sendToAll(new FinishRun(tag, false));
-      });
+    Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
+    runForWorkers(workerId -> {
+      RunStatus status = tryReleaseState(workerId, true);
+      if (status != null) {
+        receivedBytes.put(workerId, status.receivedBytes());
+      } else {
+        Thread.startVirtualThread(() -> tryReleaseState(workerId, true));
+      }
+    });
+    return new TreeMap<>(receivedBytes);
+  }
+
+  void abortRun() {
+    leaseThread.interrupt();
+    Thread.startVirtualThread(() -> runForWorkers(workerId -> tryReleaseState(workerId, false)));
+  }
+
+  /** Returns null if the request fails. The worker then releases the state when the lease ends. */
+  private @Nullable RunStatus tryReleaseState(String workerId, boolean complete) {
+    try {
+      return router.call(workerId, new FinishRun(tag, complete));
+    } catch (KeymineException e) {
+      return null;
     }
   }
 
-  private CompletableFuture<Void> sendToAll(Request<?> request) {
-    CompletableFuture<?>[] replies = new CompletableFuture<?>[workerIds.size()];
-    Arrays.setAll(replies, i -> transport.send(workerIds.get(i), request));
-    return CompletableFuture.allOf(replies);
+  private OpenedRun getOpenedRun(String workerId) {
+    return Objects.requireNonNull(openedRuns.get(workerId));
+  }
+
+  private void runForWorkers(Consumer<String> action) {
+    Futures.runForEach(workerIds, EncodingInventory.CALL_CONCURRENCY, action);
+  }
+
+  private void checkWorkers() {
+    runForWorkers(workerId -> router.call(workerId, new GetRunStatus(tag)));
   }
 
   private void renewLeases() {
     try {
       while (true) {
-        Thread.sleep(LEASE_RENEWAL_INTERVAL);
-        var _ = sendToAll(new GetRunStatus(tag));
+        Futures.sleep(LEASE_RENEWAL_INTERVAL);
+        checkWorkers();
       }
-    } catch (InterruptedException | KeymineException e) {
-      Thread.currentThread().interrupt();
+    } catch (KeymineException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        renewalFailure = e;
+        runThread.interrupt();
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
@@ -14,6 +15,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.ShardSummary;
+import dev.keymine.engine.encoding.EncodingProtocol.StepResult;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.worker.JobRegistry;
@@ -23,54 +25,51 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What one worker holds for one encoding run: shard encoders, templates and dictionary partitions.
- */
+/** What one worker holds for one encoding run: its shards' encoders and its dictionaries. */
 final class RunState implements JobRegistry.Resource {
   private static final long MAX_SEGMENT_BYTES = 2L << 30;
-  private static final long MAX_TEMPLATE_TABLE_BYTES = 64 << 20;
   private static final int PERMIT_BYTES = 1024;
 
   private final WorkerContext context;
   private final OpenRun run;
-  private final StagingArea staging;
-  private final BlockCache blockCache;
+  private final WorkerCaches caches;
   private final Compute compute;
   private final ValueHasher hasher;
   private final OwnerRouter ownerRouter;
+  private final DictionaryOwner owner;
   private final long stateId = ThreadLocalRandom.current().nextLong();
   private final AtomicLong receivedBytes = new AtomicLong();
-  private final MemoryAccount templateMemory;
   private final long maxSegmentBytes;
   private final Semaphore segmentPermits;
-  private final Map<String, CompletableFuture<Acknowledgement>> steps = new ConcurrentHashMap<>();
+  private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
+
+  /** Null until the state is activated. */
+  private volatile @Nullable Set<ColumnVersion> reusedVersions;
+
   private volatile boolean closed;
 
   // Guarded by this.
   private final Map<Integer, ShardEncoder> encoders = new HashMap<>();
   private final List<StagingArea.Entry> pinnedShards = new ArrayList<>();
-  private final Map<Integer, TemplateTable> templatesByColumn = new HashMap<>();
-  private final Map<Long, DictionaryPartitions> partitionsByWave = new HashMap<>();
+  private boolean stepsStarted;
 
-  RunState(WorkerContext context, OpenRun run, StagingArea staging, BlockCache blockCache) {
+  RunState(WorkerContext context, OpenRun run, WorkerCaches caches) {
     this.context = context;
     this.run = run;
-    this.staging = staging;
-    this.blockCache = blockCache;
+    this.caches = caches;
     compute = context.getCompute(run.tag());
     hasher = ValueHasher.withBits(context.config().hashBits());
     ownerRouter = new OwnerRouter(context, run);
-    templateMemory = new MemoryAccount(context.memory());
+    owner = new DictionaryOwner(context, run, hasher, caches.dictionaries());
     long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
     segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
@@ -80,12 +79,16 @@ final class RunState implements JobRegistry.Resource {
     return run.tag();
   }
 
-  String getEncodingId() {
-    return run.tag().jobId();
-  }
-
   String getSnapshotId() {
     return run.snapshotId();
+  }
+
+  long getStateId() {
+    return stateId;
+  }
+
+  WorkerCaches getCaches() {
+    return caches;
   }
 
   Compute getCompute() {
@@ -100,17 +103,43 @@ final class RunState implements JobRegistry.Resource {
     return run.workerCount();
   }
 
-  int getOwnerCount() {
-    return run.ownerIds().size();
+  boolean isLocal(int ownerIndex) {
+    return run.ownerIds().get(ownerIndex).equals(context.config().workerId());
   }
 
-  boolean isLocal(int workerIndex) {
-    return run.ownerIds().get(workerIndex).equals(context.config().workerId());
+  DictionaryOwner getOwner() {
+    checkActive();
+    return owner;
+  }
+
+  RunStatus activateState(ActivateRun request) {
+    if (request.stateId() != stateId) {
+      throw createLostFailure();
+    }
+    reusedVersions = request.reusedVersions();
+    retainColumns(true);
+    return getStatus();
+  }
+
+  RunStatus renewLease() {
+    retainColumns(false);
+    return getStatus();
+  }
+
+  private void retainColumns(boolean supersedesOthers) {
+    Set<ColumnVersion> reused = reusedVersions;
+    if (reused != null) {
+      caches
+          .shards()
+          .retainColumns(
+              run.snapshotId(),
+              version -> reused.contains(version) || version.runId().equals(run.tag().jobId()),
+              supersedesOthers);
+    }
   }
 
   RunStatus getStatus() {
-    checkOpen();
-    return new RunStatus(stateId, receivedBytes.get());
+    return new RunStatus(receivedBytes.get());
   }
 
   PackedLongs callOwner(int ownerIndex, OwnerRequest request) {
@@ -123,6 +152,24 @@ final class RunState implements JobRegistry.Resource {
 
   PackedLongs forwardRequest(RelayToOwner request) {
     return ownerRouter.forwardRequest(request);
+  }
+
+  PackedLongs addTemplates(AddTemplates request) {
+    if (getWorkerCount() > 1) {
+      receivedBytes.addAndGet(
+          request.templates().getSizeBytes() + (long) Long.BYTES * request.bounds().length);
+    }
+    return getOwner().addTemplates(request);
+  }
+
+  PackedLongs addValues(AddValues request) {
+    receivedBytes.addAndGet(request.values().values().getSizeBytes());
+    return getOwner().addValues(request);
+  }
+
+  RunStatus closeDictionaries(CloseDictionaries request) {
+    request.plans().forEach(getOwner()::closeWave);
+    return getStatus();
   }
 
   long getMaxSegmentBytes() {
@@ -147,126 +194,84 @@ final class RunState implements JobRegistry.Resource {
   }
 
   ShardSummary prepareShard(PrepareShard request) {
-    StagingArea.Entry entry =
-        staging.pin(getTag(), request.shard(), request.path(), request.schema());
+    StagingArea.Entry entry = caches.staging().pin(request);
+    StagedShard staged = entry.getShard();
+    ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), staged);
     synchronized (this) {
-      if (!closed) {
+      if (!closed && !stepsStarted) {
         pinnedShards.add(entry);
-        return encoders
-            .computeIfAbsent(request.shardIndex(), _ -> createEncoder(entry.getShard()))
-            .summarizeShard();
+        encoders.put(request.shardIndex(), encoder);
+        return new ShardSummary(
+            Arrays.stream(request.columnIndexes())
+                .mapToObj(i -> staged.getColumn(i).getSummary())
+                .toList());
       }
     }
-    staging.unpin(entry, false);
-    throw createClosedFailure();
-  }
-
-  private ShardEncoder createEncoder(StagedShard staged) {
-    BlockStore output =
-        context.config().persistCache()
-            ? blockCache.createPersistentStore()
-            : blockCache.createScratchStore();
-    return new ShardEncoder(this, staged, output, blockCache);
+    caches.staging().unpin(entry, false);
+    throw createLostFailure();
   }
 
   /**
    * Runs a step on a shard's encoder. A repeated request waits for the first and shares its result.
    */
-  Acknowledgement runStep(int shardIndex, String stepName, Consumer<ShardEncoder> step) {
+  StepResult runStep(
+      int shardIndex, int stepIndex, Function<ShardEncoder, List<EncodedColumn>> step) {
     ShardEncoder encoder = getEncoder(shardIndex);
-    CompletableFuture<Acknowledgement> result = new CompletableFuture<>();
-    CompletableFuture<Acknowledgement> earlier =
-        steps.putIfAbsent(shardIndex + "/" + stepName, result);
+    CompletableFuture<StepResult> result = new CompletableFuture<>();
+    CompletableFuture<StepResult> earlier =
+        steps.putIfAbsent(List.of(shardIndex, stepIndex), result);
     if (earlier != null) {
       return Futures.await(earlier.copy());
     }
     try {
-      step.accept(encoder);
+      result.complete(new StepResult(step.apply(encoder), false));
     } catch (RuntimeException | Error e) {
-      result.completeExceptionally(
-          new KeymineException(ErrorCode.STATE_LOST, "Step " + stepName + " failed: " + e, e));
-      throw e;
+      if (KeymineException.from(e).getCode() != ErrorCode.UNAVAILABLE) {
+        result.completeExceptionally(
+            new KeymineException(ErrorCode.STATE_LOST, "Step " + stepIndex + " failed: " + e, e));
+        throw e;
+      }
+      result.complete(new StepResult(List.of(), true));
     }
-    result.complete(Acknowledgement.INSTANCE);
-    return Acknowledgement.INSTANCE;
+    return result.join();
   }
 
   private synchronized ShardEncoder getEncoder(int shardIndex) {
+    checkActive();
+    stepsStarted = true;
     ShardEncoder encoder = encoders.get(shardIndex);
     if (encoder == null) {
-      throw createClosedFailure();
+      throw createLostFailure();
     }
     return encoder;
   }
 
-  PackedLongs addTemplates(AddTemplates request) {
-    if (getWorkerCount() > 1) {
-      receivedBytes.addAndGet(
-          request.templates().getSizeBytes() + (long) Long.BYTES * request.bounds().length);
-    }
-    TemplateTable table = getTemplates(request.columnIndex());
-    return computeWithMemory(() ->
-        PackedLongs.pack(table.add(ValueBuffer.unpack(request.templates()), request.bounds())));
-  }
-
-  synchronized TemplateTable getTemplates(int columnIndex) {
-    checkOpen();
-    long maxBytes = Math.min(context.memory().getCapacityBytes() / 32, MAX_TEMPLATE_TABLE_BYTES);
-    return templatesByColumn.computeIfAbsent(
-        columnIndex, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
-  }
-
-  PackedLongs addValues(AddValues request) {
-    receivedBytes.addAndGet(request.values().values().getSizeBytes());
-    DictionaryPartitions partitions = getPartitions(request.wave());
-    return computeWithMemory(() ->
-        PackedLongs.pack(
-            partitions.addValues(request.partitionIndex(), request.values().decompress())));
-  }
-
-  private PackedLongs computeWithMemory(Supplier<PackedLongs> task) {
-    AtomicReference<PackedLongs> reply = new AtomicReference<>();
-    MemoryAccount.retryWhileExhausted(() -> reply.set(compute.call(task)));
-    return Objects.requireNonNull(reply.get());
-  }
-
-  PackedLongs closeDictionaries(CloseDictionaries request) {
-    long[] maxCodes = new long[request.waves().size()];
-    Arrays.setAll(maxCodes, i -> getPartitions(request.waves().get(i)).close());
-    return PackedLongs.pack(maxCodes);
-  }
-
-  /** Returns a wave's partitions. A closed wave stays in the map, so that it cannot be reopened. */
-  synchronized DictionaryPartitions getPartitions(DictionaryWave wave) {
-    checkOpen();
-    return partitionsByWave.computeIfAbsent(
-        wave.getKey(), _ -> new DictionaryPartitions(wave, hasher, context.memory()));
-  }
-
-  void checkOpen() {
-    if (closed) {
-      throw createClosedFailure();
+  void checkActive() {
+    if (closed || reusedVersions == null) {
+      throw createLostFailure();
     }
   }
 
-  private KeymineException createClosedFailure() {
+  private KeymineException createLostFailure() {
     return new KeymineException(
         ErrorCode.STATE_LOST,
         "Worker %s has released its state of %s"
-            .formatted(context.config().workerId(), getEncodingId()));
+            .formatted(context.config().workerId(), run.tag().jobId()));
   }
 
-  /**
-   * Releases everything but the committed shards, and the staged ones unless {@code dropStaged}.
-   */
+  /** Releases all but the stored columns and, unless {@code dropStaged}, the staged shards. */
   synchronized void close(boolean dropStaged) {
     closed = true;
     encoders.values().forEach(ShardEncoder::release);
     encoders.clear();
-    partitionsByWave.values().forEach(DictionaryPartitions::close);
-    templatesByColumn.clear();
-    templateMemory.close();
-    pinnedShards.forEach(entry -> staging.unpin(entry, dropStaged));
+    owner.close();
+    for (StagingArea.Entry entry : pinnedShards) {
+      if (dropStaged) {
+        caches.staging().unpin(entry, true);
+      } else {
+        caches.staging().unpinForNextRun(entry, run.snapshotId());
+      }
+    }
     pinnedShards.clear();
   }
 

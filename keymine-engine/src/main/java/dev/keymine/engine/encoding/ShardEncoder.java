@@ -1,59 +1,58 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Compute;
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.EncodingProtocol.OffsetPlan;
-import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
+import dev.keymine.engine.encoding.ColumnPlan.OffsetPlan;
+import dev.keymine.engine.encoding.ColumnPlan.TemplatePlan;
+import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
 import dev.keymine.engine.encoding.StagedColumn.CodeMapping;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Turns one staged shard into the codes of one encoding, column by column. */
+/** Turns the staged columns of one shard into codes, in the steps of one run. */
 final class ShardEncoder {
   private static final int COLUMN_CONCURRENCY = 16;
   private static final long[] NO_CODES = {};
 
   private final RunState run;
+  private final WorkerCaches caches;
+  private final int shardIndex;
   private final StagedShard staged;
-  private final List<StagedShard.Chunk> chunks;
-  private final BlockStore output;
-
-  private final BlockCache blockCache;
-
-  /** By wave key: the codes of a column until its next wave has ended. Guarded by this. */
-  private final Map<Long, BlockStore> partialOutputs = new HashMap<>();
-
-  /** By chunk, then column. Each column is written by one request at a time. */
-  private final BlockStore.Block[] blocks;
-
+  private final int[] chunkRowCounts;
   private final Map<Integer, TemplateRegistration> registrations = new ConcurrentHashMap<>();
+
+  // By column index: the result of the waves so far.
   private final Map<Integer, long[]> partialValueCodes = new ConcurrentHashMap<>();
-  private final Set<Integer> finishedColumns = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, PartialColumn> partialColumns = new ConcurrentHashMap<>();
 
-  // Guarded by this.
-  private boolean committed;
+  private final Queue<BlockStore> scratchStores = new ConcurrentLinkedQueue<>();
 
-  ShardEncoder(RunState run, StagedShard staged, BlockStore output, BlockCache blockCache) {
+  /**
+   * The input of a column's next wave.
+   *
+   * @param hasSavedCodes whether {@code codes} has those of the saved partitions of all waves
+   */
+  private record PartialColumn(@Nullable StoredShard codes, boolean hasSavedCodes) {}
+
+  /** A column whose codes follow from its staged indexes. */
+  private record MappedColumn(ColumnWriter writer, CodeMapping mapping) {}
+
+  ShardEncoder(RunState run, int shardIndex, StagedShard shard) {
     this.run = run;
-    this.staged = staged;
-    this.output = output;
-    this.blockCache = blockCache;
-    chunks = staged.chunks();
-    blocks = new BlockStore.Block[Math.multiplyExact(chunks.size(), staged.columns().size())];
-  }
-
-  EncodingProtocol.ShardSummary summarizeShard() {
-    return new EncodingProtocol.ShardSummary(
-        staged.columns().stream().map(StagedColumn::getSummary).toList());
+    this.shardIndex = shardIndex;
+    caches = run.getCaches();
+    int[] storedRowCounts = caches.shards().findChunkRowCounts(run.getSnapshotId(), shardIndex);
+    staged = storedRowCounts == null ? shard : shard.withChunks(storedRowCounts);
+    chunkRowCounts = staged.chunks().stream().mapToInt(StagedShard.Chunk::rowCount).toArray();
   }
 
   void registerTemplates(List<TemplatePlan> plans) {
@@ -62,218 +61,182 @@ final class ShardEncoder {
         COLUMN_CONCURRENCY,
         plan ->
             registrations.put(
-                plan.columnIndex(),
-                TemplateRegistration.register(
-                    run, staged.columns().get(plan.columnIndex()), plan)));
+                plan.getColumnIndex(),
+                TemplateRegistration.register(run, staged.getColumn(plan.getColumnIndex()), plan)));
   }
 
-  void encodeDirectColumns(List<OffsetPlan> offsets, List<TemplatePlan> templates) {
-    Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
-    for (OffsetPlan plan : offsets) {
-      mappings.put(
-          plan.columnIndex(), new CodeMapping(NO_CODES, new long[] {0, 1 - plan.minimum()}));
+  /** Runs {@code plans}, and adds the columns that they finish to the cache as one file. */
+  List<EncodedColumn> encodeColumns(List<ColumnPlan> plans, boolean persistent) {
+    BlockStore output =
+        persistent ? caches.blocks().createPersistentStore() : caches.blocks().createScratchStore();
+    boolean stored = false;
+    try {
+      Map<ColumnVersion, StoredColumn> columns = new HashMap<>();
+      for (ColumnWriter writer : writeColumns(plans, output)) {
+        StoredColumn column = writer.finishColumn();
+        columns.put(column.column().getVersion(), column);
+      }
+      if (!columns.isEmpty()) {
+        ColumnFile file =
+            new ColumnFile(run.getSnapshotId(), shardIndex, chunkRowCounts, columns, output);
+        if (persistent) {
+          file.appendTrailer();
+        }
+        run.checkActive();
+        caches.shards().addFile(file);
+        stored = true;
+      }
+      return columns.values().stream().map(StoredColumn::column).toList();
+    } finally {
+      if (!stored) {
+        output.delete();
+      }
     }
-    Futures.runForEach(
-        templates,
-        COLUMN_CONCURRENCY,
-        plan ->
-            mappings.put(
-                plan.columnIndex(),
-                Objects.requireNonNull(registrations.get(plan.columnIndex())).fetchMapping(run)));
-    registrations.clear();
-    writeMappedColumns(mappings);
   }
 
-  void encodeDictionaryColumns(List<DictionaryWave> waves) {
-    Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
+  void release() {
+    scratchStores.forEach(BlockStore::delete);
+  }
+
+  /** Returns the writers of the finished columns. */
+  private Collection<ColumnWriter> writeColumns(List<ColumnPlan> plans, BlockStore output) {
+    Queue<ColumnWriter> finished = new ConcurrentLinkedQueue<>();
+    Queue<MappedColumn> mapped = new ConcurrentLinkedQueue<>();
     Futures.runForEach(
-        waves,
+        plans,
         COLUMN_CONCURRENCY,
-        wave -> {
-          StagedColumn column = staged.columns().get(wave.columnIndex());
-          if (column.getSummary().form() != ColumnSummary.Form.VALUES) {
-            resolveRows(wave);
+        plan -> {
+          StagedColumn column = staged.getColumn(plan.getColumnIndex());
+          ColumnWriter writer = new ColumnWriter(plan.header(), staged.chunks(), output);
+          if (plan instanceof WavePlan wavePlan
+              && column.getSummary().form() != ColumnSummary.Form.VALUES) {
+            if (resolveRows(wavePlan, writer)) {
+              finished.add(writer);
+            }
             return;
           }
-          long[] valueCodes = resolveValueTable(column.getValues(), wave);
-          if (wave.isLast()) {
-            partialValueCodes.remove(wave.columnIndex());
-            mappings.put(wave.columnIndex(), new CodeMapping(valueCodes, NO_CODES));
+          CodeMapping mapping = fetchMapping(plan, column);
+          if (mapping != null) {
+            mapped.add(new MappedColumn(writer, mapping));
+            finished.add(writer);
           }
         });
-    writeMappedColumns(mappings);
+    writeMappedColumns(List.copyOf(mapped));
+    return finished;
   }
 
-  /** Hands the encoded shard over to {@code cache}. */
-  void commitShard(
-      String snapshotId, int shardIndex, List<Encoding.Column> columns, EncodedShardCache cache) {
-    if (finishedColumns.size() != columns.size()) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "Shard %d has %d encoded columns, expected %d"
-              .formatted(shardIndex, finishedColumns.size(), columns.size()));
-    }
-    int[] rowCounts = new int[chunks.size()];
-    Arrays.setAll(rowCounts, i -> chunks.get(i).rowCount());
-    ShardMetadata metadata =
-        new ShardMetadata(snapshotId, run.getEncodingId(), shardIndex, columns, rowCounts, blocks);
-    if (output.isPersistent()) {
-      metadata.appendTo(output.getFile());
-    }
-    synchronized (this) {
-      run.checkOpen();
-      cache.commitShard(metadata, output);
-      committed = true;
-    }
+  /** Returns null if the column needs further waves, or a dictionary instead of templates. */
+  private @Nullable CodeMapping fetchMapping(ColumnPlan plan, StagedColumn column) {
+    return switch (plan) {
+      case OffsetPlan _ -> new CodeMapping(NO_CODES, new long[] {0, 1 - plan.header().minimum()});
+      case TemplatePlan _ ->
+          Objects.requireNonNull(registrations.remove(plan.getColumnIndex())).fetchMapping(run);
+      case WavePlan wavePlan -> resolveValueTable(column.getValues(), wavePlan);
+    };
   }
 
-  synchronized void release() {
-    partialOutputs.values().forEach(BlockStore::delete);
-    if (!committed) {
-      output.delete();
-    }
-  }
-
-  /** Runs {@code action} on virtual threads, so that a slow disk never blocks a compute thread. */
-  private void runForChunks(int from, int to, Consumer<Integer> action) {
-    Futures.runForEach(
-        IntStream.range(from, to).boxed().toList(), run.getCompute().getThreadCount() + 1, action);
-  }
-
-  private void writeMappedColumns(Map<Integer, CodeMapping> mappings) {
+  private void writeMappedColumns(List<MappedColumn> columns) {
     // Groups of columns bound the codes that wait for the disk.
-    List<Integer> columnIndexes = List.copyOf(mappings.keySet());
-    for (int from = 0; from < columnIndexes.size(); from += COLUMN_CONCURRENCY) {
-      List<Integer> group =
-          columnIndexes.subList(from, Math.min(columnIndexes.size(), from + COLUMN_CONCURRENCY));
-      runForChunks(
+    for (int from = 0; from < columns.size(); from += COLUMN_CONCURRENCY) {
+      List<MappedColumn> group =
+          columns.subList(from, Math.min(columns.size(), from + COLUMN_CONCURRENCY));
+      ColumnWriter.runForChunks(
+          run.getCompute(),
           0,
-          chunks.size(),
+          chunkRowCounts.length,
           chunkIndex -> {
-            byte[][] packed =
-                run.getCompute().call(() -> mapChunk(chunks.get(chunkIndex), group, mappings));
+            byte[][] packed = run.getCompute().call(() -> mapChunk(chunkIndex, group));
             for (int i = 0; i < packed.length; i++) {
-              blocks[getBlockIndex(chunkIndex, group.get(i))] = output.append(packed[i]);
+              group.get(i).writer().writeChunk(chunkIndex, packed[i]);
             }
           });
     }
-    finishedColumns.addAll(columnIndexes);
   }
 
-  private byte[][] mapChunk(
-      StagedShard.Chunk chunk, List<Integer> columnIndexes, Map<Integer, CodeMapping> mappings) {
-    long[] codes = new long[chunk.rowCount()];
+  private byte[][] mapChunk(int chunkIndex, List<MappedColumn> columns) {
+    StagedShard.Chunk chunk = staged.chunks().get(chunkIndex);
+    long[] codes = new long[chunk.countRunRows()];
     long[] scratch = new long[Math.min(codes.length, ShardStager.MAX_BLOCK_ROW_COUNT)];
-    byte[][] packed = new byte[columnIndexes.size()][];
+    byte[][] packed = new byte[columns.size()][];
     for (int i = 0; i < packed.length; i++) {
-      CodeMapping mapping = Objects.requireNonNull(mappings.get(columnIndexes.get(i)));
+      MappedColumn column = columns.get(i);
       int offset = 0;
       for (StagedRows rows : chunk.rowRuns()) {
-        StagedColumn.writeCodes(
-            rows.readColumn(columnIndexes.get(i), staged.store()), mapping, codes, offset, scratch);
+        StagedBlock block = rows.readColumn(column.writer().getColumnIndex(), staged.store());
+        StagedColumn.writeCodes(block, column.mapping(), codes, offset, scratch);
         offset += rows.rowCount();
       }
-      packed[i] = BitPacking.pack(codes, codes.length);
+      packed[i] = column.writer().packCodes(chunkIndex, codes);
     }
     return packed;
   }
 
   /** Resolves the distinct values of a column that is wholly in form {@code VALUES}. */
-  private long[] resolveValueTable(ValueBuffer values, DictionaryWave wave) {
+  private @Nullable CodeMapping resolveValueTable(ValueBuffer values, WavePlan plan) {
+    DictionaryWave wave = plan.wave();
     long[] codes =
-        partialValueCodes.computeIfAbsent(wave.columnIndex(), _ -> new long[values.getCount()]);
+        wave.waveIndex() == 0
+            ? new long[values.getCount()]
+            : Objects.requireNonNull(partialValueCodes.remove(wave.columnIndex()));
     PartitionedValues partitioned =
-        run.getCompute().call(() -> new PartitionedValues(values, wave, run.getHasher()));
-    DictionaryClient.resolveCodes(run, wave, List.of(partitioned));
+        run.getCompute()
+            .call(() -> new PartitionedValues(values, wave, new BitSet(), run.getHasher()));
+    DictionaryClient.resolveCodes(run, plan, List.of(partitioned));
     partitioned.writeCodes(codes);
-    return codes;
-  }
-
-  /** Resolves the rows in segments as large as memory allows; each is deduplicated as a whole. */
-  private void resolveRows(DictionaryWave wave) {
-    int from = 0;
-    while (from < chunks.size()) {
-      int to = from;
-      long bytes = 0;
-      do {
-        bytes += estimateBytes(chunks.get(to++), wave);
-      } while (to < chunks.size()
-          && bytes + estimateBytes(chunks.get(to), wave) <= run.getMaxSegmentBytes());
-      int segmentStart = from;
-      int segmentEnd = to;
-      run.runWithSegmentMemory(bytes, () -> resolveSegment(wave, segmentStart, segmentEnd));
-      from = to;
-    }
-    if (wave.waveIndex() > 0) {
-      deletePartialOutput(wave.getKey() - 1);
-    }
     if (wave.isLast()) {
-      finishedColumns.add(wave.columnIndex());
+      return new CodeMapping(codes, NO_CODES);
     }
+    partialValueCodes.put(wave.columnIndex(), codes);
+    return null;
   }
 
-  /** Counts the sorted values, and the tables and messages of the partitions in flight. */
-  private long estimateBytes(StagedShard.Chunk chunk, DictionaryWave wave) {
-    long valueBytes = chunk.countValueBytes(wave.columnIndex());
-    long sortedBytes =
-        valueBytes + (long) chunk.rowCount() * PartitionedValues.VALUE_OVERHEAD_BYTES;
-    double inFlightShare =
-        Math.min(1, 2.0 * run.getCompute().getThreadCount() / wave.partitionCount());
-    return (long) (sortedBytes * (1 + 2 * inFlightShare)) / wave.waveCount()
-        + (long) Integer.BYTES * wave.partitionCount();
-  }
-
-  private void resolveSegment(DictionaryWave wave, int from, int to) {
-    Compute compute = run.getCompute();
-    PartitionedValues[] inputs = new PartitionedValues[to - from];
-    compute.runAll(inputs.length, i -> inputs[i] = partitionChunk(chunks.get(from + i), wave));
-    DictionaryClient.resolveCodes(run, wave, List.of(inputs));
-    BlockStore target = wave.isLast() ? output : getPartialOutput(wave.getKey());
-    runForChunks(
-        from,
-        to,
-        chunkIndex -> {
-          byte[] packed =
-              compute.call(() -> packResolvedChunk(chunkIndex, wave, inputs[chunkIndex - from]));
-          blocks[getBlockIndex(chunkIndex, wave.columnIndex())] = target.append(packed);
-        });
-  }
-
-  private PartitionedValues partitionChunk(StagedShard.Chunk chunk, DictionaryWave wave) {
-    int columnIndex = wave.columnIndex();
-    ValueBuffer values = new ValueBuffer(chunk.rowCount(), chunk.countValueBytes(columnIndex));
-    for (StagedRows rows : chunk.rowRuns()) {
-      staged
-          .columns()
-          .get(columnIndex)
-          .restoreValues(rows.readColumn(columnIndex, staged.store()), values);
-    }
-    return new PartitionedValues(values, wave, run.getHasher());
-  }
-
-  private byte[] packResolvedChunk(
-      int chunkIndex, DictionaryWave wave, PartitionedValues resolved) {
-    int blockIndex = getBlockIndex(chunkIndex, wave.columnIndex());
-    long[] codes = new long[chunks.get(chunkIndex).rowCount()];
+  /** Resolves one wave, and returns whether it was the last, which goes to {@code output}. */
+  private boolean resolveRows(WavePlan plan, ColumnWriter output) {
+    DictionaryWave wave = plan.wave();
+    PartialColumn input =
+        wave.waveIndex() == 0
+            ? findSavedCodes(plan)
+            : Objects.requireNonNull(partialColumns.remove(wave.columnIndex()));
+    BitSet skippedPartitions =
+        input.hasSavedCodes() ? BitSet.valueOf(plan.savedPartitions()) : new BitSet();
+    ColumnWriter writer =
+        wave.isLast()
+            ? output
+            : new ColumnWriter(plan.header(), staged.chunks(), createScratchStore());
+    new RowResolver(run, staged, plan, input.codes(), skippedPartitions, writer).resolveRows();
     if (wave.waveIndex() > 0) {
-      BitPacking.unpack(
-          getPartialOutput(wave.getKey() - 1).read(blocks[blockIndex]), codes.length, codes, 0);
+      Objects.requireNonNull(input.codes()).columns().getFirst().store().delete();
     }
-    resolved.writeCodes(codes);
-    return BitPacking.pack(codes, codes.length);
+    if (!wave.isLast()) {
+      StoredShard codes = new StoredShard(chunkRowCounts, List.of(writer.finishColumn()), _ -> {});
+      partialColumns.put(wave.columnIndex(), new PartialColumn(codes, input.hasSavedCodes()));
+    }
+    return wave.isLast();
   }
 
-  private synchronized BlockStore getPartialOutput(long waveKey) {
-    run.checkOpen();
-    return partialOutputs.computeIfAbsent(waveKey, _ -> blockCache.createScratchStore());
+  private PartialColumn findSavedCodes(WavePlan plan) {
+    StoredShard codes = null;
+    String runId = plan.savedRunId();
+    if (runId != null) {
+      List<ColumnVersion> versions = List.of(new ColumnVersion(plan.getColumnIndex(), runId));
+      codes = caches.shards().findShard(run.getSnapshotId(), shardIndex, versions);
+    }
+    // A copy from a replica may have replaced the shard's files since this encoder was created.
+    return codes != null && Arrays.equals(codes.chunkRowCounts(), chunkRowCounts)
+        ? new PartialColumn(codes, true)
+        : new PartialColumn(null, false);
   }
 
-  private synchronized void deletePartialOutput(long waveKey) {
-    getPartialOutput(waveKey).delete();
-    partialOutputs.remove(waveKey);
-  }
-
-  private int getBlockIndex(int chunkIndex, int columnIndex) {
-    return chunkIndex * staged.columns().size() + columnIndex;
+  private BlockStore createScratchStore() {
+    BlockStore store = caches.blocks().createScratchStore();
+    scratchStores.add(store);
+    try {
+      // The run may have been closed before the store was listed.
+      run.checkActive();
+    } catch (KeymineException e) {
+      store.delete();
+      throw e;
+    }
+    return store;
   }
 }

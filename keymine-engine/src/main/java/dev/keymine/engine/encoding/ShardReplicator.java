@@ -5,9 +5,10 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.CopyShard;
 import dev.keymine.engine.encoding.EncodingProtocol.FilePart;
-import dev.keymine.engine.encoding.EncodingProtocol.ReadShardFile;
+import dev.keymine.engine.encoding.EncodingProtocol.ReadColumnFile;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.worker.WorkerContext;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -19,77 +20,95 @@ final class ShardReplicator implements AutoCloseable {
   private static final int PART_BYTES = 1 << 20;
 
   private final WorkerContext context;
-  private final BlockCache blockCache;
-  private final EncodedShardCache shards;
-  private final StagingArea staging;
+  private final WorkerCaches caches;
   private final Semaphore copyPermits = new Semaphore(2, true);
-  private final Map<String, Thread> copiesByFileName = new ConcurrentHashMap<>();
+  private final Map<String, Thread> copiesByShard = new ConcurrentHashMap<>();
 
-  ShardReplicator(
-      WorkerContext context, BlockCache blockCache, EncodedShardCache shards, StagingArea staging) {
+  ShardReplicator(WorkerContext context, WorkerCaches caches) {
     this.context = context;
-    this.blockCache = blockCache;
-    this.shards = shards;
-    this.staging = staging;
+    this.caches = caches;
   }
 
   Acknowledgement startCopy(CopyShard request) {
-    if (context.config().persistCache()
-        && !shards.contains(request.encodingId(), request.shardIndex())) {
-      String name = EncodedShardCache.getFileName(request.encodingId(), request.shardIndex());
-      Thread copier = Thread.ofVirtual().unstarted(() -> runCopy(name, request));
-      if (copiesByFileName.putIfAbsent(name, copier) == null) {
+    if (context.config().persistCache()) {
+      String shardKey = request.encodingId() + "/" + request.shardIndex();
+      Thread copier = Thread.ofVirtual().unstarted(() -> runCopy(shardKey, request));
+      if (copiesByShard.putIfAbsent(shardKey, copier) == null) {
         copier.start();
       }
     }
     return Acknowledgement.INSTANCE;
   }
 
-  FilePart readPart(ReadShardFile request) {
-    BlockStore store = shards.get(request.encodingId(), request.shardIndex()).store();
+  FilePart readPart(ReadColumnFile request) {
+    StoredShard shard =
+        caches
+            .shards()
+            .getShard(request.snapshotId(), request.shardIndex(), List.of(request.version()));
+    BlockStore store = shard.columns().getFirst().store();
     if (!store.isPersistent()) {
       throw new KeymineException(ErrorCode.STATE_LOST, "This worker keeps no encoded files");
     }
     long remainingBytes = store.getFile().getSizeBytes() - request.position();
     int length = Math.clamp(remainingBytes, 0, PART_BYTES);
-    return new FilePart(store.getFile().read(request.position(), length), length == remainingBytes);
+    return new FilePart(store.getFile().read(request.position(), length), length >= remainingBytes);
   }
 
-  private void runCopy(String name, CopyShard request) {
-    BlockStore store = blockCache.createPersistentStore();
+  private void runCopy(String shardKey, CopyShard request) {
     try {
-      shards.commitShard(
-          Futures.callWithPermits(copyPermits, 1, () -> downloadShard(request, store)), store);
-      staging.discardShard(request.checksum());
+      // A copied file replaces local files with other chunks. The second pass copies their columns.
+      for (int pass = 0; pass < 2; pass++) {
+        Futures.callWithPermits(copyPermits, 1, () -> copyMissingColumns(request));
+      }
+      caches.staging().discardShard(request.checksum());
     } catch (RuntimeException e) {
-      store.delete();
       // The next job on the snapshot requests the copy again.
       System.getLogger(ShardReplicator.class.getName())
           .log(System.Logger.Level.INFO, "Cannot copy {0}: {1}", request, e.getMessage());
     } finally {
-      copiesByFileName.remove(name);
+      copiesByShard.remove(shardKey);
     }
   }
 
-  private ShardMetadata downloadShard(CopyShard request, BlockStore store) {
+  private Acknowledgement copyMissingColumns(CopyShard request) {
+    EncodingId id = EncodingId.parse(request.encodingId());
+    for (ColumnVersion version : id.versions()) {
+      if (caches.shards().findShard(id.snapshotId(), request.shardIndex(), List.of(version))
+          == null) {
+        BlockStore store = caches.blocks().createPersistentStore();
+        try {
+          caches.shards().addFile(downloadFile(request, id.snapshotId(), version, store));
+        } catch (RuntimeException e) {
+          store.delete();
+          throw e;
+        }
+      }
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private ColumnFile downloadFile(
+      CopyShard request, String snapshotId, ColumnVersion version, BlockStore store) {
     CacheFile file = store.getFile();
     FilePart part;
     do {
-      ReadShardFile read =
-          new ReadShardFile(request.encodingId(), request.shardIndex(), file.getSizeBytes());
+      ReadColumnFile read =
+          new ReadColumnFile(snapshotId, request.shardIndex(), version, file.getSizeBytes());
       part = context.transport().call(request.sourceWorkerId(), read);
       file.append(part.data());
     } while (!part.last());
-    ShardMetadata metadata = ShardMetadata.readFrom(file);
+    ColumnFile columnFile = ColumnFile.readFrom(store);
     // Otherwise two replicas could pass a corrupt file back and forth forever.
-    for (BlockStore.Block block : metadata.blocks()) {
-      store.readFromFile(block);
+    for (StoredColumn column : columnFile.columns().values()) {
+      for (BlockStore.Block block : column.blocks()) {
+        store.readFromFile(block);
+      }
     }
-    return metadata;
+    return columnFile;
   }
 
   @Override
   public void close() {
-    copiesByFileName.values().forEach(Thread::interrupt);
+    copiesByShard.values().forEach(Thread::interrupt);
   }
 }

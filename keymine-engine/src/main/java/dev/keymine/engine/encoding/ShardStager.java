@@ -9,6 +9,7 @@ import dev.keymine.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,7 +32,7 @@ final class ShardStager {
   private final TableSchema schema;
   private final BlockStore store;
   private final MemoryAccount tableMemory;
-  private final List<StagedColumn> columns = new ArrayList<>();
+  private final Map<Integer, StagedColumn> columns = new HashMap<>();
   private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Integer, List<StagedRows>> rowRunsBySplit =
       Collections.synchronizedMap(new TreeMap<>());
@@ -39,6 +40,7 @@ final class ShardStager {
 
   ShardStager(
       TableSchema schema,
+      int[] columnIndexes,
       ValueHasher hasher,
       BlockStore store,
       MemoryAccount tableMemory,
@@ -48,8 +50,9 @@ final class ShardStager {
     this.store = store;
     this.tableMemory = tableMemory;
     long maxTableBytes = tableBudgetBytes / 2 / Math.max(1, schema.columns().size());
-    for (int i = 0; i < schema.columns().size(); i++) {
-      columns.add(new StagedColumn(hasher, tableMemory, maxTableBytes, budgetExhausted));
+    for (int columnIndex : columnIndexes) {
+      columns.put(
+          columnIndex, new StagedColumn(hasher, tableMemory, maxTableBytes, budgetExhausted));
     }
   }
 
@@ -101,20 +104,20 @@ final class ShardStager {
     if (buffers == null || buffers.indexes.length < blockRowCount) {
       buffers = new StagingBuffers(Math.min(2 * blockRowCount, MAX_BLOCK_ROW_COUNT));
     }
+    int columnCount = schema.columns().size();
     StagedBlock[][] runs =
-        new StagedBlock[Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT)][columns.size()];
-    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-      ColumnValues values =
-          schema.columns().get(columnIndex).unsupportedReason() == null
-              ? batch.getColumn(columnIndex)
-              : createNulls(rowCount);
+        new StagedBlock[Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT)][columnCount];
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      StagedColumn column = columns.get(columnIndex);
+      ColumnValues values = column == null ? null : readColumn(batch, columnIndex);
       for (int runIndex = 0; runIndex < runs.length; runIndex++) {
         int from = runIndex * MAX_BLOCK_ROW_COUNT;
         int to = Math.min(rowCount, from + MAX_BLOCK_ROW_COUNT);
         runs[runIndex][columnIndex] =
-            columns
-                .get(columnIndex)
-                .stageBlock(from == 0 ? values : sliceValues(values, from, to), to - from, buffers);
+            column == null || values == null
+                ? StagedBlock.createOmitted(to - from)
+                : column.stageBlock(
+                    from == 0 ? values : sliceValues(values, from, to), to - from, buffers);
       }
     }
     for (StagedBlock[] blocks : runs) {
@@ -123,7 +126,11 @@ final class ShardStager {
     idleBuffers.add(buffers);
   }
 
-  private static ColumnValues createNulls(int rowCount) {
+  private ColumnValues readColumn(RowBatch batch, int columnIndex) {
+    if (schema.columns().get(columnIndex).unsupportedReason() == null) {
+      return batch.getColumn(columnIndex);
+    }
+    int rowCount = batch.getRowCount();
     boolean[] nulls = new boolean[rowCount];
     Arrays.fill(nulls, true);
     return new ColumnValues.Longs(new long[rowCount], nulls);
@@ -162,7 +169,7 @@ final class ShardStager {
       if (rowCount > 0
           && (rowCount + rows.rowCount() > maxRowCount
               || columnBytes + runColumnBytes > MAX_CHUNK_COLUMN_BYTES)) {
-        chunks.add(new StagedShard.Chunk(rowCount, chunkRuns));
+        chunks.add(new StagedShard.Chunk(0, rowCount, chunkRuns));
         chunkRuns = new ArrayList<>();
         rowCount = 0;
         columnBytes = 0;
@@ -172,7 +179,7 @@ final class ShardStager {
       columnBytes += runColumnBytes;
     }
     if (rowCount > 0) {
-      chunks.add(new StagedShard.Chunk(rowCount, chunkRuns));
+      chunks.add(new StagedShard.Chunk(0, rowCount, chunkRuns));
     }
     return chunks;
   }

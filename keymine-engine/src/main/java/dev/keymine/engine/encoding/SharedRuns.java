@@ -1,23 +1,26 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.EncodingProtocol.RunOutcome;
 import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The encoding runs that this worker leads: one per snapshot, shared by all jobs that wait for it,
  * and cancelled when the last of them leaves.
  */
 final class SharedRuns implements AutoCloseable {
+  private static final int MAX_RELAY_COUNT = 4;
+
   private final WorkerContext context;
 
   // Guarded by this, as is Run.waiterCount.
@@ -37,12 +40,14 @@ final class SharedRuns implements AutoCloseable {
         outcome.complete(task.get());
       } catch (RuntimeException | Error e) {
         KeymineException failure = KeymineException.from(e);
-        // These two codes would tell a waiting job that it has itself been cancelled or replaced.
-        outcome.completeExceptionally(
-            failure.getCode() == ErrorCode.CANCELLED || failure.getCode() == ErrorCode.STALE_EPOCH
-                ? new KeymineException(
-                    ErrorCode.UNAVAILABLE, "The encoding run was aborted: " + e, e)
-                : failure);
+        switch (failure.getCode()) {
+          // The last two would tell a waiting job that it has itself been cancelled or replaced.
+          case UNAVAILABLE, CANCELLED, STALE_EPOCH ->
+              outcome.complete(
+                  new RunOutcome(
+                      null, List.of(), "The encoding run was aborted: " + failure.getMessage()));
+          default -> outcome.completeExceptionally(failure);
+        }
       }
     }
   }
@@ -78,18 +83,50 @@ final class SharedRuns implements AutoCloseable {
 
   private RunOutcome encode(EncodeSnapshot request) {
     try {
-      // A run may have been committed since the requester looked.
-      EncodingInventory inventory =
-          EncodingInventory.collectInventory(
-              context.transport(), request.snapshot(), request.liveWorkers());
-      Encoding encoding = inventory.findCompleteEncoding();
-      if (encoding == null) {
-        encoding = new EncodingRun(context, request.tag(), request.snapshot(), inventory).execute();
-      }
-      return new RunOutcome(encoding, List.of());
+      return encodeWithoutIsolatedWorkers(request);
     } catch (ShardsUnreachableException e) {
-      return new RunOutcome(null, e.getShardIds());
+      return new RunOutcome(null, e.getShardIds(), null);
     }
+  }
+
+  private RunOutcome encodeWithoutIsolatedWorkers(EncodeSnapshot request) {
+    RelayRouter router = new RelayRouter(context, request.tag(), selectRelays(request));
+    List<WorkerCapacity> workers = request.liveWorkers();
+    while (true) {
+      // Columns may have been stored since the requester looked.
+      EncodingInventory inventory =
+          EncodingInventory.collectInventory(router::callOnAnyRoute, request.snapshot(), workers);
+      if (inventory.listLiveWorkers().size() < workers.size()
+          && !request.driverId().equals(context.config().workerId())) {
+        return RunOutcome.DECLINED;
+      }
+      Encoding cached = inventory.selectColumns().findCompleteEncoding();
+      if (cached != null) {
+        return new RunOutcome(cached, List.of(), null);
+      }
+      EncodingRun run =
+          new EncodingRun(context, router, request.tag(), request.snapshot(), inventory);
+      try {
+        return new RunOutcome(run.execute(), List.of(), null);
+      } catch (KeymineException e) {
+        String isolatedId = run.findIsolatedWorker();
+        if (isolatedId == null) {
+          throw e;
+        }
+        inventory.excludeWorker(isolatedId);
+        workers = inventory.listLiveWorkers();
+      }
+    }
+  }
+
+  /** Returns the driver and this worker, which are known to reach the others, and two more. */
+  private List<String> selectRelays(EncodeSnapshot request) {
+    return Stream.concat(
+            Stream.of(request.driverId(), context.config().workerId()),
+            request.liveWorkers().stream().map(WorkerCapacity::workerId))
+        .distinct()
+        .limit(MAX_RELAY_COUNT)
+        .toList();
   }
 
   @Override

@@ -7,4 +7,9 @@ package dev.keymine.engine.encoding;
  * @param body bit-packed numbers, or bytes in form {@code RAW}; empty in form {@code VALUES}
  */
 record StagedBlock(
-    ColumnSummary.Form form, int rowCount, int valueBytes, byte[] head, byte[] body) {}
+    ColumnSummary.Form form, int rowCount, int valueBytes, byte[] head, byte[] body) {
+  /** Returns the placeholder of a column that is not staged. */
+  static StagedBlock createOmitted(int rowCount) {
+    return new StagedBlock(ColumnSummary.Form.RAW, rowCount, 0, new byte[0], new byte[0]);
+  }
+}

@@ -1,20 +1,33 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A parsed shard file, which any encoding can turn into codes without parsing it again.
  *
+ * @param columns by index; a scan for a lost part of an encoding stages only the columns it needs
  * @param chunks the rows in file order, grouped as in the encoded shard
  */
 record StagedShard(
     ScanShard.Result file,
-    List<StagedColumn> columns,
+    Map<Integer, StagedColumn> columns,
     List<Chunk> chunks,
     BlockStore store,
     MemoryAccount tableMemory) {
-  /** Consecutive runs of rows. */
-  record Chunk(int rowCount, List<StagedRows> rowRuns) {
+  /** The {@code rowCount} rows from {@code firstRow} in consecutive runs of rows. */
+  record Chunk(int firstRow, int rowCount, List<StagedRows> rowRuns) {
+    int countRunRows() {
+      int runRowCount = 0;
+      for (StagedRows rows : rowRuns) {
+        runRowCount += rows.rowCount();
+      }
+      return runRowCount;
+    }
+
     int countValueBytes(int columnIndex) {
       int valueBytes = 0;
       for (StagedRows rows : rowRuns) {
@@ -22,6 +35,38 @@ record StagedShard(
       }
       return valueBytes;
     }
+  }
+
+  /** Returns a column, or throws {@code STATE_LOST} if it is not staged. */
+  StagedColumn getColumn(int columnIndex) {
+    StagedColumn column = columns.get(columnIndex);
+    if (column == null) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "The staged shard lacks columnIndex=" + columnIndex);
+    }
+    return column;
+  }
+
+  /** Returns this shard with the chunks of an earlier scan, whose runs may have been different. */
+  StagedShard withChunks(int[] chunkRowCounts) {
+    List<StagedRows> runs = chunks.stream().flatMap(chunk -> chunk.rowRuns().stream()).toList();
+    List<Chunk> newChunks = new ArrayList<>();
+    int runIndex = 0;
+    int rowInRun = 0;
+    for (int rowCount : chunkRowCounts) {
+      int firstRunIndex = runIndex;
+      int firstRow = rowInRun;
+      rowInRun += rowCount;
+      while (rowInRun > 0 && rowInRun >= runs.get(runIndex).rowCount()) {
+        rowInRun -= runs.get(runIndex++).rowCount();
+      }
+      newChunks.add(
+          new Chunk(
+              firstRow,
+              rowCount,
+              runs.subList(firstRunIndex, rowInRun > 0 ? runIndex + 1 : runIndex)));
+    }
+    return new StagedShard(file, columns, newChunks, store, tableMemory);
   }
 
   void release() {

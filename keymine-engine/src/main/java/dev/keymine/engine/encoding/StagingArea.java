@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Shard;
@@ -12,6 +13,7 @@ import dev.keymine.storage.TableSchema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -19,8 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The staged shards of a worker, from the scan of a file until an encoding of it is committed. */
+/** The staged shards of a worker, from the scan of a file until its encoding is complete. */
 final class StagingArea implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MIN_SPLIT_BYTES = 64 << 10;
@@ -49,6 +53,9 @@ final class StagingArea implements AutoCloseable {
     private int pinCount = 1;
     private boolean obsolete;
 
+    /** The snapshot whose run used this entry last, and failed. */
+    private @Nullable String snapshotId;
+
     private Entry(String path, TableSchema schema, StagedShard shard) {
       this.path = path;
       this.schema = schema;
@@ -68,16 +75,20 @@ final class StagingArea implements AutoCloseable {
   }
 
   ScanShard.Result scanShard(ScanShard request) {
-    Entry entry = stageFile(request.tag(), request.path(), request.schema());
+    int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
+    Entry entry = stageFile(request.tag(), request.path(), request.schema(), columnIndexes);
     unpin(entry, false);
     return entry.shard.file();
   }
 
   /**
-   * Pins the staged form of {@code shard}, parsing the file if needed. Throws {@code
+   * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
    * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest.
    */
-  Entry pin(JobTag tag, Shard shard, String path, TableSchema schema) {
+  Entry pin(PrepareShard request) {
+    Shard shard = request.shard();
+    String path = request.path();
+    TableSchema schema = request.schema();
     ScanShard.Result expected =
         new ScanShard.Result(shard.sizeBytes(), shard.checksum(), shard.rowCount());
     synchronized (this) {
@@ -85,6 +96,7 @@ final class StagingArea implements AutoCloseable {
         if (!entry.obsolete
             && !entry.shard.store().isDamaged()
             && entry.path.equals(path)
+            && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
             && isSameFile(entry.shard.file(), expected)
             && entry.schema.columns().equals(schema.columns())
             && Objects.equals(entry.schema.csvDialect(), schema.csvDialect())) {
@@ -95,7 +107,7 @@ final class StagingArea implements AutoCloseable {
     }
     Entry entry;
     try {
-      entry = stageFile(tag, path, schema);
+      entry = stageFile(request.tag(), path, schema, request.columnIndexes());
     } catch (KeymineException e) {
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
@@ -126,6 +138,22 @@ final class StagingArea implements AutoCloseable {
       entry.shard.store().markUsed();
     }
     releaseUnpinned(other -> other.obsolete, Integer.MAX_VALUE);
+  }
+
+  /** Ends the use of {@code entry} by a failed run, and keeps it for the snapshot's next run. */
+  void unpinForNextRun(Entry entry, String snapshotId) {
+    synchronized (this) {
+      entry.snapshotId = snapshotId;
+    }
+    unpin(entry, false);
+  }
+
+  synchronized boolean hasShardsForNextRun(String snapshotId) {
+    return entries.stream().anyMatch(entry -> snapshotId.equals(entry.snapshotId));
+  }
+
+  void discardSnapshot(String snapshotId) {
+    releaseUnpinned(entry -> snapshotId.equals(entry.snapshotId), Integer.MAX_VALUE);
   }
 
   /** Releases the staged form of a file whose encoded form has arrived from a replica. */
@@ -174,7 +202,7 @@ final class StagingArea implements AutoCloseable {
     return !released.isEmpty();
   }
 
-  private Entry stageFile(JobTag tag, String path, TableSchema schema) {
+  private Entry stageFile(JobTag tag, String path, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
     BlockStore store = blockCache.createScratchStore();
@@ -187,6 +215,7 @@ final class StagingArea implements AutoCloseable {
       ShardStager stager =
           new ShardStager(
               schema,
+              columnIndexes,
               ValueHasher.withBits(context.config().hashBits()),
               store,
               tableMemory,

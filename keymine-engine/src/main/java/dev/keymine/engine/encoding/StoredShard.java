@@ -1,20 +1,20 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.common.KeymineException;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** An encoded shard in a block store. A failed read reports the shard to {@code onFailure}. */
-record StoredShard(ShardMetadata metadata, BlockStore store, Consumer<StoredShard> onFailure)
+/** Columns of a shard in block stores. A failed read reports its store to {@code onFailure}. */
+record StoredShard(int[] chunkRowCounts, List<StoredColumn> columns, Consumer<BlockStore> onFailure)
     implements EncodedShard {
   @Override
   public int getChunkCount() {
-    return metadata.chunkRowCounts().length;
+    return chunkRowCounts.length;
   }
 
   @Override
   public int getRowCount(int chunkIndex) {
-    return metadata.chunkRowCounts()[chunkIndex];
+    return chunkRowCounts[chunkIndex];
   }
 
   @Override
@@ -30,13 +30,12 @@ record StoredShard(ShardMetadata metadata, BlockStore store, Consumer<StoredShar
     }
   }
 
-  private byte[] readBlock(int chunkIndex, int columnIndex) {
-    int columnCount = metadata.columns().size();
-    int blockIndex = chunkIndex * columnCount + Objects.checkIndex(columnIndex, columnCount);
+  byte[] readBlock(int chunkIndex, int columnIndex) {
+    StoredColumn column = columns.get(columnIndex);
     try {
-      return store.read(metadata.blocks()[blockIndex]);
+      return column.store().read(column.blocks()[chunkIndex]);
     } catch (KeymineException e) {
-      onFailure.accept(this);
+      onFailure.accept(column.store());
       throw e;
     }
   }

@@ -1,10 +1,11 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.engine.encoding.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
-import dev.keymine.engine.encoding.EncodingProtocol.TemplatePlan;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The templates of one column of one shard, once their owner has them. The blocks staged before the
@@ -32,15 +33,19 @@ record TemplateRegistration(
             });
     AddTemplates request =
         new AddTemplates(
-            run.getTag(), plan.columnIndex(), local.packTemplates(), local.copyBounds());
+            run.getTag(), plan.header().version(), local.packTemplates(), local.copyBounds());
     PackedLongs ownerIndexes = run.callOwner(plan.ownerIndex(), request);
     return new TemplateRegistration(plan, ownerIndexes, valueTemplateIndexes, valueNumbers);
   }
 
-  /** Fetches the codes, once the owner has sealed the column's templates. */
-  StagedColumn.CodeMapping fetchMapping(RunState run) {
-    GetTemplateBases request = new GetTemplateBases(run.getTag(), plan.columnIndex(), ownerIndexes);
+  /** Fetches the codes once all shards have registered, or null if they would be too wide. */
+  StagedColumn.@Nullable CodeMapping fetchMapping(RunState run) {
+    GetTemplateBases request =
+        new GetTemplateBases(run.getTag(), plan.header().version(), ownerIndexes);
     long[] bases = run.callOwner(plan.ownerIndex(), request).unpack();
+    if (bases.length == 0) {
+      return null;
+    }
     long[] valueCodes = new long[valueNumbers.length];
     for (int i = 0; i < valueCodes.length; i++) {
       valueCodes[i] = bases[valueTemplateIndexes[i]] + valueNumbers[i];

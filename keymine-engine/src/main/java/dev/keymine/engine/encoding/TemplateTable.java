@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Merges digit templates and their number ranges, and then assigns their codes. Thread-safe. */
@@ -45,6 +46,31 @@ final class TemplateTable {
       }
     }
     return indexes;
+  }
+
+  /** As {@link #add}, but once sealed it returns null unless all ranges have codes already. */
+  synchronized int @Nullable [] register(ValueBuffer added, long[] bounds) {
+    if (bases == null) {
+      return add(added, bounds);
+    }
+    int count = added.getCount();
+    int[] hashes = new int[count];
+    int[] indexes = new int[count];
+    hasher.hashAll(added.getValues(), count, hashes);
+    boolean covered = templates.findAll(added.getValues(), count, hashes, indexes);
+    for (int i = 0; covered && i < count; i++) {
+      covered = ranges.contains(indexes[i], bounds[2 * i], bounds[2 * i + 1]);
+    }
+    return covered || overflowed ? indexes : null;
+  }
+
+  /** Fills an empty table with saved templates and seals it, which gives them the same codes. */
+  synchronized void restoreOnce(Supplier<SavedDictionaries.Partition> readSaved) {
+    if (bases == null) {
+      SavedDictionaries.Partition saved = readSaved.get();
+      var _ = add(ValueBuffer.unpack(saved.values()), saved.bounds());
+      var _ = sealTemplates();
+    }
   }
 
   synchronized PackedValues packTemplates() {

@@ -352,7 +352,9 @@ final class ClusterSession {
       meter.setUnreachableShards(List.of());
     }
     Encoding previous = encoding;
-    Encoding current = EncodingDriver.ensureEncoded(transport, tag, snapshot, workers);
+    Encoding current =
+        EncodingDriver.ensureEncoded(
+            transport, context.config().workerId(), tag, snapshot, workers);
     holders.assignShards(current.shardWorkerIds());
     current.receivedBytesByWorker().forEach(meter::countReceivedBytes);
     encoding = current;

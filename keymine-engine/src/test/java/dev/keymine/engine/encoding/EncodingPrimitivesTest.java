@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.storage.ColumnValues;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -76,14 +77,22 @@ class EncodingPrimitivesTest {
         Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
     DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30);
-    planner.addColumn(0, table);
-    assertThat(planner.getRounds()).hasSizeGreaterThan(1).allMatch(round -> round.size() == 1);
+    ColumnHeader header =
+        new ColumnHeader(new ColumnVersion(0, "run"), 0, table.valueBytes(), false, 0);
+    List<List<DictionaryWave>> rounds = new ArrayList<>();
+    new DictionaryScheduler(200, 10L << 30)
+        .runRounds(
+            List.of(
+                new DictionaryScheduler.Column(
+                    planner.planDictionary(header, table), table.maxShardEntryBytes())),
+            round -> rounds.add(round.stream().map(ColumnPlan.WavePlan::wave).toList()));
+    assertThat(rounds).hasSizeGreaterThan(1).allMatch(round -> round.size() == 1);
 
     Set<Long> codes = new HashSet<>();
-    DictionaryWave first = planner.getRounds().getFirst().getFirst();
+    DictionaryWave first = rounds.getFirst().getFirst();
     long partitionCount = (long) first.waveCount() * first.partitionCount();
     long entryCount = Math.ceilDiv(table.entryCount(), partitionCount);
-    for (List<DictionaryWave> round : planner.getRounds()) {
+    for (List<DictionaryWave> round : rounds) {
       for (int partitionIndex = 0; partitionIndex < first.partitionCount(); partitionIndex++) {
         codes.add(round.getFirst().getCode(partitionIndex, 1));
         codes.add(round.getFirst().getCode(partitionIndex, entryCount));
@@ -120,7 +129,7 @@ class EncodingPrimitivesTest {
   @Test
   void assignsEveryHashToExactlyOneWave() {
     List<DictionaryWave> waves =
-        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 1, 0, 200)).toList();
+        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 1, 1)).toList();
     LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), new SplittableRandom(3).longs(10_000))
         .forEach(hash ->
             assertThat(waves.stream().filter(wave -> wave.getPartitionIndex(hash) < 1600).count())

@@ -7,20 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
+import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
-import dev.keymine.engine.encoding.EncodingProtocol.CommitShard;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
-import dev.keymine.engine.encoding.EncodingProtocol.GetRunStatus;
+import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
 import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.RunOutcome;
-import dev.keymine.engine.encoding.EncodingProtocol.SealTemplates;
 import dev.keymine.engine.encoding.TestCluster.Settings;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.MemoryPool;
 import dev.keymine.storage.Snapshot;
 import java.io.IOException;
@@ -66,16 +68,17 @@ class EncodingRecoveryTest {
   }
 
   @Test
-  void redoesTheRunIfAWorkerRestartsInAnyStep() throws IOException {
+  void resumesIfAWorkerRestartsInAnyStep() throws IOException {
     List<Class<?>> steps =
         List.of(
+            ActivateRun.class,
             PrepareShard.class,
             RegisterTemplates.class,
-            SealTemplates.class,
+            AddTemplates.class,
             GetTemplateBases.class,
             AddValues.class,
             CloseDictionaries.class,
-            CommitShard.class);
+            EncodeColumns.class);
     for (Class<?> step : steps) {
       try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
         Snapshot snapshot = cluster.createSnapshot(step.getSimpleName(), TABLE, 1);
@@ -101,20 +104,36 @@ class EncodingRecoveryTest {
   }
 
   @Test
-  void refusesToCommitIfARepeatedOpenReplacedLostState() throws IOException {
+  void assignsNoCodesFromAStateThatARepeatedOpenHasReplaced() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
       Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
       AtomicReference<OpenRun> open = new AtomicReference<>();
+      AtomicReference<ActivateRun> activation = new AtomicReference<>();
+      CompletableFuture<Void> refused = new CompletableFuture<>();
+      AtomicBoolean fired = new AtomicBoolean();
+      RequestRouter victim = cluster.getWorker("w2").router();
       cluster.setInterceptor((workerId, request) -> {
+        if (!workerId.equals("w2")) {
+          return;
+        }
         if (request instanceof OpenRun first) {
           open.set(first);
-        } else if (request instanceof GetRunStatus && workerId.equals("w1")) {
+        } else if (request instanceof ActivateRun first) {
+          activation.set(first);
+        } else if (request instanceof AddValues && fired.compareAndSet(false, true)) {
           cluster.getWorker(workerId).context().jobs().expireJobs(Duration.ZERO);
-          cluster.getWorker(workerId).router().handle(open.get());
+          victim.handle(open.get());
+          assertFailsWith(() -> victim.handle(activation.get()), ErrorCode.STATE_LOST);
+          assertFailsWith(() -> victim.handle(request), ErrorCode.STATE_LOST);
+          refused.complete(null);
+        } else if (request instanceof FinishRun) {
+          refused.orTimeout(30, TimeUnit.SECONDS).join();
         }
       });
+
       assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.STATE_LOST);
-      assertThat(cluster.countRequests(CommitShard.class)).isZero();
+      assertThat(refused).succeedsWithin(Duration.ofSeconds(30));
+      cluster.assertExact(cluster.encode(snapshot), TABLE);
     }
   }
 
@@ -123,20 +142,23 @@ class EncodingRecoveryTest {
     try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
       Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
       Encoding first = cluster.encode(snapshot);
-      Path file = cluster.listCacheFiles("w1").getFirst();
+      Path file = cluster.listCacheFiles("w1", ColumnFile.SUFFIX).getFirst();
       byte[] content = Files.readAllBytes(file);
-      content[content.length / 2] ^= 1;
+      content[0] ^= 1;
       Files.write(file, content);
       cluster.restartWorker("w1");
       assertFailsWith(() -> cluster.assertExact(first, TABLE), ErrorCode.STATE_LOST);
       Encoding second = cluster.encode(snapshot);
       cluster.assertExact(second, TABLE);
 
-      Files.write(cluster.listCacheFiles("w1").getFirst(), new byte[3]);
+      Files.write(cluster.listCacheFiles("w1", ColumnFile.SUFFIX).getFirst(), new byte[3]);
       cluster.restartWorker("w1");
       Encoding third = cluster.encode(snapshot);
       cluster.assertExact(third, TABLE);
-      assertThat(List.of(first.id(), second.id(), third.id())).doesNotHaveDuplicates();
+      assertThat(List.of(second.id(), third.id())).containsOnly(first.id());
+      assertThat(cluster.getOpenedFileCount())
+          .as("only the damaged shard is parsed again")
+          .isEqualTo(5);
     }
   }
 
@@ -186,14 +208,14 @@ class EncodingRecoveryTest {
       Snapshot snapshot = cluster.createSnapshot("s", TABLE, 1);
       CompletableFuture<Void> resumed = new CompletableFuture<>();
       cluster.setInterceptor((_, request) -> {
-        if (request instanceof CommitShard) {
+        if (request instanceof CloseDictionaries) {
           resumed.join();
         }
       });
       Thread firstJob =
           Thread.startVirtualThread(
               () -> assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.CANCELLED));
-      waitUntil(() -> cluster.countRequests(CommitShard.class) > 0);
+      waitUntil(() -> cluster.countRequests(CloseDictionaries.class) > 0);
       String leaderId = "w" + Math.floorMod("s".hashCode(), 3);
       List<WorkerCapacity> live = List.of(new WorkerCapacity(leaderId, 1, 1));
       CompletableFuture<RunOutcome> secondOutcome = new CompletableFuture<>();
@@ -203,7 +225,7 @@ class EncodingRecoveryTest {
                   cluster
                       .getWorker(leaderId)
                       .router()
-                      .handle(new EncodeSnapshot(TestCluster.TAG, snapshot, live))));
+                      .handle(new EncodeSnapshot(TestCluster.TAG, leaderId, snapshot, live))));
       waitUntil(() -> secondJob.getState() == Thread.State.WAITING);
       firstJob.interrupt();
       firstJob.join();
@@ -228,8 +250,12 @@ class EncodingRecoveryTest {
       waitUntil(() -> cluster.countRequests(CloseDictionaries.class) > 0);
       assertThat(cluster.listCacheFiles("w0")).isNotEmpty();
       job.interrupt();
-      waitUntil(
-          () -> Stream.of("w0", "w1", "w2").allMatch(id -> cluster.listCacheFiles(id).isEmpty()));
+      job.join();
+      waitUntil(() -> cluster.countRequests(FinishRun.class) == 3);
+      waitUntil(() ->
+          Stream.of("w0", "w1", "w2")
+              .allMatch(
+                  id -> cluster.listCacheFiles(id, CacheDirectory.TEMPORARY_SUFFIX).isEmpty()));
 
       cluster.setInterceptor((_, _) -> {});
       cluster.assertExact(cluster.encode(snapshot), TABLE);

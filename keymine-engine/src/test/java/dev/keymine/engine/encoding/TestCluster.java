@@ -3,8 +3,10 @@ package dev.keymine.engine.encoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
-import dev.keymine.engine.encoding.EncodingProtocol.CachedEncoding;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.ListColumns;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -34,12 +36,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Workers in one process that run the encoder only. Tests can intercept every request. */
 final class TestCluster implements Transport, AutoCloseable {
@@ -50,13 +56,18 @@ final class TestCluster implements Transport, AutoCloseable {
   private final InMemoryTransport network = new InMemoryTransport();
   private final Map<String, Worker> workers = new ConcurrentHashMap<>();
   private final Map<Class<?>, AtomicInteger> requestCounts = new ConcurrentHashMap<>();
-  private final AtomicInteger openedFileCount = new AtomicInteger();
+  private final Queue<Path> openedFiles = new ConcurrentLinkedQueue<>();
+  private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
+  private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger droppedRequestCount = new AtomicInteger();
   private volatile BiConsumer<String, Request<?>> interceptor = (_, _) -> {};
   private volatile StagingArea.ReaderFactory readerFactory = ShardReaders::open;
 
   record Settings(long memoryBytes, long cacheBytes, boolean persistCache, int hashBits) {
     static final Settings DEFAULT = new Settings(256 << 20, 1L << 30, true, 64);
   }
+
+  record Message(String sourceId, String targetId, Request<?> request) {}
 
   record Worker(WorkerContext context, EncodingOperators operators, RequestRouter router) {}
 
@@ -81,7 +92,7 @@ final class TestCluster implements Transport, AutoCloseable {
     WorkerContext context =
         new WorkerContext(
             config,
-            this,
+            createTransport(workerId),
             DirectoryDataRoot.createConfined(directory),
             new ComputePool(2),
             new MemoryPool(settings.memoryBytes()),
@@ -90,7 +101,7 @@ final class TestCluster implements Transport, AutoCloseable {
         new EncodingOperators(
             context,
             (file, schema, sizing) -> {
-              openedFileCount.incrementAndGet();
+              openedFiles.add(file);
               return readerFactory.open(file, schema, sizing);
             });
     RequestRouter router = new RequestRouter();
@@ -133,7 +144,48 @@ final class TestCluster implements Transport, AutoCloseable {
   }
 
   int getOpenedFileCount() {
-    return openedFileCount.get();
+    return openedFiles.size();
+  }
+
+  /** Returns the names of the shard files that were opened since the previous call. */
+  List<String> takeOpenedFileNames() {
+    return Stream.generate(openedFiles::poll)
+        .takeWhile(Objects::nonNull)
+        .map(file -> file.getFileName().toString())
+        .toList();
+  }
+
+  /** Returns the requests that workers have sent since the previous call. */
+  List<Message> takeMessages() {
+    return Stream.generate(messages::poll).takeWhile(Objects::nonNull).toList();
+  }
+
+  /** Makes all later requests from {@code sourceId} to {@code targetId} fail. */
+  void cutLink(String sourceId, String targetId) {
+    cutLinks.add(List.of(sourceId, targetId));
+  }
+
+  void restoreLinks() {
+    cutLinks.clear();
+  }
+
+  int getDroppedRequestCount() {
+    return droppedRequestCount.get();
+  }
+
+  private Transport createTransport(String sourceId) {
+    return new Transport() {
+      @Override
+      public <R> CompletableFuture<R> send(String targetId, Request<R> request) {
+        if (cutLinks.contains(List.of(sourceId, targetId))) {
+          droppedRequestCount.incrementAndGet();
+          return CompletableFuture.failedFuture(
+              new KeymineException(ErrorCode.UNAVAILABLE, "The link is cut"));
+        }
+        messages.add(new Message(sourceId, targetId, request));
+        return TestCluster.this.send(targetId, request);
+      }
+    };
   }
 
   @Override
@@ -151,6 +203,12 @@ final class TestCluster implements Transport, AutoCloseable {
     Path cacheDirectory = directory.resolve("cache-" + workerId).resolve("encoding");
     String[] names = Objects.requireNonNullElse(cacheDirectory.toFile().list(), new String[0]);
     return Arrays.stream(names).map(cacheDirectory::resolve).toList();
+  }
+
+  List<Path> listCacheFiles(String workerId, String suffix) {
+    return listCacheFiles(workerId).stream()
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
   }
 
   /** Writes shard {@code i} to {@code replicaCount} workers from worker {@code i}, and scans it. */
@@ -183,13 +241,16 @@ final class TestCluster implements Transport, AutoCloseable {
         workers.keySet().stream()
             .map(id -> new WorkerCapacity(id, 2, settings.memoryBytes()))
             .toList();
-    return EncodingDriver.ensureEncoded(this, TAG, snapshot, live);
+    String driverId = Collections.min(workers.keySet());
+    return EncodingDriver.ensureEncoded(createTransport(driverId), driverId, TAG, snapshot, live);
   }
 
   int countCachedShards(String workerId, Snapshot snapshot) {
-    List<CachedEncoding> cached =
-        call(workerId, new EncodingProtocol.ListEncodings(snapshot.id())).encodings();
-    return cached.stream().mapToInt(encoding -> encoding.shardIndexes().size()).sum();
+    int columnCount =
+        call(workerId, new ListColumns(snapshot.id())).columns().stream()
+            .mapToInt(column -> column.shardIndexes().size())
+            .sum();
+    return columnCount / snapshot.schema().columns().size();
   }
 
   long[] readColumn(Encoding encoding, int columnIndex) {

@@ -1,0 +1,146 @@
+package dev.keymine.engine.encoding;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
+import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.WorkerContext;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The templates and dictionary partitions that one worker owns in one run. Thread-safe. */
+final class DictionaryOwner {
+  private static final long MAX_TEMPLATE_TABLE_BYTES = 64 << 20;
+
+  private final OpenRun run;
+  private final int ownerIndex;
+  private final boolean saving;
+  private final MemoryPool pool;
+  private final Compute compute;
+  private final ValueHasher hasher;
+  private final SavedDictionaries saved;
+  private final MemoryAccount templateMemory;
+  private final Set<ColumnVersion> savedTemplates = ConcurrentHashMap.newKeySet();
+
+  // Guarded by this.
+  private final Map<ColumnVersion, TemplateTable> templatesByVersion = new HashMap<>();
+  private final Map<Long, DictionaryPartitions> partitionsByWave = new HashMap<>();
+  private boolean closed;
+
+  DictionaryOwner(WorkerContext context, OpenRun run, ValueHasher hasher, SavedDictionaries saved) {
+    this.run = run;
+    this.hasher = hasher;
+    this.saved = saved;
+    ownerIndex = run.ownerIds().indexOf(context.config().workerId());
+    saving = run.savesDictionaries() && context.config().persistCache();
+    pool = context.memory();
+    compute = context.getCompute(run.tag());
+    templateMemory = new MemoryAccount(pool);
+  }
+
+  PackedLongs addTemplates(AddTemplates request) {
+    TemplateTable table = getTemplates(request.version());
+    return computeWithMemory(() -> {
+      if (isFromEarlierRun(request.version())) {
+        table.restoreOnce(() -> saved.readPartition(request.version(), 0, 0));
+      }
+      int[] indexes = table.register(ValueBuffer.unpack(request.templates()), request.bounds());
+      if (indexes == null) {
+        saved.dropSnapshot(run.snapshotId());
+        throw new KeymineException(
+            ErrorCode.STATE_LOST, "The sealed templates of " + request.version() + " lack a value");
+      }
+      return PackedLongs.pack(indexes);
+    });
+  }
+
+  PackedLongs getTemplateBases(GetTemplateBases request) {
+    ColumnVersion version = request.version();
+    TemplateTable table = getTemplates(version);
+    if (table.sealTemplates() == NumberRanges.TOO_WIDE) {
+      return PackedLongs.pack(new long[0]);
+    }
+    if (saving && !isFromEarlierRun(version) && savedTemplates.add(version)) {
+      saved.saveDictionary(
+          run.snapshotId(),
+          new SavedDictionary(version, null, new int[] {0}),
+          _ -> new SavedDictionaries.Partition(table.packTemplates(), table.copyBounds()));
+    }
+    return PackedLongs.pack(table.getBases(request.indexes().unpack()));
+  }
+
+  private boolean isFromEarlierRun(ColumnVersion version) {
+    return !version.runId().equals(run.tag().jobId());
+  }
+
+  private synchronized TemplateTable getTemplates(ColumnVersion version) {
+    checkOpen();
+    long maxBytes =
+        isFromEarlierRun(version)
+            ? Long.MAX_VALUE
+            : Math.min(pool.getCapacityBytes() / 32, MAX_TEMPLATE_TABLE_BYTES);
+    return templatesByVersion.computeIfAbsent(
+        version, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
+  }
+
+  PackedLongs addValues(AddValues request) {
+    DictionaryPartitions partitions = getPartitions(request.wave());
+    return computeWithMemory(() ->
+        PackedLongs.pack(
+            partitions.addValues(
+                request.partitionIndex(), request.savedRunId(), request.values().decompress())));
+  }
+
+  private PackedLongs computeWithMemory(Supplier<PackedLongs> task) {
+    AtomicReference<PackedLongs> reply = new AtomicReference<>();
+    MemoryAccount.retryWhileExhausted(() -> reply.set(compute.call(task)));
+    return Objects.requireNonNull(reply.get());
+  }
+
+  void closeWave(ColumnPlan.WavePlan plan) {
+    DictionaryPartitions partitions = getPartitions(plan.wave());
+    if (saving) {
+      long[] ownerIndexes = plan.ownerIndexes().unpack();
+      partitions.saveAndClose(
+          plan,
+          IntStream.range(0, ownerIndexes.length)
+              .filter(i -> ownerIndexes[i] == ownerIndex)
+              .toArray());
+    } else {
+      partitions.close();
+    }
+  }
+
+  /** Returns a wave's partitions. A closed wave stays in the map, so that it cannot be reopened. */
+  synchronized DictionaryPartitions getPartitions(DictionaryWave wave) {
+    checkOpen();
+    return partitionsByWave.computeIfAbsent(
+        wave.getKey(), _ -> new DictionaryPartitions(run.snapshotId(), wave, hasher, pool, saved));
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "The dictionaries of " + run.tag().jobId() + " have been released");
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    partitionsByWave.values().forEach(DictionaryPartitions::close);
+    templatesByVersion.clear();
+    templateMemory.close();
+  }
+}
