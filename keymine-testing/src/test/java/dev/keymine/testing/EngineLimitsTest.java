@@ -3,6 +3,7 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.SearchConfig;
@@ -144,6 +145,29 @@ class EngineLimitsTest {
                   .violatingGroupCount())
           .isEqualTo(3);
       assertThat(sendCount).as("one wave each for the light and the heavy values").hasValue(2);
+    }
+  }
+
+  @Test
+  void explainsManyHeavyValuesAmongManyLightOnes() throws IOException {
+    StringBuilder text = new StringBuilder("lhs,rhs\n");
+    for (int row = 0; row < 1_200_000; row++) {
+      // 40 values of 25,000 rows and 100,000 values of two rows, each with both right-hand sides.
+      text.append(row < 1_000_000 ? row / 2 % 40 : row / 2)
+          .append(',')
+          .append(row % 2)
+          .append('\n');
+    }
+    Path file = Files.writeString(root.resolve("table.csv"), text);
+    try (LocalEngine engine =
+        new EngineScenario(2, 1, 0, Long.SIZE, false, SearchConfig.DEFAULT).startEngine(root)) {
+      Snapshot snapshot =
+          engine.createSnapshot("table", List.of(file.toString()), InputOptions.DEFAULT);
+
+      Explanation explanation = engine.explain(snapshot, List.of("lhs"), "rhs", false);
+
+      assertThat(explanation.violatingGroupCount()).isEqualTo(100_040);
+      assertThat(explanation.removalRowCount()).isEqualTo(600_000);
     }
   }
 

@@ -39,6 +39,9 @@ public final class Explainer {
 
   private static final long SAMPLE_MEMORY_BYTES = 4 << 20;
 
+  /** The driver combines every value of the heavy buckets, so few others may share them. */
+  private static final int MAX_SPREAD_LIGHT_VALUE_COUNT = 512;
+
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final int[] lhsColumns;
@@ -131,7 +134,7 @@ public final class Explainer {
   }
 
   private CountViolations.Reply countViolations() {
-    KeyFunction lhsKey = createKey(lhsColumns);
+
     int[] fields =
         IntStream.concat(IntStream.of(RecordLayout.ROW_COUNT_COLUMN), Arrays.stream(itemColumns))
             .toArray();
@@ -144,33 +147,45 @@ public final class Explainer {
                     Arrays.stream(session.getCodeBits(itemColumns)))
                 .toArray());
     RowSample sample = RowSample.collectSample(session, itemColumns, SAMPLE_MEMORY_BYTES);
-    double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, List.of(), BUCKET_COUNT);
+
     // Senders merge the equal rows of a chunk, and each needless wave would scan the whole table.
     double distinctCount = sample.countValues(itemColumns).estimateDistinctCount(session.rowCount);
     double rowBytes =
-        layout.getByteCount() * Math.min(1, distinctCount / EncodedShard.MIN_CHUNK_ROW_COUNT);
-    boolean[] heavy = new boolean[BUCKET_COUNT];
-    double heavyBytes = 0;
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      heavy[bucket] =
-          bucketBytes[bucket]
-              > Math.max(session.config.minHeavyRowCount(), 64 * session.rowCount / BUCKET_COUNT);
-      heavyBytes += heavy[bucket] ? bucketBytes[bucket] * rowBytes : 0;
-      bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
-    }
-    List<CountViolations.Reply> replies =
-        shuffleStream(
-            new StreamPlan(lhsKey, layout, List.of(), false, 0, null), bucketBytes, false);
+        layout.getPlannedBytes() * Math.min(1, distinctCount / EncodedShard.MIN_CHUNK_ROW_COUNT);
+    List<CountViolations.Reply> replies = new ArrayList<>();
+    List<BucketFilter> heavyScope = new ArrayList<>();
+    double heavyBytes;
+    // Each pass has its own hash, and so separates further values from the heavy ones.
+    double lightValueBound = (double) session.rowCount;
+    do {
+      KeyFunction lhsKey = createKey(lhsColumns, heavyScope.size());
+      double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, heavyScope, BUCKET_COUNT);
+      boolean[] heavy = new boolean[BUCKET_COUNT];
+      int heavyCount = 0;
+      heavyBytes = 0;
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        heavy[bucket] =
+            bucketBytes[bucket]
+                > Math.max(session.config.minHeavyRowCount(), 64 * session.rowCount / BUCKET_COUNT);
+        heavyCount += heavy[bucket] ? 1 : 0;
+        heavyBytes += heavy[bucket] ? bucketBytes[bucket] * rowBytes : 0;
+        bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
+      }
+      replies.addAll(
+          shuffleStream(
+              new StreamPlan(lhsKey, layout, List.copyOf(heavyScope), false, 0, null),
+              bucketBytes,
+              false));
+      heavyScope.add(new BucketFilter(lhsKey, heavy));
+      lightValueBound *= (double) heavyCount / BUCKET_COUNT;
+    } while (lightValueBound > MAX_SPREAD_LIGHT_VALUE_COUNT);
+
     // A heavy LHS value is spread over the reducers by its RHS, and its parts are combined here.
+    double[] bucketBytes = new double[BUCKET_COUNT];
     Arrays.fill(bucketBytes, heavyBytes / BUCKET_COUNT);
     StreamPlan spread =
         new StreamPlan(
-            createKey(itemColumns),
-            layout,
-            List.of(new BucketFilter(lhsKey, heavy)),
-            false,
-            0,
-            null);
+            createKey(itemColumns, heavyScope.size()), layout, heavyScope, false, 0, null);
     Map<List<Long>, CountViolations.Group> heavyGroups = new HashMap<>();
     for (CountViolations.Reply reply : shuffleStream(spread, bucketBytes, true)) {
       reply
@@ -205,12 +220,12 @@ public final class Explainer {
     return replies;
   }
 
-  private KeyFunction createKey(int[] columnIndexes) {
+  private KeyFunction createKey(int[] columnIndexes, int passIndex) {
     return new KeyFunction(
         columnIndexes,
         session.getCodeBits(columnIndexes),
         session.context.config().hashBits(),
-        columnIndexes.length);
+        KeyFunction.mixBits(passIndex + 1L));
   }
 
   private List<FindRows.RowId> findRows(CountViolations.Group group, long rhsCode) {
