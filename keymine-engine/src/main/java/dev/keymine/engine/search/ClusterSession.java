@@ -304,8 +304,8 @@ final class ClusterSession {
 
   /** Ends the current phase, if any, with the workers' resource use, and starts the next. */
   void startPhase(String name) {
-    List<String> workerIds = new ArrayList<>(transport.listContactedIds());
-    if (workerIds.isEmpty()) {
+    List<String> workerIds = new ArrayList<>(transport.listRecentIds());
+    if (transport.listContactedIds().isEmpty()) {
       workerIds.addAll(
           snapshot.shards().stream()
               .map(shard -> shard.locations().getFirst().workerId())
@@ -314,6 +314,7 @@ final class ClusterSession {
     }
     workerIds.retainAll(new HashSet<>(listReachableIds()));
     meter.startPhase(name, queryAvailableWorkers(workerIds, new ReadUsage(tag)).values());
+    transport.clearRecentIds();
   }
 
   void finishJob(boolean searchEnded) {

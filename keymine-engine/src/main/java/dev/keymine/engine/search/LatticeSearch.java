@@ -129,6 +129,7 @@ final class LatticeSearch {
 
   private void runOnEncoding() {
     session.startPhase("seed");
+    shuffler.retainSmallTable(selectedColumns);
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     Checkpoint checkpoint = knowledge == null ? checkpointer.load() : null;
     if (checkpoint != null) {

@@ -62,7 +62,7 @@ final class NarrowValidator {
     }
 
     double getEstimatedBytes() {
-      return estimatedRecordCount * stream.layout().getByteCount();
+      return estimatedRecordCount * stream.layout().getPlannedBytes();
     }
   }
 
@@ -109,7 +109,8 @@ final class NarrowValidator {
   }
 
   double estimateCostBytes(Check check) {
-    return check.getEstimatedBytes() + (double) ROW_OVERHEAD_BYTES * session.rowCount;
+    return check.estimatedRecordCount * check.stream.layout().getByteCount()
+        + (double) ROW_OVERHEAD_BYTES * session.rowCount;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.keymine.engine.search;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.shuffle.RetainRows;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
@@ -32,6 +33,18 @@ final class ShardHolders {
     workerIdByShard = workerIds;
     shardIndexesByWorker =
         groupShards(IntStream.range(0, workerIds.size()).toArray(), workerIds::get);
+  }
+
+  /**
+   * Makes {@code workerId}, which has retained all rows, the only sender until the next assignment.
+   */
+  synchronized void assignRetainedRows(String workerId) {
+    workerIdByShard = List.of();
+    shardIndexesByWorker = Map.of(workerId, new int[] {RetainRows.SHARD_INDEX});
+  }
+
+  synchronized boolean usesRetainedRows() {
+    return workerIdByShard.isEmpty();
   }
 
   synchronized void moveShards(Map<String, int[]> movedIndexesByWorker) {

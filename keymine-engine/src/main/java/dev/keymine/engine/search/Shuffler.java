@@ -3,6 +3,11 @@ package dev.keymine.engine.search;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.shuffle.Exchange;
+import dev.keymine.engine.shuffle.KeyFunction;
+import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.engine.shuffle.RetainRows;
+import dev.keymine.engine.shuffle.StreamPlan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +52,11 @@ final class Shuffler {
 
   private static final long MAX_SMALL_ROW_COUNT = 1 << 18;
 
+  private static final double MAX_RETAINED_BYTES = 12 << 20;
+
+  /** A retained table goes to further reducers once a wave has taken this long to reduce. */
+  private static final long MAX_LOCAL_REDUCE_NANOS = Duration.ofMillis(200).toNanos();
+
   private final ClusterSession session;
   private final ExchangeClient exchanges;
 
@@ -53,6 +64,7 @@ final class Shuffler {
   private final Map<String, Double> assignedBytes = new HashMap<>();
 
   private @Nullable Wave prefetched;
+  private boolean reducesLocally;
 
   Shuffler(ClusterSession session) {
     this.session = session;
@@ -70,7 +82,42 @@ final class Shuffler {
         MAX_CAPACITY_BYTES, session.getWorkerMemoryBytes() * share / Exchange.MEMORY_FACTOR);
   }
 
+  /**
+   * Sends the codes of a small table to the driver's worker, which then replaces the shard holders
+   * as the sender. Otherwise each shuffle would cost many more messages than its rows need.
+   */
+  void retainSmallTable(int[] columnIndexes) {
+    RecordLayout layout = RecordLayout.create(0, columnIndexes, session.getCodeBits(columnIndexes));
+    double tableBytes = session.rowCount * layout.getPlannedBytes();
+    String ownId = session.context.config().workerId();
+    if (session.options.reducerCount() > 0
+        || tableBytes > Math.min(MAX_RETAINED_BYTES, getWaveCapacityBytes() / 4)
+        || session.getShardIndexesByWorker().keySet().equals(Set.of(ownId))) {
+      return;
+    }
+    StreamPlan stream =
+        new StreamPlan(
+            new KeyFunction(new int[0], new int[0], 0, 0), layout, List.of(), false, 0, null);
+    reducesLocally = true;
+    shuffleRows(
+        new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
+        null,
+        wave -> {
+          wave.callAllReducers(part ->
+              new RetainRows(
+                  session.tag,
+                  session.getEncoding().id(),
+                  part.getInput(0),
+                  part.getRecordCount(0)));
+          session.holders.assignRetainedRows(wave.getPart(0).getWorkerId());
+        });
+    session.meter.addCount("retained_tables", 1);
+  }
+
   int chooseReducerCount(double rowCount, double totalBytes) {
+    if (reducesLocally) {
+      return 1;
+    }
     double count =
         session.options.reducerCount() > 0
             ? session.options.reducerCount()
@@ -150,6 +197,7 @@ final class Shuffler {
     int streamCount = session.meter.measureTime("send_microseconds", wave::awaitReceipts).size();
     long residentNanos = System.nanoTime();
     reduce.accept(wave);
+    reducesLocally &= System.nanoTime() - residentNanos < MAX_LOCAL_REDUCE_NANOS;
     List<ReducerSpeeds.Measurement> measurements = wave.listMeasurements();
     session.speeds.updateSpeeds(measurements);
     session.logDetail(() -> {
@@ -204,6 +252,9 @@ final class Shuffler {
   private List<String> chooseReducers(int count) {
     List<String> ids = new ArrayList<>(session.listReducerIds());
     Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
+    if (reducesLocally) {
+      return List.of(ids.getFirst());
+    }
     if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
       ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
           .clear();

@@ -70,17 +70,15 @@ final class WideValidator {
    */
   Plan planShuffle(ColumnSet route, List<BucketFilter> scope, boolean balanced) {
     StreamPlan stream = streams.createWideStream(route, streams.createRouteKey(route), scope, null);
-    int recordBytes = stream.layout().getByteCount();
+    double recordBytes = stream.layout().getPlannedBytes();
     double tableBytes = (double) session.rowCount * recordBytes;
     int reducerCount = shuffler.chooseReducerCount((double) session.rowCount, tableBytes);
     int bucketCount =
         Math.max(MIN_BUCKET_COUNT, shuffler.chooseBucketCount(tableBytes, reducerCount));
     double[] bucketBytes = sample.estimateBucketRowCounts(stream.key(), scope, bucketCount);
-    // A reducer copies a large group while it splits it, so one group gets part of a wave only.
-    double heavyBytes =
-        Math.max(shuffler.getMemoryCapacityBytes() / 2, 4 * tableBytes / bucketCount);
+    double heavyBytes = Math.max(shuffler.getMemoryCapacityBytes(), 4 * tableBytes / bucketCount);
     if (balanced) {
-      heavyBytes = Math.max(shuffler.getWaveCapacityBytes() / 2, 4 * tableBytes / bucketCount);
+      heavyBytes = Math.max(shuffler.getWaveCapacityBytes(), 4 * tableBytes / bucketCount);
       heavyBytes =
           Math.min(
               heavyBytes,
@@ -101,7 +99,7 @@ final class WideValidator {
         route,
         new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null,
-        rowCount * (recordBytes + 2 * NarrowValidator.ROW_OVERHEAD_BYTES));
+        rowCount * (stream.layout().getByteCount() + 2 * NarrowValidator.ROW_OVERHEAD_BYTES));
   }
 
   /**

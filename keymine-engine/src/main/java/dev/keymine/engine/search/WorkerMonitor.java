@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerMonitor implements Transport {
   private final Transport transport;
   private final Set<String> contactedIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> recentIds = ConcurrentHashMap.newKeySet();
   private final Set<String> silentIds = ConcurrentHashMap.newKeySet();
   private final Set<String> pingedIds = ConcurrentHashMap.newKeySet();
 
@@ -25,7 +26,7 @@ final class WorkerMonitor implements Transport {
 
   @Override
   public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-    contactedIds.add(nodeId);
+    recordContact(nodeId);
     CompletableFuture<R> reply = transport.send(nodeId, request);
     var _ = reply.whenComplete((_, failure) -> recordFailure(nodeId, failure));
     return reply;
@@ -33,7 +34,7 @@ final class WorkerMonitor implements Transport {
 
   @Override
   public <R> R call(String nodeId, Request<R> request) {
-    contactedIds.add(nodeId);
+    recordContact(nodeId);
     try {
       return transport.call(nodeId, request);
     } catch (KeymineException e) {
@@ -44,6 +45,16 @@ final class WorkerMonitor implements Transport {
 
   void recordContact(String workerId) {
     contactedIds.add(workerId);
+    recentIds.add(workerId);
+  }
+
+  /** Returns the workers that were contacted since {@link #clearRecentIds}. */
+  List<String> listRecentIds() {
+    return List.copyOf(recentIds);
+  }
+
+  void clearRecentIds() {
+    recentIds.clear();
   }
 
   List<String> listContactedIds() {

@@ -1,18 +1,16 @@
 package dev.keymine.engine.shuffle;
 
 import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.engine.encoding.EncodingOperators;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** A chunk of an encoded shard. */
 public record Chunk(int shardIndex, EncodedShard shard, int chunkIndex) {
-  /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */
-  public static List<Chunk> listChunks(
-      EncodingOperators encodings, String encodingId, int[] shardIndexes) {
+  static List<Chunk> listChunks(int[] shardIndexes, IntFunction<EncodedShard> getShard) {
     List<Chunk> chunks = new ArrayList<>();
     for (int shardIndex : shardIndexes) {
-      EncodedShard shard = encodings.getShard(encodingId, shardIndex);
+      EncodedShard shard = getShard.apply(shardIndex);
       for (int i = 0; i < shard.getChunkCount(); i++) {
         chunks.add(new Chunk(shardIndex, shard, i));
       }

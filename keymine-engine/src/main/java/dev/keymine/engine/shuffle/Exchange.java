@@ -139,6 +139,9 @@ public final class Exchange implements JobRegistry.Resource {
           "Exchange %d has recordCount=%d, but the receipts add up to %d"
               .formatted(input.exchangeId(), recordCount, expectedRecordCount));
     }
+    receivedBytes +=
+        (long) (recordCount * (input.layout().getPlannedBytes() - input.layout().getByteCount()));
+    reserve(receivedBytes);
     return accepted;
   }
 }

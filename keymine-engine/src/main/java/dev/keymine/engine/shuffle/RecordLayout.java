@@ -35,6 +35,21 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
     return readBits(records, start, offsets[field]) & createMask(getCodeBits(field));
   }
 
+  /** Returns the field of the table column {@code columnIndex}, which must be present. */
+  int findField(int columnIndex) {
+    int field = 0;
+    while (columnIndexes[field] != columnIndex) {
+      field++;
+    }
+    return field;
+  }
+
+  /** Returns the bytes by which waves are sized: more than on the wire if padding is large. */
+  public double getPlannedBytes() {
+    return Math.max(
+        getByteCount(), (getByteCount() + getWordCount() * Long.BYTES) / Exchange.MEMORY_FACTOR);
+  }
+
   public int getCodeBits(int field) {
     return offsets[field + 1] - offsets[field];
   }

@@ -141,10 +141,7 @@ final class RecordPartitioner {
     @Override
     public long[] readColumn(int columnIndex) {
       RecordLayout layout = input.layout();
-      int field = 0;
-      while (layout.columnIndexes()[field] != columnIndex) {
-        field++;
-      }
+      int field = layout.findField(columnIndex);
       readField(layout.offsets()[field], layout.getCodeBits(field));
       return codes;
     }

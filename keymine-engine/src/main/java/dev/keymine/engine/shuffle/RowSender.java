@@ -104,12 +104,22 @@ final class RowSender {
 
   SendRows.Receipt sendRows() {
     int laneCount = Math.min(compute.getThreadCount(), chunks.size() * streams.size());
+    long rowCount = 0;
+    for (Chunk chunk : chunks) {
+      rowCount += chunk.getRowCount();
+    }
+    long totalBytes = 0;
+    for (StreamState stream : streams) {
+      totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
+    }
     long laneBytes = 0;
     for (StreamState stream : streams) {
       laneBytes =
           Math.max(
               laneBytes,
-              (BATCH_COPY_COUNT + windowBatchCount) * batchBytes
+              Math.min(
+                      (BATCH_COPY_COUNT + windowBatchCount) * batchBytes,
+                      BATCH_COPY_COUNT * totalBytes)
                   + stream.plan.mergeSlotCount()
                       * (stream.plan.layout().getWordCount() + 1L)
                       * Long.BYTES);

@@ -27,6 +27,7 @@ public final class ShuffleOperators {
     router.register(PushBlock.class, this::receiveBlock);
     router.register(RelayBlocks.class, request -> request.forwardBlocks(context.transport()));
     router.register(CloseExchange.class, this::closeExchange);
+    router.register(RetainRows.class, this::retainRows);
     router.register(SampleRows.class, this::sampleRows);
     router.register(FindRows.class, this::findRows);
   }
@@ -61,7 +62,7 @@ public final class ShuffleOperators {
     return new RowSender(
             context,
             request,
-            Chunk.listChunks(encodings, request.encodingId(), request.shardIndexes()))
+            listChunks(request.tag(), request.encodingId(), request.shardIndexes()))
         .sendRows();
   }
 
@@ -75,8 +76,38 @@ public final class ShuffleOperators {
     return Acknowledgement.INSTANCE;
   }
 
+  private Acknowledgement retainRows(RetainRows request) {
+    long[] records =
+        getExchange(context, request.tag(), request.input().exchangeId())
+            .getPartitions(
+                request.input(), request.recordCount(), 1, context.getCompute(request.tag()))[0];
+    var _ =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                createRetainedKey(request.encodingId()),
+                RetainedShard.class,
+                () -> new RetainedShard(context, request, records));
+    return Acknowledgement.INSTANCE;
+  }
+
+  /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */
+  private List<Chunk> listChunks(JobTag tag, String encodingId, int[] shardIndexes) {
+    return Chunk.listChunks(
+        shardIndexes,
+        shardIndex ->
+            shardIndex == RetainRows.SHARD_INDEX
+                ? context.jobs().get(tag, createRetainedKey(encodingId), RetainedShard.class)
+                : encodings.getShard(encodingId, shardIndex));
+  }
+
+  private static String createRetainedKey(String encodingId) {
+    return "retained rows of encoding " + encodingId;
+  }
+
   private SampleRows.Reply sampleRows(SampleRows request) {
-    List<Chunk> chunks = Chunk.listChunks(encodings, request.encodingId(), request.shardIndexes());
+    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
     long[][][] codesByChunk = new long[chunks.size()][][];
     context
         .getCompute(request.tag())
@@ -89,7 +120,7 @@ public final class ShuffleOperators {
   }
 
   private FindRows.Reply findRows(FindRows request) {
-    List<Chunk> chunks = Chunk.listChunks(encodings, request.encodingId(), request.shardIndexes());
+    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
     int[][] matchesByChunk = new int[chunks.size()][];
     context
         .getCompute(request.tag())

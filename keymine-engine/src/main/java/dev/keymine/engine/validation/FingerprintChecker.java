@@ -37,12 +37,15 @@ final class FingerprintChecker {
             MAX_PARTITION_COUNT);
     long[][] partitions = exchange.getPartitions(input, recordCount, partitionCount, compute);
     FingerprintChecker checker = new FingerprintChecker(input, suspectLimit);
-    compute.runAll(partitions.length, i -> checker.checkPartition(partitions[i]));
+    // A partition far above the mean size holds a heavy key, and no more distinct keys than others.
+    int maxExpectedKeyCount = (int) (2 * recordCount / partitionCount);
+    compute.runAll(
+        partitions.length, i -> checker.checkPartition(partitions[i], maxExpectedKeyCount));
     return new CheckFingerprints.Conflicts(
         checker.suspectKeys.toArrays()[0], checker.overflowed, checker.distinctKeyCount.get());
   }
 
-  private void checkPartition(long[] records) {
+  private void checkPartition(long[] records, int maxExpectedKeyCount) {
     if (overflowed) {
       return;
     }
@@ -50,18 +53,19 @@ final class FingerprintChecker {
     long keyMask = RecordLayout.createMask(layout.getKeyBits());
     // A slot holds one more than the start of a key's first record, negated once the key is
     // reported.
-    int[] slots = new int[Integer.highestOneBit(records.length / wordCount + 1) * 8];
-    int slotShift = Long.numberOfLeadingZeros(slots.length) + 1;
+    int[] slots =
+        new int
+            [Integer.highestOneBit(Math.min(records.length / wordCount, maxExpectedKeyCount) + 1)
+                * 8];
     int keyCount = 0;
     for (int start = 0; start < records.length - 1; start += wordCount) {
       long key = records[start] & keyMask;
-      int slot = (int) ((key * 0xD6E8FEB86659FD93L) >>> slotShift);
-      while (slots[slot] != 0 && (records[Math.abs(slots[slot]) - 1] & keyMask) != key) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
+      int slot = findSlot(slots, records, keyMask, key);
       if (slots[slot] == 0) {
         slots[slot] = start + 1;
-        keyCount++;
+        if (++keyCount > slots.length / 2) {
+          slots = growSlots(slots, records, keyMask);
+        }
       } else if (slots[slot] > 0 && hasConflict(records, slots[slot] - 1, start, wordCount)) {
         slots[slot] = -slots[slot];
         if (!reportSuspect(key)) {
@@ -70,6 +74,25 @@ final class FingerprintChecker {
       }
     }
     distinctKeyCount.addAndGet(keyCount);
+  }
+
+  private static int findSlot(int[] slots, long[] records, long keyMask, long key) {
+    int slot =
+        (int) ((key * 0xD6E8FEB86659FD93L) >>> (Long.numberOfLeadingZeros(slots.length) + 1));
+    while (slots[slot] != 0 && (records[Math.abs(slots[slot]) - 1] & keyMask) != key) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private static int[] growSlots(int[] slots, long[] records, long keyMask) {
+    int[] grown = new int[2 * slots.length];
+    for (int entry : slots) {
+      if (entry != 0) {
+        grown[findSlot(grown, records, keyMask, records[Math.abs(entry) - 1] & keyMask)] = entry;
+      }
+    }
+    return grown;
   }
 
   private boolean hasConflict(long[] records, int first, int second, int wordCount) {

@@ -13,6 +13,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.search.JobDriver;
 import dev.keymine.engine.shuffle.PushBlock;
+import dev.keymine.engine.shuffle.SendRows;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.engine.worker.EngineConfig;
@@ -26,30 +27,46 @@ import dev.keymine.testing.reference.RefiningProfiler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Which workers receive rows and dictionary values in a job on a small table. */
 class SmallJobTest {
-  private static final AnalystTable TABLE = AnalystTable.create("table", 1, 40_000, 14);
+  /** Too large for the driver's worker to retain. */
+  private AnalystTable table = AnalystTable.create("table", 1, 200_000, 14);
 
   @TempDir Path directory;
 
   private final Set<String> reducerIds = ConcurrentHashMap.newKeySet();
   private final Set<String> ownerIds = ConcurrentHashMap.newKeySet();
   private final Set<Boolean> heldDuringEncoding = ConcurrentHashMap.newKeySet();
+  private final Queue<String> senderIds = new ConcurrentLinkedQueue<>();
   private volatile boolean held;
 
   /** A worker that is not live until the job is held. */
   private volatile String absentId = "";
 
   @Test
-  void usesAtMostEightReducersAndEightDictionaryOwnersOfThirtyTwoWorkers() {
+  void usesAtMostEightReducersOfThirtyTwoWorkers() {
     runJob(32, "");
     assertThat(reducerIds).hasSizeBetween(2, 8);
+  }
+
+  @Test
+  void aTinyTableIsSentOnceAndHasAtMostEightDictionaryOwners() {
+    table = AnalystTable.create("table", 1, 40_000, 14);
+
+    runJob(32, "");
+
+    assertThat(senderIds)
+        .filteredOn(id -> !id.equals("worker-0"))
+        .hasSize(31)
+        .doesNotHaveDuplicates();
     assertThat(ownerIds).hasSizeBetween(2, 8);
   }
 
@@ -70,7 +87,7 @@ class SmallJobTest {
   private void runJob(int workerCount, String drainingId) {
     List<EngineConfig> configs = new ArrayList<>();
     for (int i = 0; i < workerCount; i++) {
-      TABLE.writeShard(directory, i, workerCount);
+      table.writeShard(directory, i, workerCount);
       configs.add(
           new EngineConfig(
               "worker-" + i,
@@ -88,7 +105,7 @@ class SmallJobTest {
             DirectoryDataRoot.createConfined(directory),
             (_, network) -> recordTargets(network))) {
       Snapshot snapshot =
-          engine.createSnapshot("table", List.of(TABLE.getPattern()), InputOptions.DEFAULT);
+          engine.createSnapshot("table", List.of(table.getPattern()), InputOptions.DEFAULT);
       List<WorkerCapacity> workers =
           engine.getWorkers().stream()
               .map(WorkerEngine::getCapacity)
@@ -121,7 +138,7 @@ class SmallJobTest {
               });
       ItemCounts counts = ItemCounter.countItems(outcome.result());
       assertThat(counts.keyCount() + counts.dependencyCount())
-          .isEqualTo(RefiningProfiler.profileTable(TABLE.computeValueNumbers()).size());
+          .isEqualTo(RefiningProfiler.profileTable(table.computeValueNumbers()).size());
     }
   }
 
@@ -129,7 +146,9 @@ class SmallJobTest {
     return new Transport() {
       @Override
       public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-        if (request instanceof PushBlock) {
+        if (request instanceof SendRows) {
+          senderIds.add(nodeId);
+        } else if (request instanceof PushBlock) {
           reducerIds.add(nodeId);
         } else if (request instanceof EncodingProtocol.AddValues
             || request instanceof EncodingProtocol.AddTemplates) {
