@@ -202,9 +202,8 @@ final class NarrowValidator {
       totalBytes += check.getEstimatedBytes();
       recordCount += check.estimatedRecordCount;
     }
-    // Each stream has its own blocks, so more streams do not fill them.
-    int reducerCount =
-        shuffler.chooseReducerCount(Math.min(recordCount, (double) session.rowCount), totalBytes);
+
+    int reducerCount = shuffler.chooseReducerCount(recordCount, totalBytes);
     int bucketCount = shuffler.chooseBucketCount(totalBytes, reducerCount);
     // Candidates that fail on many rows already fail in the pilot wave, and skip the rest.
     int pilotBucketCount =

@@ -118,12 +118,14 @@ final class Shuffler {
     if (reducesLocally) {
       return 1;
     }
+    // Each stream has its own blocks, so more streams do not fill them.
+    double streamRowCount = Math.min(rowCount, (double) session.rowCount);
     double count =
         session.options.reducerCount() > 0
             ? session.options.reducerCount()
             : Math.ceil(
                 Math.max(
-                    Math.sqrt(rowCount / BLOCK_ROW_COUNT),
+                    Math.sqrt(streamRowCount / BLOCK_ROW_COUNT),
                     totalBytes / getWaveCapacityBytes() / 8));
     return (int) Math.clamp(count, 1, session.listReducerIds().size());
   }
