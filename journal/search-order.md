@@ -14,12 +14,21 @@ pivot. Items are enumerated from the cover at the end, so a checkpoint holds no 
 fingerprints, whose rows are then shuffled whole. The design's mistakes with partial agree sets and merged rows cannot occur,
 because a witness always comes from whole, unmerged rows. Records need no row ids, which saves 4 to 5 bytes each: attempt ids and
 sequence numbers keep a row from arriving twice. The choice is by estimated bytes, and narrow shuffles stop once they have cost as
-much as the wide one. `SearchConfig.ShuffleMode` forces either. The two have not been timed against each other.
+much as the wide one. `SearchConfig.ShuffleMode` forces either. 
 
 | Table | Wide shuffles | Narrow checks | Bytes a row, without dictionaries |
 |---|---|---|---|
 | planted, 20 million rows, one process | 0 | 33 | 126 |
 | dense, 100,000 rows | 28 | 65 | 1,409 |
+
+Forced and timed alternately, with three workers of two threads in one process, on a cached encoding. Seconds of three runs, and
+bytes a row. There is no network here, so bytes cost more on a cluster than these times show.
+
+| Table | By estimated bytes | Only wide | Only narrow |
+|---|---|---|---|
+| planted, 2 million rows | 1.41, 1.46, 2.00; 132 | 3.97, 4.20, 5.47; 2,546 | 1.41, 1.46, 1.54; 132 |
+| lineitem 0.1 | 0.41, 0.51, 0.51; 214 | 0.41, 0.45, 0.46; 245 | 8.73, 8.84, 8.91; 2,975 |
+| flights | 0.70, 0.87, 0.87; 250 | 0.68, 0.84, 0.94; 318 | 7.63, 8.51, 8.91; 5,775 |
 
 **Not built:** the code for values that occur once, and leaving values in place that are confined to one shard. Proving
 confinement costs a narrow shuffle, and saves at most one pivot.
@@ -62,8 +71,3 @@ A region that outgrew a batch was first split by every further column, which gav
 wave, which have far more accidental candidates than the wave, it made property tests on 70 columns time out. A region is now halved by
 the column that divides its candidates most evenly, and a slice is abandoned when it overflows. Our first guess, unbounded splits
 of heavy values, was not the cause; the bound of 16 splits a pivot stayed.
-
-## Stragglers
-
-Slow reducers get a smaller share of later waves, and are not raced. A race needs the rows again, and the slow machine is usually
-also the only sender of its shard. The gain of the shares has not been measured.

@@ -47,7 +47,10 @@ public record SearchConfig(
 
   /** Which kind of shuffle validates a pivot's candidates. */
   public enum ShuffleMode {
-    /** By estimated bytes. The others are forced only to test or measure them. */
+    /**
+     * By estimated bytes. The others win on no table, and cost up to 20 times the bytes, so they
+     * are forced only in tests (journal/search-order.md).
+     */
     CHEAPEST,
     WIDE,
     NARROW
