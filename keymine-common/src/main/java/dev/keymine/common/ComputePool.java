@@ -27,8 +27,12 @@ public final class ComputePool implements AutoCloseable {
   /** The CPU time of guaranteed accounts that earns the others one unit of credit. */
   private static final int GUARANTEED_NANOS_PER_CREDIT = 5;
 
-  /** Saved credit lets a burst of small jobs run at their full weight. */
-  private static final long MAX_CREDIT_NANOS_PER_THREAD = Duration.ofSeconds(3).toNanos();
+  /**
+   * Saved credit lets a burst of small jobs run at their full weight. A guaranteed job waits for
+   * its slowest worker at each barrier, so it can lose this time once for each worker that spends
+   * it.
+   */
+  private static final long MAX_CREDIT_NANOS_PER_THREAD = Duration.ofSeconds(1).toNanos();
 
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final long OVERFLOW_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -42,7 +46,13 @@ public final class ComputePool implements AutoCloseable {
   private final Map<String, Account> activeAccounts = new HashMap<>();
   private long virtualTime;
 
-  /** The CPU time that other accounts may still use while a guaranteed one has a queued task. */
+  /**
+   * The idle accounts that are ahead of {@link #virtualTime}. Otherwise an account that submits one
+   * task at a time would always go first, whatever its weight.
+   */
+  private final Map<String, Account> idleAccounts = new HashMap<>();
+
+  /** The CPU time that other accounts may still use while they delay a guaranteed one. */
   private long creditNanos;
 
   private long lastTaskEndNanos = System.nanoTime();
@@ -97,7 +107,7 @@ public final class ComputePool implements AutoCloseable {
     lock.lock();
     try {
       while (true) {
-        if (tryRunTask(_ -> true)) {
+        if (tryRunTask(_ -> true, /* sharesCore= */ false)) {
           continue;
         }
         if (closed) {
@@ -151,20 +161,25 @@ public final class ComputePool implements AutoCloseable {
       return false;
     }
     overflowTaskCount++;
-    boolean ran = tryRunTask(account -> account.countOverruns(nowNanos) == 0);
+    boolean ran =
+        tryRunTask(account -> account.countOverruns(nowNanos) == 0, /* sharesCore= */ true);
     overflowTaskCount--;
     return ran;
   }
 
-  /** Runs the next task of an {@code eligible} account, and returns whether there was one. */
-  private boolean tryRunTask(Predicate<Account> eligible) {
-    boolean guaranteedIsQueued = false;
+  /**
+   * Runs the next task of an {@code eligible} account, and returns whether there was one.
+   *
+   * @param sharesCore whether the task also delays running tasks, and not only queued ones
+   */
+  private boolean tryRunTask(Predicate<Account> eligible, boolean sharesCore) {
+    boolean delaysGuaranteed = false;
     for (Account account : activeAccounts.values()) {
-      guaranteedIsQueued |= account.guaranteed && !account.readyGroups.isEmpty();
+      delaysGuaranteed |= account.guaranteed && (sharesCore || !account.readyGroups.isEmpty());
     }
-    Account next = findNextAccount(guaranteedIsQueued && creditNanos < 0, eligible);
+    Account next = findNextAccount(delaysGuaranteed && creditNanos < 0, eligible);
     if (next != null) {
-      updateCredit(next, guaranteedIsQueued, runNextTask(next));
+      updateCredit(next, delaysGuaranteed, runNextTask(next));
     }
     return next != null;
   }
@@ -182,13 +197,13 @@ public final class ComputePool implements AutoCloseable {
     return next;
   }
 
-  private void updateCredit(Account account, boolean guaranteedWasQueued, long taskNanos) {
+  private void updateCredit(Account account, boolean delayedGuaranteed, long taskNanos) {
     if (account.guaranteed) {
       creditNanos =
           Math.min(
               creditNanos + taskNanos / GUARANTEED_NANOS_PER_CREDIT,
               threadCount * MAX_CREDIT_NANOS_PER_THREAD);
-    } else if (guaranteedWasQueued) {
+    } else if (delayedGuaranteed) {
       creditNanos -= taskNanos;
     }
   }
@@ -224,12 +239,32 @@ public final class ComputePool implements AutoCloseable {
       group.failure = failure;
     }
     if (--account.pendingCount == 0) {
-      activeAccounts.remove(group.accountName);
+      deactivateAccount(group.accountName, account);
     }
     if (--group.pendingCount == 0) {
       group.finished.signalAll();
     }
     return taskNanos;
+  }
+
+  private Account activateAccount(String name, boolean guaranteed) {
+    Account account = activeAccounts.get(name);
+    if (account == null) {
+      Account idle = idleAccounts.remove(name);
+      account = new Account(guaranteed, Math.max(virtualTime, idle == null ? 0 : idle.usedTime));
+      activeAccounts.put(name, account);
+    }
+    return account;
+  }
+
+  private void deactivateAccount(String name, Account account) {
+    activeAccounts.remove(name);
+    if (activeAccounts.isEmpty()) {
+      idleAccounts.clear();
+    } else {
+      idleAccounts.put(name, account);
+      idleAccounts.values().removeIf(idle -> idle.usedTime <= virtualTime);
+    }
   }
 
   private static final class Account {
@@ -286,8 +321,7 @@ public final class ComputePool implements AutoCloseable {
     private void enqueueTask(Runnable task, boolean first) {
       lock.lock();
       try {
-        Account account =
-            activeAccounts.computeIfAbsent(accountName, _ -> new Account(guaranteed, virtualTime));
+        Account account = activateAccount(accountName, guaranteed);
         if (queuedTasks.isEmpty()) {
           account.readyGroups.addLast(this);
         }

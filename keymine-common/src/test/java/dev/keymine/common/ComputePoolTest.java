@@ -6,12 +6,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ComputePoolTest {
   private static final int TASK_COUNT = 500;
+  private static final Duration TASK_DURATION = Duration.ofMillis(2);
 
   private final ComputePool pool = new ComputePool(1);
   private volatile boolean allQueued;
@@ -59,6 +59,28 @@ class ComputePoolTest {
     assertThat(otherRan).succeedsWithin(Duration.ofSeconds(30));
   }
 
+  @Test
+  void weightsApplyToAccountsThatSubmitOneTaskAtATime() {
+    queueTasks("ana", 32, /* guaranteed= */ false);
+    for (int i = 0; i < 8; i++) {
+      startSequentialTasks("other-" + i, 1);
+    }
+    assertThat(measureShare("ana")).isBetween(0.7, 0.95);
+  }
+
+  @Test
+  void overflowThreadsLeaveAGuaranteedAccountItsShare() {
+    Compute nightly = pool.getShare("nightly", 32, /* guaranteed= */ true);
+    nightly
+        .createGroup()
+        .submit(() -> {
+          queueTasks("analyst", 4, /* guaranteed= */ false);
+          runMeasuredTask("nightly", Duration.ofMillis(500));
+          nanosAtFirstEnd.complete(Map.copyOf(nanosByAccount));
+        });
+    assertThat(measureShare("nightly")).isGreaterThan(0.75);
+  }
+
   /** Returns the account's share of the time until the first group ended. */
   private double measureShare(String accountName) {
     allQueued = true;
@@ -70,15 +92,25 @@ class ComputePoolTest {
   private void queueTasks(String accountName, int weight, boolean guaranteed) {
     Compute.TaskGroup group = pool.getShare(accountName, weight, guaranteed).createGroup();
     for (int i = 0; i < TASK_COUNT; i++) {
-      group.submit(() -> {
-        if (!nanosAtFirstEnd.isDone()) {
-          long startNanos = System.nanoTime();
-          LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
-          nanosByAccount.merge(
-              accountName, allQueued ? System.nanoTime() - startNanos : 0, Long::sum);
-        }
-      });
+      group.submit(() -> runMeasuredTask(accountName, TASK_DURATION));
     }
     group.submit(() -> nanosAtFirstEnd.complete(Map.copyOf(nanosByAccount)));
+  }
+
+  private void startSequentialTasks(String accountName, int weight) {
+    Compute compute = pool.getShare(accountName, weight, /* guaranteed= */ false);
+    Thread.startVirtualThread(() -> {
+      while (!nanosAtFirstEnd.isDone()) {
+        compute.runAll(1, _ -> runMeasuredTask(accountName, TASK_DURATION));
+      }
+    });
+  }
+
+  private void runMeasuredTask(String accountName, Duration duration) {
+    if (!nanosAtFirstEnd.isDone()) {
+      long startNanos = System.nanoTime();
+      Futures.sleep(duration);
+      nanosByAccount.merge(accountName, allQueued ? System.nanoTime() - startNanos : 0, Long::sum);
+    }
   }
 }
