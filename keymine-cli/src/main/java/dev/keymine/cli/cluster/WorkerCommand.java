@@ -89,7 +89,7 @@ public final class WorkerCommand extends NodeCommand {
   @Option(
       names = "--no-warm-up",
       description =
-          "Do not run small jobs on generated rows at startup, which makes the first real jobs faster.")
+          "Do not run small jobs on generated rows at startup, or connect to other workers in advance. Both make the first real jobs faster.")
   boolean skipWarmUp;
 
   @Override
@@ -135,6 +135,7 @@ public final class WorkerCommand extends NodeCommand {
             credentials);
     // A cluster that ends with its owner runs one job at once, so it has no idle time to use.
     if (poolBytes >= MIN_WARM_UP_POOL_BYTES && ownerPid == null && !skipWarmUp) {
+      node.keepPeersConnected();
       boolean usesTls = tlsOnLoopback || !bindAddress.isLoopbackAddress();
       Thread.startVirtualThread(
           new EngineWarmUp(

@@ -39,6 +39,7 @@ public final class WorkerNode implements AutoCloseable {
   private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
 
   private final CompletableFuture<ComputePool> computePool = new CompletableFuture<>();
+  private final CompletableFuture<PeerConnector> peerConnector = new CompletableFuture<>();
 
   private WorkerNode() {}
 
@@ -68,6 +69,12 @@ public final class WorkerNode implements AutoCloseable {
   /** Returns how long no job has used the compute threads. */
   public Duration getIdleTime() {
     return computePool.join().getIdleTime();
+  }
+
+  /** Connects to the other workers before a job needs them, until the node is closed. */
+  public void keepPeersConnected() {
+    Thread thread = Thread.startVirtualThread(peerConnector.join()::maintainConnections);
+    lifetime.addResource(thread::interrupt);
   }
 
   /** Returns when the node is closed, or throws if another process has its id. */
@@ -119,6 +126,14 @@ public final class WorkerNode implements AutoCloseable {
             config.advertisedHost(),
             sockets.getLocalAddress().getPort(),
             config.driverMemoryBytes()));
+    peerConnector.complete(
+        new PeerConnector(
+            sockets,
+            () -> {
+              membership.subscribe();
+              return membership.listLiveWorkers();
+            },
+            config.transport().idleTimeout()));
     // Closed before the sockets, so that no driver reports the shutdown as its own failure.
     lifetime.addResource(driverHost);
     startAgent(
