@@ -80,7 +80,19 @@ final class JobExpiry {
             JobViews.createEmptyStatistics(snapshot.countRows()));
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     ResultSummary summary = ResultSummary.writeResult(outcome, content);
-    log.commitResult(job.getDriverId(), summary, content::writeTo);
+    try {
+      log.commitResult(job.getDriverId(), summary, content::writeTo);
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.DISK_FULL) {
+        throw e;
+      }
+      log.submitCommand(
+          new Command.FailJob(
+              job.getDriverId(),
+              "disk_full",
+              String.valueOf(e.getMessage()),
+              System.currentTimeMillis()));
+    }
   }
 
   private static ProfileResult createEmptyResult(Snapshot snapshot, JobOptions options) {

@@ -74,6 +74,11 @@ final class DurableFiles {
     return new KeymineException(code, "Storage in " + directory + " failed: " + failure, failure);
   }
 
+  /** Returns whether {@link #classifyFailure} attributed {@code failure} to a disk. */
+  static boolean isStorageFailure(KeymineException failure) {
+    return failure.getCode() == ErrorCode.DISK_FULL || failure.getCode() == ErrorCode.INTERNAL;
+  }
+
   private static Path getParent(Path path) {
     return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }

@@ -68,11 +68,11 @@ final class FileDownloader {
             actual -> requireEqual(file, actual));
         return;
       } catch (KeymineException e) {
-        if (e.getCode() == ErrorCode.DISK_FULL || e.getCode() == ErrorCode.CANCELLED) {
-          throw e;
-        }
-        if (e.getCode() != ErrorCode.STATE_LOST) {
-          unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
+        switch (e.getCode()) {
+          case UNAVAILABLE -> unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
+          case STATE_LOST -> {}
+          // A failure of the local disk, which no other source can correct.
+          default -> throw e;
         }
       }
     }
@@ -97,9 +97,20 @@ final class FileDownloader {
         requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
         offset += LocalFiles.CHUNK_BYTES;
       } else {
-        ByteSlice chunk = Futures.await(requests.removeFirst()).content();
+        ByteSlice chunk = awaitChunk(requests.removeFirst());
         output.write(chunk.data(), chunk.offset(), chunk.length());
       }
+    }
+  }
+
+  /** Reports any fault of the source as {@code UNAVAILABLE}, unless it lacks the file. */
+  private static ByteSlice awaitChunk(CompletableFuture<FileChunk> request) {
+    try {
+      return Futures.await(request).content();
+    } catch (KeymineException e) {
+      throw e.getCode() == ErrorCode.STATE_LOST || Thread.currentThread().isInterrupted()
+          ? e
+          : new KeymineException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     }
   }
 

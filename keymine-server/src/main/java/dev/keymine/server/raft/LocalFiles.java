@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -33,12 +34,14 @@ final class LocalFiles {
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   private final Path directory;
+  private final FileStore fileStore;
   private final long reservedDiskBytes;
 
   LocalFiles(Path directory, long reservedDiskBytes) throws IOException {
     this.directory = directory;
     this.reservedDiskBytes = reservedDiskBytes;
     DurableFiles.createDirectories(directory);
+    fileStore = Files.getFileStore(directory);
     for (String name : DurableFiles.listNames(directory)) {
       if (name.endsWith(TEMPORARY_SUFFIX)) {
         Files.delete(directory.resolve(name));
@@ -123,7 +126,12 @@ final class LocalFiles {
   }
 
   void requireFreeSpace(long byteCount) {
-    long usableBytes = directory.toFile().getUsableSpace();
+    long usableBytes;
+    try {
+      usableBytes = fileStore.getUsableSpace();
+    } catch (IOException e) {
+      throw DurableFiles.classifyFailure(directory, e);
+    }
     if (usableBytes - byteCount < reservedDiskBytes) {
       throw new KeymineException(
           ErrorCode.DISK_FULL,

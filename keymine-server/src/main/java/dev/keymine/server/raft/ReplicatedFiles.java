@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.logging.Logger;
 import org.apache.ratis.protocol.RaftClientReply;
 
 /**
@@ -31,6 +32,8 @@ import org.apache.ratis.protocol.RaftClientReply;
  * if it rejoins before the commit.
  */
 public final class ReplicatedFiles {
+  private static final Logger LOGGER = Logger.getLogger(ReplicatedFiles.class.getName());
+
   private final StoreConfig config;
   private final RaftMember member;
   private final RatisStateMachine stateMachine;
@@ -60,7 +63,8 @@ public final class ReplicatedFiles {
    *
    * @return the state machine's reply
    * @throws KeymineException {@code DISK_FULL} if the leader or too many members lack the space,
-   *     and otherwise as {@link ReplicatedStore#submit(byte[])}
+   *     {@code INTERNAL} if their writes fail for another reason, and otherwise as {@link
+   *     ReplicatedStore#submit(byte[])}
    */
   public byte[] commitFile(ContentWriter writer, Function<FileReference, byte[]> createCommand) {
     long term = member.requireLeadership();
@@ -127,11 +131,19 @@ public final class ReplicatedFiles {
             .filter(CompletableFuture::isCompletedExceptionally)
             .map(copy -> KeymineException.from(copy.exceptionNow()))
             .toList();
-    long fullDiskCount =
-        failures.stream().filter(failure -> failure.getCode() == ErrorCode.DISK_FULL).count();
-    throw new KeymineException(
-        fullDiskCount >= config.getQuorumSize() ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+    List<KeymineException> storageFailures =
+        failures.stream().filter(DurableFiles::isStorageFailure).toList();
+    String message =
         "No majority of the coordinators stored a file of %d bytes: %s"
-            .formatted(file.sizeBytes(), failures.stream().map(Throwable::getMessage).toList()));
+            .formatted(file.sizeBytes(), failures.stream().map(Throwable::getMessage).toList());
+    if (!storageFailures.isEmpty()) {
+      LOGGER.warning(message);
+    }
+    // With fewer failed disks, a majority can store the file once its members are reachable.
+    throw new KeymineException(
+        storageFailures.size() >= config.getQuorumSize()
+            ? storageFailures.getFirst().getCode()
+            : ErrorCode.UNAVAILABLE,
+        message);
   }
 }

@@ -156,6 +156,18 @@ class ReplicatedFilesTest {
   }
 
   @Test
+  void reportsFailedWritesOfAMajorityAsAStorageFailure() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      for (String id : cluster.getOtherIds(leaderId)) {
+        Files.delete(cluster.getDirectory(id).resolve("files"));
+      }
+      assertFailsWith(ErrorCode.INTERNAL, () -> commitFile(cluster, leaderId, CONTENT));
+      assertThat(cluster.getState(leaderId).getReferencedFiles()).isEmpty();
+    }
+  }
+
+  @Test
   void refusesFileIdThatIsAPath() {
     assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> new FileReference("../member", 1, 0));
   }
