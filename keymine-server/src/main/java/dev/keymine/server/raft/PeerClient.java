@@ -19,11 +19,20 @@ import java.util.function.Predicate;
  * incarnations that their replies report before it returns a reply.
  */
 final class PeerClient {
+  /** The round trip of a larger request measures the bandwidth. */
+  private static final int MAX_TIMED_PAYLOAD_BYTES = 64 << 10;
+
   private final StoreConfig config;
   private final Transport transport;
   private final IncarnationLog incarnations;
+  private final ElectionTimeout electionTimeout;
 
-  PeerClient(StoreConfig config, Transport transport, IncarnationLog incarnations) {
+  PeerClient(
+      StoreConfig config,
+      Transport transport,
+      IncarnationLog incarnations,
+      ElectionTimeout electionTimeout) {
+    this.electionTimeout = electionTimeout;
     this.config = config;
     this.transport = transport;
     this.incarnations = incarnations;
@@ -35,8 +44,18 @@ final class PeerClient {
         () -> transport.call(peerId, request), Thread::startVirtualThread);
   }
 
+  /** Reports the round trip to the election timeout, even if the caller has stopped waiting. */
+  private <R> CompletableFuture<R> sendTimed(String peerId, Request<R> request) {
+    long startNanos = System.nanoTime();
+    return send(peerId, request)
+        .thenApply(reply -> {
+          electionTimeout.recordDelay(startNanos);
+          return reply;
+        });
+  }
+
   private CompletableFuture<MemberStatus> requestStatus(String peerId) {
-    return send(peerId, new GetStatus(incarnations.getSelf(), incarnations.getCursor(peerId)))
+    return sendTimed(peerId, new GetStatus(incarnations.getSelf(), incarnations.getCursor(peerId)))
         .thenApply(status -> {
           incarnations.applyUpdate(peerId, status.update());
           return status;
@@ -44,7 +63,10 @@ final class PeerClient {
   }
 
   CompletableFuture<byte[]> sendRaftCall(String peerId, RaftMethod method, byte[] payload) {
-    return send(peerId, new RaftCall(method, payload, incarnations.getCursor(peerId)))
+    RaftCall call = new RaftCall(method, payload, incarnations.getCursor(peerId));
+    return (payload.length <= MAX_TIMED_PAYLOAD_BYTES
+            ? sendTimed(peerId, call)
+            : send(peerId, call))
         .thenApply(reply -> {
           incarnations.applyUpdate(peerId, reply.update());
           return reply.payload();
@@ -53,14 +75,16 @@ final class PeerClient {
 
   /**
    * Asks every other member for its status. Returns the replies so far once they are {@code
-   * sufficient}, once every request has ended, or after {@code timeout}.
+   * sufficient}, once every request has ended, or after {@code timeout}, which grows with the
+   * election timeout.
    */
   List<MemberStatus> collectStatuses(Predicate<List<MemberStatus>> sufficient, Duration timeout) {
+    long timeoutMillis = electionTimeout.scaleTimeout(timeout).toMillis();
     List<CompletableFuture<MemberStatus>> requests =
         config.getPeerIds().stream().map(this::requestStatus).toList();
     return collectReplies(
         requests.stream()
-            .map(request -> request.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS))
+            .map(request -> request.orTimeout(timeoutMillis, TimeUnit.MILLISECONDS))
             .toList(),
         sufficient);
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.RaftConfigKeys;
@@ -18,7 +17,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.util.TimeDuration;
 
 /** Configures and starts the Ratis server of a member. */
 final class RatisServers {
@@ -36,14 +34,15 @@ final class RatisServers {
       StoreConfig config,
       StateDirectory directory,
       RatisStateMachine stateMachine,
-      RaftSender sender)
+      RaftSender sender,
+      ElectionTimeout electionTimeout)
       throws IOException {
     LOG_LEVELS.forEach(
         (logger, level) -> logger.setLevel(Objects.requireNonNullElse(logger.getLevel(), level)));
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties = RatisTimeouts.createProperties(config, electionTimeout);
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.getRaftRoot().toFile()));
-    configureTimeouts(properties, config);
+
     configureLog(properties, config);
     Parameters parameters = new Parameters();
     parameters.put(TransportRpcType.SENDER_PARAMETER, sender, RaftSender.class);
@@ -59,30 +58,18 @@ final class RatisServers {
             .setParameters(parameters)
             .build();
     try {
+      RaftServer.Division division = server.getDivision(directory.getGroupId());
+      RatisTimeouts.installTimeouts(division, electionTimeout);
       server.start();
       DurableFiles.sync(config.directory());
       DurableFiles.sync(directory.getRaftRoot());
-      RaftServer.Division division = server.getDivision(directory.getGroupId());
+
       DurableFiles.sync(division.getRaftStorage().getStorageDir().getRoot().toPath());
       return division;
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
-  }
-
-  private static void configureTimeouts(RaftProperties properties, StoreConfig config) {
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(1000));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(2000));
-    boolean isSingleMember = config.memberIds().size() == 1;
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
-        properties, toMillis(isSingleMember ? 5 : 150));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-        properties, toMillis(isSingleMember ? 6 : 400));
-    // A leader that stepped down may have the only electable log; by default it abstains for 10 s.
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(1500));
-    // By default a pause of 60 s closes the server, and leaves the process running without it.
-    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
   }
 
   private static void configureLog(RaftProperties properties, StoreConfig config) {
@@ -112,9 +99,5 @@ final class RatisServers {
     // A member that is down must not keep the others from compacting their logs.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-  }
-
-  private static TimeDuration toMillis(int count) {
-    return TimeDuration.valueOf(count, TimeUnit.MILLISECONDS);
   }
 }

@@ -37,6 +37,7 @@ public final class ReplicatedStore implements AutoCloseable {
   private final ReplicatedFiles files;
   private final Thread synchronizerThread;
   private final Thread leadershipThread;
+  private final ElectionTimeout electionTimeout = new ElectionTimeout(System::nanoTime);
   private final Semaphore leadershipChanges = new Semaphore(0);
   private final CompletableFuture<KeymineException> failure = new CompletableFuture<>();
 
@@ -50,7 +51,7 @@ public final class ReplicatedStore implements AutoCloseable {
     this.config = config;
     StateDirectory directory = new StateDirectory(config);
     IncarnationLog incarnations = new IncarnationLog(config.memberId());
-    PeerClient peers = new PeerClient(config, transport, incarnations);
+    PeerClient peers = new PeerClient(config, transport, incarnations, electionTimeout);
     guard = new RejoinGuard(config, peers, incarnations, directory);
     RatisStateMachine stateMachine =
         new RatisStateMachine(
@@ -60,7 +61,11 @@ public final class ReplicatedStore implements AutoCloseable {
     // Ratis locks the directory, so a second process fails here, before it changes any file.
     division =
         RatisServers.start(
-            config, directory, stateMachine, new RaftSender(peers, incarnations, guard, directory));
+            config,
+            directory,
+            stateMachine,
+            new RaftSender(peers, incarnations, guard, directory),
+            electionTimeout);
     member = new RaftMember(config, division, directory, peers);
     LocalFiles localFiles;
     try {
@@ -171,9 +176,11 @@ public final class ReplicatedStore implements AutoCloseable {
               new KeymineException(
                   ErrorCode.INTERNAL, "The Raft server of " + config.memberId() + " has stopped"));
         }
+        long waitStartNanos = System.nanoTime();
         var _ =
             leadershipChanges.tryAcquire(
                 LEADERSHIP_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        electionTimeout.recordDelay(waitStartNanos);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
