@@ -18,6 +18,9 @@ final class JobTable {
   static final int MAX_ACTIVE_JOB_COUNT_PER_USER = 2_500;
   static final int MAX_LOST_DRIVER_COUNT = 5;
 
+  /** Stops a job that brings down each of its hosts. Unrelated faults stay far below it. */
+  static final int MAX_LOST_HOST_COUNT = 20;
+
   // Both in submit order.
   private final LinkedHashMap<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> activeJobs = new LinkedHashMap<>();
@@ -113,12 +116,16 @@ final class JobTable {
       return;
     }
     JobRecord requeued = job.requeueJob(withdrawal.cause(), null);
-    if (requeued.execution().lostDriverCount() < MAX_LOST_DRIVER_COUNT) {
+    JobExecution execution = requeued.execution();
+    if (execution.lostDriverCount() < MAX_LOST_DRIVER_COUNT
+        && execution.lostHostCount() < MAX_LOST_HOST_COUNT) {
       putJob(requeued);
     } else {
       String message =
           "The job lost %d drivers, the last one because %s"
-              .formatted(MAX_LOST_DRIVER_COUNT, withdrawal.description());
+              .formatted(
+                  execution.lostDriverCount() + execution.lostHostCount(),
+                  withdrawal.description());
       putJob(job.failJob("driver_lost", message, timeMillis));
     }
   }

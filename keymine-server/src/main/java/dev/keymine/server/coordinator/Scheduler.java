@@ -193,12 +193,16 @@ final class Scheduler {
 
   private void updateHold(JobRecord job, long nowMillis) {
     JobProgress progress = directory.findProgress(job);
+    Hold previous = holds.get(job.getId());
+    boolean continues = previous != null && previous.driver().equals(job.getDriverId());
+    if (progress == null && continues) {
+      // The host has restarted, and its driver was held until then.
+      return;
+    }
     if (progress == null || progress.unreachableShards().isEmpty()) {
       holds.remove(job.getId());
       return;
     }
-    Hold previous = holds.get(job.getId());
-    boolean continues = previous != null && previous.driver().equals(job.getDriverId());
     holds.put(
         job.getId(),
         new Hold(
@@ -226,13 +230,14 @@ final class Scheduler {
       JobRecord job, @Nullable Hold hold, long nowMillis) {
     String workerId = job.getPlacement().workerId();
     WorkerRegistration host = state.findRegistration(workerId);
+    // A held driver does no work, so it cannot have caused the loss of its host.
+    WithdrawalCause lossCause =
+        hold == null ? WithdrawalCause.HOST_LOST : WithdrawalCause.PREEMPTED;
     if (host == null || directory.getLiveness(workerId) == WorkerDirectory.Liveness.DEAD) {
-      return new Command.Withdrawal(
-          job.getDriverId(), WithdrawalCause.DRIVER_LOST, workerId + " stopped answering");
+      return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " stopped answering");
     }
     if (!host.incarnation().equals(job.getPlacement().incarnation())) {
-      return new Command.Withdrawal(
-          job.getDriverId(), WithdrawalCause.DRIVER_LOST, workerId + " restarted");
+      return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " restarted");
     }
     long relocationMillis = RELOCATION_MILLIS << Math.min(job.execution().startCount() - 1, 5);
     if (hold != null

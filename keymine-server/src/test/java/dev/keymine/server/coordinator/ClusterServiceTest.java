@@ -453,7 +453,7 @@ class ClusterServiceTest {
           @Override
           public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
             if (request instanceof FinishJob finish && finish.tag().epoch() == 1) {
-              saved.join();
+              saved.orTimeout(30, TimeUnit.SECONDS).join();
             }
             CompletableFuture<R> reply = context.transport().send(nodeId, request);
             if (request instanceof Checkpoint.Save) {

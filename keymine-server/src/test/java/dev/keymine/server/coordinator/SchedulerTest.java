@@ -10,6 +10,7 @@ import dev.keymine.engine.transport.InMemoryTransport;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.raft.ReplicatedStore;
 import dev.keymine.server.raft.StoreConfig;
 import dev.keymine.storage.Snapshot;
@@ -36,16 +37,7 @@ class SchedulerTest {
 
   @BeforeEach
   void startLeader() {
-    store =
-        ReplicatedStore.start(
-            new StoreConfig("leader", List.of("leader"), stateDirectory),
-            state,
-            new InMemoryTransport(),
-            new RequestRouter(),
-            _ -> {});
-    waitUntil(() -> store.getLeadership().isLeader());
-    log = new TermLog(store, store.getLeadership().term());
-    scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
+    startStore("state", 0);
     for (int i = 0; i < 2; i++) {
       log.submitCommand(new Command.RegisterWorker(Fixtures.createWorker(i)));
       sendHeartbeat(i, List.of());
@@ -114,6 +106,66 @@ class SchedulerTest {
     log.submitCommand(new Command.SetWorkerDraining("worker-1", false));
     scheduler.runRound(6_001);
     assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void failsAJobOnlyAfterTwentyRestartsOfItsHost() {
+    startJob(0);
+    for (int i = 0; i < JobTable.MAX_LOST_HOST_COUNT; i++) {
+      assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+      restartHost("restart-" + i);
+    }
+    assertThat(getJob().reason()).isEqualTo("driver_lost");
+    assertThat(getJob().message()).startsWith("The job lost 20 drivers");
+  }
+
+  @Test
+  void doesNotCountTheLostHostOfAHeldDriver() {
+    reportHold(startJob(0));
+    scheduler.runRound(0);
+    restartHost("restart");
+    assertThat(getJob().execution())
+        .returns(2, JobExecution::startCount)
+        .returns(0, JobExecution::lostHostCount)
+        .returns(0, JobExecution::lostDriverCount);
+  }
+
+  @Test
+  void failsAnExpiredJobWhoseResultDoesNotFitTheDisk() {
+    store.close();
+    startStore("full", Long.MAX_VALUE / 2);
+    startJob(1_000);
+    scheduler.runRound(121_001);
+    assertThat(state.awaitFinalState(JOB_ID, TIMEOUT)).isTrue();
+    assertThat(getJob().state()).isEqualTo(JobState.FAILED);
+    assertThat(getJob().reason()).isEqualTo("disk_full");
+  }
+
+  /** Restarts worker-0, and runs the rounds that withdraw its driver and start the next one. */
+  private void restartHost(String incarnation) {
+    WorkerRegistration first = Fixtures.createWorker(0);
+    WorkerRegistration next =
+        new WorkerRegistration(
+            first.capacity(), incarnation, first.host(), first.port(), first.driverMemoryBytes());
+    log.submitCommand(new Command.RegisterWorker(next));
+    directory.answerHeartbeat(new Heartbeat(next, true, null, 0, List.of(), List.of()));
+    scheduler.runRound(0);
+    scheduler.runRound(0);
+  }
+
+  private void startStore(String directoryName, long reservedDiskBytes) {
+    StoreConfig config =
+        new StoreConfig(
+            "leader",
+            List.of("leader"),
+            stateDirectory.resolve(directoryName),
+            4096,
+            reservedDiskBytes);
+    store =
+        ReplicatedStore.start(config, state, new InMemoryTransport(), new RequestRouter(), _ -> {});
+    waitUntil(() -> store.getLeadership().isLeader());
+    log = new TermLog(store, store.getLeadership().term());
+    scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
   }
 
   private void reportHold(DriverId driver) {
