@@ -66,7 +66,8 @@ record EngineWarmUp(
         }
         FileUtils.deleteDirectory(directory.toFile());
         writeTable(completedCount);
-        runJob();
+        // A reducer count keeps the table from being gathered on the driver, as a large one is not.
+        runJob(completedCount % 3 == 0 ? ENGINE_COUNT : 0);
       }
       LOGGER.log(Level.INFO, "The warm-up has finished");
     } catch (IOException | RuntimeException e) {
@@ -78,7 +79,7 @@ record EngineWarmUp(
   }
 
   /** Starts new engines, so that every job repeats the handshakes. */
-  private void runJob() {
+  private void runJob(int reducerCount) {
     List<EngineConfig> configs = new ArrayList<>();
     for (int i = 0; i < ENGINE_COUNT; i++) {
       String id = "warm-up-" + i;
@@ -107,8 +108,11 @@ record EngineWarmUp(
         Objects.requireNonNull(transports.get(id)).connect(transport);
       }
       Snapshot snapshot = engines.createSnapshot("warm-up", List.of("*.csv"), InputOptions.DEFAULT);
+      JobOptions options =
+          new JobOptions(
+              -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, reducerCount);
       ResultSummary.writeResult(
-          engines.runJob(snapshot, JobOptions.DEFAULT, _ -> {}), OutputStream.nullOutputStream());
+          engines.runJob(snapshot, options, _ -> {}), OutputStream.nullOutputStream());
     } finally {
       sockets.values().forEach(SocketTransport::close);
     }

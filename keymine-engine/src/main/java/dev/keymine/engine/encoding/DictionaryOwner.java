@@ -9,7 +9,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class DictionaryOwner {
   private final OpenRun run;
   private final int ownerIndex;
   private final boolean saving;
-  private final MemoryPool pool;
+  private final Memory pool;
   private final Compute compute;
   private final ValueHasher hasher;
   private final SavedDictionaries saved;
@@ -45,7 +45,7 @@ final class DictionaryOwner {
     this.saved = saved;
     ownerIndex = run.ownerIds().indexOf(context.config().workerId());
     saving = run.savesDictionaries() && context.config().persistCache();
-    pool = context.memory();
+    pool = context.getMemory(run.tag());
     compute = context.getCompute(run.tag());
     templateMemory = new MemoryAccount(pool);
   }

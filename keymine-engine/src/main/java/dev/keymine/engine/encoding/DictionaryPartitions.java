@@ -3,7 +3,7 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.storage.ColumnValues;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,7 +34,7 @@ final class DictionaryPartitions {
       String snapshotId,
       DictionaryWave wave,
       ValueHasher hasher,
-      MemoryPool pool,
+      Memory pool,
       SavedDictionaries saved) {
     this.snapshotId = snapshotId;
     this.wave = wave;

@@ -3,7 +3,7 @@ package dev.keymine.engine.encoding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.Memory;
 import java.time.Duration;
 
 /** A reservation that grows, and is released as a whole even while tasks still use its owner. */
@@ -11,13 +11,13 @@ final class MemoryAccount implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_ATTEMPT_COUNT = 50;
 
-  private final MemoryPool pool;
+  private final Memory pool;
 
   // Guarded by this.
   private long reservedBytes;
   private boolean closed;
 
-  MemoryAccount(MemoryPool pool) {
+  MemoryAccount(Memory pool) {
     this.pool = pool;
   }
 

@@ -185,7 +185,7 @@ final class RunState implements JobRegistry.Resource {
         segmentPermits,
         (int) (reservedBytes / PERMIT_BYTES),
         () -> {
-          try (MemoryAccount memory = new MemoryAccount(context.memory())) {
+          try (MemoryAccount memory = new MemoryAccount(context.getMemory(run.tag()))) {
             MemoryAccount.retryWhileExhausted(() -> memory.reserve(reservedBytes));
             task.run();
           }

@@ -5,7 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.transport.ByteSlice;
 import dev.keymine.engine.worker.JobRegistry;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.Memory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -20,7 +20,7 @@ public final class Exchange implements JobRegistry.Resource {
   /** Received blocks and their partitioned copy exist together, and the copy is padded to words. */
   public static final double MEMORY_FACTOR = 2.25;
 
-  private final MemoryPool memory;
+  private final Memory memory;
   private final Map<Integer, StreamSlot> partitionedStreams = new ConcurrentHashMap<>();
 
   // Guarded by this.
@@ -63,7 +63,7 @@ public final class Exchange implements JobRegistry.Resource {
     long @Nullable [][] partitions;
   }
 
-  Exchange(MemoryPool memory) {
+  Exchange(Memory memory) {
     this.memory = memory;
   }
 

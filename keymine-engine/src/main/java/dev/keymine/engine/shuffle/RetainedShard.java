@@ -2,6 +2,7 @@ package dev.keymine.engine.shuffle;
 
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.worker.JobRegistry;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.engine.worker.WorkerContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,9 @@ final class RetainedShard implements EncodedShard, JobRegistry.Resource {
     rowCount = Math.toIntExact(request.recordCount());
     this.records = records;
     long bytes = (long) records.length * Long.BYTES;
-    context.memory().reserve(bytes);
-    releaseMemory = () -> context.memory().release(bytes);
+    Memory memory = context.getMemory(request.tag());
+    memory.reserve(bytes);
+    releaseMemory = () -> memory.release(bytes);
   }
 
   @Override

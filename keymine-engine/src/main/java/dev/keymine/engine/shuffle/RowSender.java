@@ -6,6 +6,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -124,7 +125,8 @@ final class RowSender {
                       * (stream.plan.layout().getWordCount() + 1L)
                       * Long.BYTES);
     }
-    context.memory().reserve(laneCount * laneBytes);
+    Memory memory = context.getMemory(request.tag());
+    memory.reserve(laneCount * laneBytes);
     try {
       Futures.mapConcurrently(
           IntStream.range(0, laneCount).boxed().toList(), laneCount, this::runLane);
@@ -133,7 +135,7 @@ final class RowSender {
         throw e;
       }
     } finally {
-      context.memory().release(laneCount * laneBytes);
+      memory.release(laneCount * laneBytes);
     }
     List<SendRows.StreamReceipt> receipts = new ArrayList<>();
     for (StreamState stream : streams) {

@@ -53,7 +53,7 @@ public final class ShuffleOperators {
             request.tag(),
             new Exchange.Key(request.exchangeId()),
             Exchange.class,
-            () -> new Exchange(context.memory()))
+            () -> new Exchange(context.getMemory(request.tag())))
         .reserve(request.expectedBytes());
     return Acknowledgement.INSTANCE;
   }

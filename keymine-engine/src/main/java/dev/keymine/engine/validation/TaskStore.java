@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.worker.JobRegistry;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
@@ -19,17 +20,23 @@ final class TaskStore {
   private final WorkerContext context;
 
   private final class Slot implements JobRegistry.Resource {
+    private final Memory memory;
+
     // Guarded by this.
     private @Nullable StoreTask newest;
     private long reservedBytes;
     private boolean released;
 
+    Slot(Memory memory) {
+      this.memory = memory;
+    }
+
     synchronized void offerTask(StoreTask request) {
       if (!released && (newest == null || newest.taskId() < request.taskId())) {
         ItemBlock candidates = request.task().candidates();
         long bytes = 2L * Long.BYTES * candidates.size() * candidates.wordCount();
-        context.memory().reserve(bytes);
-        context.memory().release(reservedBytes);
+        memory.reserve(bytes);
+        memory.release(reservedBytes);
         reservedBytes = bytes;
         newest = request;
       }
@@ -46,7 +53,7 @@ final class TaskStore {
     @Override
     public synchronized void release() {
       released = true;
-      context.memory().release(reservedBytes);
+      memory.release(reservedBytes);
       reservedBytes = 0;
     }
   }
@@ -58,7 +65,11 @@ final class TaskStore {
   StoreTask.Reply storeTask(StoreTask request) {
     context
         .jobs()
-        .getOrCreate(request.tag(), createKey(request.task().input()), Slot.class, Slot::new)
+        .getOrCreate(
+            request.tag(),
+            createKey(request.task().input()),
+            Slot.class,
+            () -> new Slot(context.getMemory(request.tag())))
         .offerTask(request);
     List<String> workerIds = request.workerIds();
     List<List<String>> subtrees = new ArrayList<>();

@@ -60,6 +60,6 @@ public final class ValidationOperators {
             .getPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
     return ValidationRound.validatePartitions(
-        task, partitions, request.finished(), context.memory(), compute);
+        task, partitions, request.finished(), context.getMemory(request.tag()), compute);
   }
 }

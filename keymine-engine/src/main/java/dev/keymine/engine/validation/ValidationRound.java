@@ -1,7 +1,7 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.worker.Memory;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.AnomalyTable;
 import dev.keymine.lattice.CandidateTrie;
@@ -69,7 +69,7 @@ final class ValidationRound {
       ValidateRows.Task task,
       long[][] partitions,
       boolean[] skipped,
-      MemoryPool memory,
+      Memory memory,
       Compute compute) {
     int wordCount = task.input().layout().getWordCount();
     int[] rowCounts = new int[partitions.length];

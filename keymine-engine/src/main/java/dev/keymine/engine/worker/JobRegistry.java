@@ -68,6 +68,16 @@ public final class JobRegistry {
     entry.epoch++;
   }
 
+  /** Releases all state of a job, whose driver then repeats its current step. */
+  synchronized void preemptJob(String jobId) {
+    Entry entry = entries.get(jobId);
+    if (entry != null) {
+      System.getLogger(JobRegistry.class.getName())
+          .log(System.Logger.Level.INFO, "job=" + jobId + " yields its memory to another user");
+      releaseResources(entry, _ -> true);
+    }
+  }
+
   /** Releases the state of every job that has sent no request for {@code lease}. */
   public synchronized void expireJobs(Duration lease) {
     long now = System.nanoTime();

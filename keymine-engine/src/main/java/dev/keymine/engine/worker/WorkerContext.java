@@ -2,7 +2,6 @@ package dev.keymine.engine.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.storage.DataRoot;
@@ -18,13 +17,12 @@ public record WorkerContext(
   /** Admits {@code tag}, and returns its share of the compute threads. */
   public Compute getCompute(JobTag tag) {
     jobs.admitJob(tag);
-    int weight =
-        switch (tag.priority()) {
-          case LOW -> 1;
-          case NORMAL -> 4;
-          case HIGH -> 32;
-        };
-    return computePool.getShare(
-        tag.user() + "/" + tag.priority(), weight, tag.priority() == JobOptions.Priority.HIGH);
+    return computePool.getShare(tag.getAccountName(), tag.getWeight(), tag.isGuaranteed());
+  }
+
+  /** Returns the job's share of the memory pool. A preempted job sees {@code STATE_LOST}. */
+  public Memory getMemory(JobTag tag) {
+    return memory.getShare(
+        tag, () -> Thread.startVirtualThread(() -> jobs.preemptJob(tag.jobId())));
   }
 }

@@ -1,0 +1,85 @@
+package dev.keymine.testing.analysts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.shuffle.OpenExchange;
+import dev.keymine.engine.shuffle.ShuffleOperators;
+import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.lattice.ItemCounter;
+import dev.keymine.lattice.ItemCounts;
+import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.reference.RefiningProfiler;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemoryFairnessTest {
+  private static final AnalystTable TABLE = AnalystTable.create("table", 1, 5_000, 12);
+  private static final String WORKER_ID = "worker-0";
+
+  @Test
+  void aJobCompletesWhileAnotherUsersShufflesFillThePool(@TempDir Path directory) {
+    TABLE.writeShard(directory, 0, 1);
+    EngineConfig config =
+        new EngineConfig(
+            WORKER_ID, 2, 64 << 20, directory.resolve("cache"), Long.MAX_VALUE, false, Long.SIZE);
+    try (LocalEngine engine =
+        new LocalEngine(
+            List.of(config),
+            64 << 20,
+            DirectoryDataRoot.createConfined(directory),
+            (_, network) -> network)) {
+      Snapshot snapshot =
+          engine.createSnapshot("table", List.of(TABLE.getPattern()), InputOptions.DEFAULT);
+      WorkerContext context = engine.getWorkers().getFirst().getContext();
+      List<JobTag> otherJobs = fillPool(context);
+
+      JobOutcome outcome = engine.runJob(snapshot, JobOptions.DEFAULT, _ -> {});
+
+      assertThat(outcome.partialReason()).isNull();
+      ItemCounts counts = ItemCounter.countItems(outcome.result());
+      assertThat(counts.keyCount() + counts.dependencyCount())
+          .isEqualTo(RefiningProfiler.profileTable(TABLE.computeValueNumbers()).size());
+      // The end of their leases would have released the oldest too.
+      assertThat(hasExchange(context, otherJobs.getFirst())).isTrue();
+      assertThat(hasExchange(context, otherJobs.getLast())).isFalse();
+    }
+  }
+
+  /** Opens exchanges of decreasing size until the pool is full, and returns their jobs. */
+  private static List<JobTag> fillPool(WorkerContext context) {
+    List<JobTag> tags = new ArrayList<>();
+    for (long recordBytes = 2 << 20; recordBytes > 0; ) {
+      JobTag tag = new JobTag("other-" + tags.size(), 1, "ben", JobOptions.Priority.NORMAL);
+      try {
+        context.transport().call(WORKER_ID, new OpenExchange(tag, 1, recordBytes, new long[0]));
+        tags.add(tag);
+      } catch (KeymineException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);
+        recordBytes /= 2;
+      }
+    }
+    return tags;
+  }
+
+  private static boolean hasExchange(WorkerContext context, JobTag tag) {
+    try {
+      var _ = ShuffleOperators.getExchange(context, tag, 1);
+      return true;
+    } catch (KeymineException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.STATE_LOST);
+      return false;
+    }
+  }
+}
