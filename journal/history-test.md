@@ -43,3 +43,43 @@ every failover, and such stalls also approach the transport's 5 s, so both would
 
 **Run 1 never compacted the log.** A snapshot is taken every 4,096 entries, and after 150 faults the log had about 3,000. A client
 that only adds entries brought run 3 past index 12,000.
+
+## Separate machines
+
+Eleven virtual machines on a tunnelled network, with TLS and default settings: five coordinators with one core, and five workers and
+the clients with two. Processor speeds vary between machines by up to a factor of 2. Each run has the same 36 faults in about eight
+minutes; `docs/history-test.md` lists them. The replacements come first, so that the new machines take part in all other faults. The
+last power loss of all nodes hits while six disks are slow, when many writes are in flight.
+
+| Seed | Build | Jobs | Jobs hit by a fault / held / with several drivers | Results read | Violations |
+|---|---|---|---|---|---|
+| 11 | `2026698`; coordinator disks limited to 100 operations a second, later 30 | 1,944 | 175 / 112 / 18 | 4,091 | none |
+| 12 | The same, with the pre-vote fix | 1,144 | 185 / 105 / 20 | 2,559 | none |
+| 13 | `047a067`, in which 61 encodings resumed | 1,801 | 215 / 88 / 34 | 3,815 | none |
+
+**The faults were observed, not assumed.** The parent process of each node sent UDP heartbeats to all machines. They reported the
+peers that it heard, the duration of an `fsync`, whether an unsynced file had lost bytes, and the node's exit status. The clients'
+machine recorded them with `/ready`, and the derived intervals went to the checker. Every fault had unfinished jobs at its start. A
+falsified record, with a stopped worker, an exit and a missing recovery, gave violations of `NO_SUBSET` and `RECOVERY`.
+
+| Time, over the three runs | |
+|---|---|
+| From a power loss of all nodes to the first write, with the restart after 3 s | 10 to 14 s |
+| From the start of a replaced coordinator until it has caught up | 12 to 22 s |
+| From the start of a worker on a new machine until it reaches the leader | 12 to 19 s |
+
+**Pre-votes delayed elections (fixed).** With seed 11, a connected majority had no leader during a whole partition of 8 s. Two of
+its three members lagged. One of those answered `/ready` with 200 through 16 s without a leader. The first guess was TCP's
+retransmission backoff after the previous partition, but that does not explain `/ready`. Ratis 3.3.1 counts a granted pre-vote as
+contact with the leader. So one lagging member kept the other a follower, which then rejected the only member that could win.
+`RaftReceiver` now answers such pre-votes itself. The checker could not find this, because it allows 90 s for recovery. A list of the
+intervals without an acknowledged write did.
+
+| | Before | After |
+|---|---|---|
+| 30 such elections in one process: median; the four slowest | 3.1 s; 8.2 to 12.2 s | 3.0 s; 3.8 to 5.1 s |
+| Separate machines: longest time from a partition that leaves a majority to the first write | 10.3 s | 5.6 s, 4.4 s |
+
+**One slow election is unexplained.** With seed 13, the leader and a follower lost power just after two others had rejoined from their
+own power loss. The remaining three were ready and connected, but had no leader for 9.1 s. An untested guess is that idle connections to
+the earlier processes were still pooled, and that each failed one vote request.
