@@ -1,6 +1,5 @@
 package dev.keymine.testing;
 
-import dev.keymine.engine.encoding.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
@@ -59,7 +58,7 @@ enum FaultPoint {
   NARROW_SECOND_HOP(PushBlock.class, "seed/narrow", Routing.TWO_HOP),
   WIDE_FIRST_HOP(RelayBlocks.class, "search/wide", Routing.TWO_HOP),
   WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP),
-  ACTIVATE_ENCODING(ActivateRun.class, "encode"),
+
   SAVE_DICTIONARIES(CloseDictionaries.class, "encode"),
   FINISH_ENCODING(FinishRun.class, "encode");
 

@@ -132,6 +132,16 @@ final class BitPacking {
     return values;
   }
 
+  /** As {@link #unpack(byte[], int, long[], int)}, for values that fit an {@code int}. */
+  static void unpackInts(byte[] block, int count, int[] values, int offset) {
+    int width = block[0];
+    long minimum = Words.get(block, 1);
+    long mask = (1L << width) - 1;
+    for (int i = 0; i < count; i++) {
+      values[offset + i] = (int) (minimum + (readBits(block, (long) i * width) & mask));
+    }
+  }
+
   static void gatherValues(byte[] block, int[] indexes, int count, long[] values) {
     int width = block[0];
     long minimum = Words.get(block, 1);

@@ -1,6 +1,9 @@
 package dev.keymine.engine.encoding;
 
 import com.github.luben.zstd.Zstd;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.Arrays;
 
 /**
  * Values on their way to a dictionary partition.
@@ -18,20 +21,39 @@ public record CompressedValues(PackedValues values, int originalBytes) {
   private static final int MIN_DATA_BYTES = 4096;
   private static final int LEVEL = 1;
 
-  static CompressedValues compress(PackedValues values, int workerCount) {
-    byte[] data = values.data();
-    if (workerCount < MIN_WORKER_COUNT || data.length < MIN_DATA_BYTES) {
-      return new CompressedValues(values, 0);
+  /** Packs the values of {@code buffers}. */
+  static CompressedValues compress(LookupBuffers buffers, int workerCount) {
+    ValueBuffer values = buffers.values;
+    int count = values.getCount();
+    int dataBytes = values.getDataBytes();
+    byte[] lengths = BitPacking.pack(values.getValues().lengths(), count, buffers.getLongs(count));
+    if (workerCount < MIN_WORKER_COUNT || dataBytes < MIN_DATA_BYTES) {
+      byte[] data = Arrays.copyOf(values.getData(), dataBytes + Words.PADDING_BYTES);
+      return new CompressedValues(new PackedValues(count, lengths, data), 0);
     }
+    byte[] output = buffers.getBytes(Math.toIntExact(Zstd.compressBound(dataBytes)));
+    long outputBytes =
+        Zstd.compressByteArray(output, 0, output.length, values.getData(), 0, dataBytes, LEVEL);
     return new CompressedValues(
-        new PackedValues(values.count(), values.lengths(), Zstd.compress(data, LEVEL)),
-        data.length);
+        new PackedValues(count, lengths, Arrays.copyOf(output, (int) outputBytes)), dataBytes);
   }
 
-  PackedValues decompress() {
-    return originalBytes == 0
-        ? values
-        : new PackedValues(
-            values.count(), values.lengths(), Zstd.decompress(values.data(), originalBytes));
+  /** Appends the values to {@code target}. */
+  void decompress(ValueBuffer target) {
+    if (originalBytes == 0) {
+      target.appendAll(values);
+      return;
+    }
+    target.ensureCapacity(values.count(), originalBytes);
+    byte[] input = values.data();
+    long outputBytes =
+        Zstd.decompressByteArray(
+            target.getData(), target.getDataBytes(), originalBytes, input, 0, input.length);
+    if (outputBytes != originalBytes) {
+      throw new KeymineException(
+          ErrorCode.INTERNAL,
+          "Decompressed %d bytes, expected %d".formatted(outputBytes, originalBytes));
+    }
+    target.appendLengths(values.lengths(), values.count());
   }
 }

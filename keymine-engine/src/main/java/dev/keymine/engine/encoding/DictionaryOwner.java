@@ -1,23 +1,26 @@
 package dev.keymine.engine.encoding;
 
-import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerReply;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.EncodingProtocol.PartitionLookup;
 import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.EncodingProtocol.TemplateIndexes;
+import dev.keymine.engine.encoding.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.worker.Memory;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The templates and dictionary partitions that one worker owns in one run. Thread-safe. */
@@ -28,7 +31,8 @@ final class DictionaryOwner {
   private final int ownerIndex;
   private final boolean saving;
   private final Memory pool;
-  private final Compute compute;
+  private final LookupBuffers.Pool buffers;
+  private final int threadCount;
   private final ValueHasher hasher;
   private final SavedDictionaries saved;
   private final MemoryAccount templateMemory;
@@ -39,34 +43,54 @@ final class DictionaryOwner {
   private final Map<Long, DictionaryPartitions> partitionsByWave = new HashMap<>();
   private boolean closed;
 
-  DictionaryOwner(WorkerContext context, OpenRun run, ValueHasher hasher, SavedDictionaries saved) {
+  DictionaryOwner(
+      WorkerContext context,
+      OpenRun run,
+      ValueHasher hasher,
+      LookupBuffers.Pool buffers,
+      SavedDictionaries saved) {
     this.run = run;
     this.hasher = hasher;
     this.saved = saved;
     ownerIndex = run.ownerIds().indexOf(context.config().workerId());
     saving = run.savesDictionaries() && context.config().persistCache();
     pool = context.getMemory(run.tag());
-    compute = context.getCompute(run.tag());
+    this.buffers = buffers;
+    threadCount = context.config().threadCount();
     templateMemory = new MemoryAccount(pool);
   }
 
-  PackedLongs addTemplates(AddTemplates request) {
-    TemplateTable table = getTemplates(request.version());
-    return computeWithMemory(() -> {
-      if (isFromEarlierRun(request.version())) {
-        table.restoreOnce(() -> saved.readPartition(request.version(), 0, 0));
-      }
-      int[] indexes = table.register(ValueBuffer.unpack(request.templates()), request.bounds());
-      if (indexes == null) {
-        saved.dropSnapshot(run.snapshotId());
-        throw new KeymineException(
-            ErrorCode.STATE_LOST, "The sealed templates of " + request.version() + " lack a value");
-      }
-      return PackedLongs.pack(indexes);
-    });
+  OwnerReply handleRequest(OwnerRequest request) {
+    return new OwnerReply(
+        switch (request) {
+          case AddTemplates add ->
+              Futures.mapConcurrently(add.columns(), threadCount, this::addTemplates);
+          case GetTemplateBases get -> get.columns().stream().map(this::getTemplateBases).toList();
+          case AddValues add ->
+              Futures.mapConcurrently(add.lookups(), threadCount, this::addValues);
+        });
   }
 
-  PackedLongs getTemplateBases(GetTemplateBases request) {
+  private PackedLongs addTemplates(TemplateRanges request) {
+    TemplateTable table = getTemplates(request.version());
+    Function<LookupBuffers, PackedLongs> task =
+        _ -> {
+          if (isFromEarlierRun(request.version())) {
+            table.restoreOnce(() -> saved.readPartition(request.version(), 0, 0));
+          }
+          int[] indexes = table.register(ValueBuffer.unpack(request.templates()), request.bounds());
+          if (indexes == null) {
+            saved.dropSnapshot(run.snapshotId());
+            throw new KeymineException(
+                ErrorCode.STATE_LOST,
+                "The sealed templates of " + request.version() + " lack a value");
+          }
+          return PackedLongs.pack(indexes);
+        };
+    return MemoryAccount.retryWhileExhausted(() -> buffers.callOnComputeThread(task));
+  }
+
+  private PackedLongs getTemplateBases(TemplateIndexes request) {
     ColumnVersion version = request.version();
     TemplateTable table = getTemplates(version);
     if (table.sealTemplates() == NumberRanges.TOO_WIDE) {
@@ -95,18 +119,16 @@ final class DictionaryOwner {
         version, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
   }
 
-  PackedLongs addValues(AddValues request) {
-    DictionaryPartitions partitions = getPartitions(request.wave());
-    return computeWithMemory(() ->
-        PackedLongs.pack(
-            partitions.addValues(
-                request.partitionIndex(), request.savedRunId(), request.values().decompress())));
-  }
-
-  private PackedLongs computeWithMemory(Supplier<PackedLongs> task) {
-    AtomicReference<PackedLongs> reply = new AtomicReference<>();
-    MemoryAccount.retryWhileExhausted(() -> reply.set(compute.call(task)));
-    return Objects.requireNonNull(reply.get());
+  private PackedLongs addValues(PartitionLookup lookup) {
+    return getPartitions(lookup.wave())
+        .addValues(
+            lookup.partitionIndex(),
+            lookup.savedRunId(),
+            scratch -> lookup.values().decompress(scratch.values),
+            (indexes, scratch) ->
+                new PackedLongs(
+                    indexes.length,
+                    BitPacking.pack(indexes, indexes.length, scratch.getLongs(indexes.length))));
   }
 
   void closeWave(ColumnPlan.WavePlan plan) {
@@ -127,7 +149,10 @@ final class DictionaryOwner {
   synchronized DictionaryPartitions getPartitions(DictionaryWave wave) {
     checkOpen();
     return partitionsByWave.computeIfAbsent(
-        wave.getKey(), _ -> new DictionaryPartitions(run.snapshotId(), wave, hasher, pool, saved));
+        wave.getKey(),
+        _ ->
+            new DictionaryPartitions(
+                run.snapshotId(), wave, hasher, buffers, new MemoryAccount(pool), saved));
   }
 
   private void checkOpen() {

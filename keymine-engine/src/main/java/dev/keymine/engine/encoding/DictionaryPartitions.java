@@ -1,13 +1,15 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.SavedDictionary;
-import dev.keymine.engine.worker.Memory;
-import dev.keymine.storage.ColumnValues;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions of one dictionary wave that this worker owns. Thread-safe. */
@@ -15,6 +17,7 @@ final class DictionaryPartitions {
   private final String snapshotId;
   private final DictionaryWave wave;
   private final ValueHasher hasher;
+  private final LookupBuffers.Pool bufferPool;
   private final MemoryAccount memory;
   private final SavedDictionaries saved;
 
@@ -24,75 +27,76 @@ final class DictionaryPartitions {
 
   /** Guarded by itself. */
   private final class Partition {
-    final ValueTable table = new ValueTable(hasher, Long.MAX_VALUE, memory::reserve);
+    /** Requests wait here, so that no compute thread waits for the lock. */
+    final Semaphore admission = new Semaphore(1, true);
 
-    /** The size of the saved partition once it is loaded, and otherwise 0. */
-    int savedSize;
+    final DictionaryTable table = new DictionaryTable(memory::reserve);
+
+    /** The size of the saved partition once it is loaded, and otherwise -1. */
+    int savedSize = -1;
   }
 
   DictionaryPartitions(
       String snapshotId,
       DictionaryWave wave,
       ValueHasher hasher,
-      Memory pool,
+      LookupBuffers.Pool bufferPool,
+      MemoryAccount memory,
       SavedDictionaries saved) {
     this.snapshotId = snapshotId;
     this.wave = wave;
     this.hasher = hasher;
+    this.bufferPool = bufferPool;
+    this.memory = memory;
     this.saved = saved;
-    memory = new MemoryAccount(pool);
   }
 
   /**
-   * Passes a partition's table to {@code action}, under the table's lock. With a {@code savedRunId}
-   * it is the saved partition, and a value that it lacks is an error.
+   * In one compute task, adds the values of {@code loadValues} to a partition, and passes their
+   * indexes to {@code createResult}. With a {@code savedRunId} it is the saved partition, and a
+   * value that it lacks is an error.
    */
-  void updatePartition(
-      int partitionIndex, @Nullable String savedRunId, Consumer<ValueTable> action) {
-    Partition partition;
-    synchronized (this) {
-      if (closed) {
-        throw new KeymineException(ErrorCode.STATE_LOST, "Dictionary " + wave + " is closed");
-      }
-      partition = partitions.computeIfAbsent(partitionIndex, _ -> new Partition());
-    }
-    synchronized (partition) {
-      if (savedRunId != null && partition.savedSize == 0) {
-        PackedValues values = readSavedPartition(savedRunId, partitionIndex).values();
-        ColumnValues.Bytes entries = ValueBuffer.unpack(values).getValues();
-        partition.table.addAll(
-            entries,
-            0,
-            values.count(),
-            hashValues(entries, values.count()),
-            new int[values.count()]);
-        partition.savedSize = values.count();
-      }
-      action.accept(partition.table);
-      if (savedRunId != null && partition.table.getSize() != partition.savedSize) {
-        saved.dropSnapshot(snapshotId);
-        throw new KeymineException(
-            ErrorCode.STATE_LOST,
-            "Saved partitionIndex=%d of %s lacks a value".formatted(partitionIndex, wave));
-      }
-    }
+  <T> T addValues(
+      int partitionIndex,
+      @Nullable String savedRunId,
+      Consumer<LookupBuffers> loadValues,
+      BiFunction<int[], LookupBuffers, T> createResult) {
+    Partition partition = getPartition(partitionIndex);
+    Function<LookupBuffers, T> task =
+        buffers -> {
+          synchronized (partition) {
+            if (savedRunId != null && partition.savedSize < 0) {
+              buffers.values.appendAll(readSavedPartition(savedRunId, partitionIndex).values());
+              partition.savedSize = addToTable(partition, buffers).length;
+              buffers.values.clear();
+            }
+            loadValues.accept(buffers);
+            int[] indexes = addToTable(partition, buffers);
+            if (savedRunId != null && partition.table.getSize() != partition.savedSize) {
+              saved.dropSnapshot(snapshotId);
+              throw new KeymineException(
+                  ErrorCode.STATE_LOST,
+                  "Saved partitionIndex=%d of %s lacks a value".formatted(partitionIndex, wave));
+            }
+            return createResult.apply(indexes, buffers);
+          }
+        };
+    return Futures.callWithPermits(
+        partition.admission,
+        1,
+        () -> MemoryAccount.retryWhileExhausted(() -> bufferPool.callOnComputeThread(task)));
   }
 
-  int[] addValues(int partitionIndex, @Nullable String savedRunId, PackedValues packed) {
-    ColumnValues.Bytes values = ValueBuffer.unpack(packed).getValues();
-    int[] hashes = hashValues(values, packed.count());
-    int[] indexes = new int[packed.count()];
-    updatePartition(
-        partitionIndex,
-        savedRunId,
-        table -> table.addAll(values, 0, packed.count(), hashes, indexes));
-    return indexes;
+  private int[] addToTable(Partition partition, LookupBuffers buffers) {
+    partition.table.allocateOnce(wave.expectedEntryCount(), wave.expectedValueBytes());
+    return partition.table.addAll(buffers.values, buffers.hashValues(hasher));
   }
 
-  private int[] hashValues(ColumnValues.Bytes values, int count) {
-    int[] hashes = new int[count];
-    hasher.hashAll(values, count, hashes);
-    return hashes;
+  private synchronized Partition getPartition(int partitionIndex) {
+    if (closed) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "Dictionary " + wave + " is closed");
+    }
+    return partitions.computeIfAbsent(partitionIndex, _ -> new Partition());
   }
 
   /** Saves the partitions under the version of {@code plan} and closes, unless closed already. */
@@ -113,21 +117,22 @@ final class DictionaryPartitions {
             String savedRunId = plan.findSavedRunId(partitionIndex);
             return savedRunId != null
                 ? readSavedPartition(savedRunId, partitionIndex)
-                : new SavedDictionaries.Partition(
-                    packEntries(finished.get(partitionIndex)), new long[0]);
+                : bufferPool.callOnComputeThread(
+                    buffers -> packPartition(finished.get(partitionIndex), buffers));
           });
     } finally {
       close();
     }
   }
 
-  private PackedValues packEntries(@Nullable Partition partition) {
-    if (partition == null) {
-      return new ValueTable(hasher, 0, _ -> {}).getEntries().pack();
+  private static SavedDictionaries.Partition packPartition(
+      @Nullable Partition partition, LookupBuffers buffers) {
+    if (partition != null) {
+      synchronized (partition) {
+        partition.table.copyValues(buffers.values);
+      }
     }
-    synchronized (partition) {
-      return partition.table.getEntries().pack();
-    }
+    return new SavedDictionaries.Partition(buffers.values.pack(), new long[0]);
   }
 
   private SavedDictionaries.Partition readSavedPartition(String runId, int partitionIndex) {

@@ -24,18 +24,23 @@ final class DictionaryPlanner {
   /** How far owners may exceed their budget when they take over lost partitions. */
   private static final double MAX_OVERCOMMIT = 1.5;
 
+  /** The most partitions, and so network traffic, of a fast owner, relative to the mean. */
+  private static final double MAX_OWNER_RATIO = 1.25;
+
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
-  private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 8;
+  private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 4;
 
   private final int workerCount;
   private final long budgetBytes;
+  private final OwnerBalancer balancer;
   private int nextOwnerIndex;
 
   /** The partitions of a wave that one owner has saved. */
   record SavedWave(DictionaryWave wave, int ownerIndex, int[] partitionIndexes) {}
 
-  DictionaryPlanner(int workerCount, long workerMemoryBytes) {
+  DictionaryPlanner(int workerCount, long workerMemoryBytes, OwnerBalancer balancer) {
     this.workerCount = workerCount;
+    this.balancer = balancer;
     budgetBytes = getBudgetBytes(workerMemoryBytes);
   }
 
@@ -67,10 +72,12 @@ final class DictionaryPlanner {
   List<WavePlan> planDictionary(ColumnHeader header, ColumnSummary column) {
     // A table's byte array may be half empty.
     long allDistinctBytes =
-        1 + 2 * column.entryBytes() + column.entryCount() * ValueTable.ENTRY_OVERHEAD_BYTES;
+        1 + 2 * column.entryBytes() + column.entryCount() * DictionaryTable.ENTRY_OVERHEAD_BYTES;
     long distinctCount = column.estimateDistinctCount();
     long tableBytes =
-        1 + 2 * column.estimateDistinctBytes() + distinctCount * ValueTable.ENTRY_OVERHEAD_BYTES;
+        1
+            + 2 * column.estimateDistinctBytes()
+            + distinctCount * DictionaryTable.ENTRY_OVERHEAD_BYTES;
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
     long requiredOwnerCount =
         Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);
@@ -89,11 +96,16 @@ final class DictionaryPlanner {
     long partitionsPerOwner =
         Math.max(preferredPerOwner, Math.ceilDiv(ownerBytes, MAX_PARTITION_BYTES));
     int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);
-    long partitionSize = distinctCount / waveCount / partitionCount;
-    int[] ownerIndexes = new int[partitionCount];
-    Arrays.setAll(
-        ownerIndexes, i -> i < ownerCount ? selectNextOwner() : ownerIndexes[i - ownerCount]);
-    PackedLongs owners = PackedLongs.pack(ownerIndexes);
+    // Without a sketch, the bound counts a value once for each shard that has it.
+    long expectedEntryCount = column.sketch().estimateLikelyBound() / waveCount / partitionCount;
+    double meanValueBytes = (double) column.entryBytes() / Math.max(1, column.entryCount());
+    int maxCountPerOwner =
+        (int) (partitionsPerOwner * Math.min(MAX_OWNER_RATIO, (double) budgetBytes / ownerBytes));
+    PackedLongs owners =
+        PackedLongs.pack(
+            ownerCount == workerCount && maxCountPerOwner > partitionsPerOwner
+                ? balancer.assignPartitions(partitionCount, maxCountPerOwner)
+                : assignEvenly(partitionCount, ownerCount));
     List<WavePlan> waves = new ArrayList<>();
     for (int waveIndex = 0; waveIndex < waveCount; waveIndex++) {
       DictionaryWave wave =
@@ -102,7 +114,8 @@ final class DictionaryPlanner {
               waveIndex,
               waveCount,
               partitionCount,
-              partitionSize,
+              expectedEntryCount,
+              (long) (expectedEntryCount * meanValueBytes),
               ownerBytes / partitionsPerOwner);
       waves.add(new WavePlan(header, wave, owners, null, new long[0]));
     }
@@ -144,6 +157,13 @@ final class DictionaryPlanner {
     }
     long maxBytes = Arrays.stream(countOwnerBytes(waves, workerCount)).max().orElseThrow();
     return maxBytes <= MAX_OVERCOMMIT * budgetBytes ? waves : List.of();
+  }
+
+  private int[] assignEvenly(int partitionCount, int ownerCount) {
+    int[] ownerIndexes = new int[partitionCount];
+    Arrays.setAll(
+        ownerIndexes, i -> i < ownerCount ? selectNextOwner() : ownerIndexes[i - ownerCount]);
+    return ownerIndexes;
   }
 
   /** Gives each partition that is not saved to the next owner that has the fewest. */

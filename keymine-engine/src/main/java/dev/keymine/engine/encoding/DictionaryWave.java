@@ -8,15 +8,17 @@ import java.io.IOException;
  * One hash range of a column's dictionary. Its partitions are in their owners' memory together.
  *
  * @param partitionCount in each wave
- * @param partitionSize the entries of a partition for which memory is planned
- * @param partitionBytes that memory
+ * @param expectedEntryCount for which a partition allocates room at first
+ * @param expectedValueBytes the bytes of those entries
+ * @param partitionBytes the most memory that a partition is planned to need
  */
 public record DictionaryWave(
     int columnIndex,
     int waveIndex,
     int waveCount,
     int partitionCount,
-    long partitionSize,
+    long expectedEntryCount,
+    long expectedValueBytes,
     long partitionBytes) {
   static DictionaryWave readFrom(DataInputStream input) throws IOException {
     return new DictionaryWave(
@@ -24,6 +26,7 @@ public record DictionaryWave(
         input.readInt(),
         input.readInt(),
         input.readInt(),
+        input.readLong(),
         input.readLong(),
         input.readLong());
   }
@@ -33,13 +36,20 @@ public record DictionaryWave(
     output.writeInt(waveIndex);
     output.writeInt(waveCount);
     output.writeInt(partitionCount);
-    output.writeLong(partitionSize);
+    output.writeLong(expectedEntryCount);
+    output.writeLong(expectedValueBytes);
     output.writeLong(partitionBytes);
   }
 
   DictionaryWave withWaveIndex(int index) {
     return new DictionaryWave(
-        columnIndex, index, waveCount, partitionCount, partitionSize, partitionBytes);
+        columnIndex,
+        index,
+        waveCount,
+        partitionCount,
+        expectedEntryCount,
+        expectedValueBytes,
+        partitionBytes);
   }
 
   /** Returns the partition of a hash, or {@code partitionCount} if it belongs to another wave. */

@@ -19,6 +19,9 @@ public record DistinctSketch(long valueCount, long valueBytes, int maxLength, by
   /** Over four standard errors. */
   private static final double SAFETY_FACTOR = 1.3;
 
+  private static final double LIKELY_FACTOR = 1.13;
+  private static final double MOSTLY_DISTINCT_SHARE = 0.8;
+
   static DistinctSketch create(
       ColumnValues.Bytes values, int count, LengthStatistics lengths, ValueHasher hasher) {
     byte[] registers = new byte[REGISTER_COUNT];
@@ -53,6 +56,20 @@ public record DistinctSketch(long valueCount, long valueBytes, int maxLength, by
 
   /** Returns an estimate that is very unlikely to be below the number of distinct values. */
   long estimateUpperBound() {
+    return estimateCount(SAFETY_FACTOR);
+  }
+
+  /** Returns an estimate that is usually not below the number of distinct values. */
+  long estimateLikelyBound() {
+    return estimateCount(LIKELY_FACTOR);
+  }
+
+  /** Returns whether the sketch has values, and over about 80% of them are distinct. */
+  boolean isMostlyDistinct() {
+    return estimateCount(1) > MOSTLY_DISTINCT_SHARE * valueCount;
+  }
+
+  private long estimateCount(double factor) {
     if (valueCount == 0) {
       return 0;
     }
@@ -61,7 +78,6 @@ public record DistinctSketch(long valueCount, long valueBytes, int maxLength, by
       sum += Math.scalb(1.0, -register);
     }
     return Math.min(
-        valueCount,
-        (long) (SAFETY_FACTOR * BIAS_CORRECTION * REGISTER_COUNT * REGISTER_COUNT / sum));
+        valueCount, (long) (factor * BIAS_CORRECTION * REGISTER_COUNT * REGISTER_COUNT / sum));
   }
 }

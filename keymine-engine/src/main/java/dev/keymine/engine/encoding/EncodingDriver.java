@@ -38,7 +38,8 @@ public final class EncodingDriver {
       List<String> holderIds = inventory.listHolders();
       String leaderId = holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
       EncodeSnapshot request =
-          new EncodeSnapshot(tag, driverId, snapshot, inventory.listLiveWorkers());
+          new EncodeSnapshot(
+              tag, driverId, snapshot, inventory.listLiveWorkers(), inventory.hasColumns());
       RunOutcome outcome = transport.call(leaderId, request);
       if (outcome.equals(RunOutcome.DECLINED)) {
         outcome = transport.call(driverId, request);

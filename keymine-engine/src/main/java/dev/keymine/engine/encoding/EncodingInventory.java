@@ -52,7 +52,8 @@ final class EncodingInventory {
   /** A version of a column, and the copies of shards that have it. */
   private record Holdings(EncodedColumn column, BitSet copies) {}
 
-  private EncodingInventory(Snapshot snapshot, List<WorkerCapacity> workers) {
+  /** Creates an inventory without columns. */
+  EncodingInventory(Snapshot snapshot, List<WorkerCapacity> workers) {
     this.snapshot = snapshot;
     workers.forEach(worker -> liveWorkers.put(worker.workerId(), worker));
     firstCopyIndexes = new int[snapshot.shards().size()];
@@ -122,6 +123,10 @@ final class EncodingInventory {
   /** Stops using a copy whose file is not the one in the manifest. */
   synchronized void excludeCopy(int shardIndex, ShardLocation location) {
     excludedCopies.set(getCopyIndex(shardIndex, location));
+  }
+
+  boolean hasColumns() {
+    return !holdingsByVersion.isEmpty();
   }
 
   List<WorkerCapacity> listLiveWorkers() {

@@ -52,7 +52,7 @@ public final class EncodingOperators implements AutoCloseable {
     this.context = context;
     caches = WorkerCaches.openCaches(context, readerFactory);
     replicator = new ShardReplicator(context, caches);
-    sharedRuns = new SharedRuns(context);
+    sharedRuns = new SharedRuns(context, caches.shards());
     expiryThread = Thread.startVirtualThread(this::expireIdleState);
   }
 
@@ -74,8 +74,7 @@ public final class EncodingOperators implements AutoCloseable {
     router.register(RegisterTemplates.class, this::registerTemplates);
     router.register(AddTemplates.class, request -> getRun(request.tag()).addTemplates(request));
     router.register(
-        GetTemplateBases.class,
-        request -> getRun(request.tag()).getOwner().getTemplateBases(request));
+        GetTemplateBases.class, request -> getRun(request.tag()).getOwner().handleRequest(request));
     router.register(EncodeColumns.class, this::encodeColumns);
     router.register(AddValues.class, request -> getRun(request.tag()).addValues(request));
     router.register(

@@ -44,9 +44,14 @@ public final class EncodingProtocol {
    * Joins the receiver's run for the snapshot, starting one if needed, and waits for it.
    *
    * @param driverId the sender, which reaches every holder in {@code liveWorkers}
+   * @param hasCachedColumns whether the sender has found any
    */
   public record EncodeSnapshot(
-      JobTag tag, String driverId, Snapshot snapshot, List<WorkerCapacity> liveWorkers)
+      JobTag tag,
+      String driverId,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers,
+      boolean hasCachedColumns)
       implements Request<RunOutcome> {}
 
   /**
@@ -108,15 +113,22 @@ public final class EncodingProtocol {
   public record FinishRun(JobTag tag, boolean complete) implements Request<RunStatus>, Relayable {}
 
   /**
-   * Stages columns of a shard unless they are staged already, or fails with {@code
-   * SHARD_UNAVAILABLE}.
+   * Applies {@code activation}, and stages columns of a shard unless they are staged already, or
+   * fails with {@code SHARD_UNAVAILABLE}.
    */
   public record PrepareShard(
-      JobTag tag, int shardIndex, Shard shard, String path, TableSchema schema, int[] columnIndexes)
+      JobTag tag,
+      int shardIndex,
+      Shard shard,
+      String path,
+      TableSchema schema,
+      int[] columnIndexes,
+      ActivateRun activation)
       implements Request<ShardSummary>, Relayable {}
 
-  /** The summaries of the requested columns. */
-  public record ShardSummary(List<ColumnSummary> columns) implements RelayableReply {}
+  /** The summaries of the requested columns, and the time of the scan, or 0 if it is unknown. */
+  public record ShardSummary(List<ColumnSummary> columns, double scanNanosPerByte)
+      implements RelayableReply {}
 
   /** Makes a shard's worker send its templates to their owners. */
   public record RegisterTemplates(JobTag tag, int shardIndex, List<ColumnPlan.TemplatePlan> plans)
@@ -138,39 +150,44 @@ public final class EncodingProtocol {
   public record StepResult(List<EncodedColumn> columns, boolean ownerUnreachable)
       implements RelayableReply {}
 
-  /** A request of a shard's holder to the owner of templates or of a dictionary partition. */
-  public sealed interface OwnerRequest extends Request<PackedLongs>, Relayable {}
+  /** A request of a shard's holder to one owner, about several columns or partitions. */
+  public sealed interface OwnerRequest extends Request<OwnerReply>, Relayable {}
+
+  /** One result for each column or partition of the request. */
+  public record OwnerReply(List<PackedLongs> results) implements RelayableReply {}
 
   /** Makes a relay of the two-hop grid pass {@code request} to an owner. */
   public record RelayToOwner(JobTag tag, int ownerIndex, OwnerRequest request)
-      implements Request<PackedLongs> {}
+      implements Request<OwnerReply> {}
+
+  /** Merges templates, and returns their indexes. */
+  public record AddTemplates(JobTag tag, List<TemplateRanges> columns) implements OwnerRequest {}
+
+  /** Templates of a column, with the minimum and the maximum number of each. */
+  public record TemplateRanges(ColumnVersion version, PackedValues templates, long[] bounds) {}
 
   /**
-   * Merges templates, with the minimum and the maximum number of each, and returns their indexes.
+   * Seals the templates of columns, and returns the code bases of the given ones, or none for a
+   * column that needs a dictionary instead.
    */
-  public record AddTemplates(
-      JobTag tag, ColumnVersion version, PackedValues templates, long[] bounds)
+  public record GetTemplateBases(JobTag tag, List<TemplateIndexes> columns)
       implements OwnerRequest {}
 
-  /**
-   * Seals the templates, and returns the code bases of those with {@code indexes}, or none if the
-   * column needs a dictionary instead.
-   */
-  public record GetTemplateBases(JobTag tag, ColumnVersion version, PackedLongs indexes)
-      implements OwnerRequest {}
+  public record TemplateIndexes(ColumnVersion version, PackedLongs indexes) {}
+
+  /** Returns the index of each value in its dictionary partition, adding those that are new. */
+  public record AddValues(JobTag tag, List<PartitionLookup> lookups) implements OwnerRequest {}
 
   /**
-   * Returns the index of each value in one dictionary partition, adding those that are new.
+   * Values of one dictionary partition.
    *
    * @param savedRunId the run that saved the partition, which is then read-only, or null
    */
-  public record AddValues(
-      JobTag tag,
+  public record PartitionLookup(
       DictionaryWave wave,
       int partitionIndex,
       @Nullable String savedRunId,
-      CompressedValues values)
-      implements OwnerRequest {}
+      CompressedValues values) {}
 
   /** Saves and releases the receiver's partitions of waves that all shards have finished. */
   public record CloseDictionaries(JobTag tag, List<ColumnPlan.WavePlan> plans)
@@ -188,7 +205,7 @@ public final class EncodingProtocol {
   public record FilePart(byte[] data, boolean last) {}
 
   /** Bit-packed integers. */
-  public record PackedLongs(int count, byte[] block) implements RelayableReply {
+  public record PackedLongs(int count, byte[] block) {
     static PackedLongs pack(long[] values) {
       return new PackedLongs(values.length, BitPacking.pack(values, values.length));
     }

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodingRun {
   /** A small snapshot has few owners, since each costs every holder a connection. */
-  private static final long SNAPSHOT_BYTES_PER_OWNER = 2 << 20;
+  private static final long SNAPSHOT_BYTES_PER_OWNER = 4 << 20;
 
-  private static final int MIN_PREFERRED_OWNER_COUNT = 8;
+  private static final int MIN_PREFERRED_OWNER_COUNT = 4;
 
   private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
 
@@ -43,6 +44,7 @@ final class EncodingRun {
   private final EncodingInventory inventory;
   private final JobTag tag;
   private final RunParticipants participants;
+  private final OwnerBalancer balancer;
   private final DictionaryPlanner planner;
   private final DictionaryScheduler scheduler;
 
@@ -68,7 +70,8 @@ final class EncodingRun {
             owners.stream().map(WorkerCapacity::workerId).toList(),
             inventory.listHolders());
     long minMemoryBytes = owners.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
-    planner = new DictionaryPlanner(owners.size(), minMemoryBytes);
+    balancer = new OwnerBalancer(owners.size());
+    planner = new DictionaryPlanner(owners.size(), minMemoryBytes, balancer);
     scheduler = new DictionaryScheduler(owners.size(), minMemoryBytes);
     summaries = new ColumnSummary[snapshot.schema().columns().size()];
   }
@@ -126,6 +129,11 @@ final class EncodingRun {
     return participants.findIsolatedWorker();
   }
 
+  /** Returns whether {@link #execute} has reached every worker once. */
+  boolean hasOpened() {
+    return participants.isOpen();
+  }
+
   /** Stages the columns that each shard must encode, and plans again if one cannot. */
   private ReusePlan prepareShards(List<List<SavedDictionary>> dictionariesByOwner) {
     Set<Integer> rejectedColumns = new HashSet<>();
@@ -137,11 +145,13 @@ final class EncodingRun {
               dictionariesByOwner,
               planner,
               rejectedColumns);
-      participants.activateRun(reuse.getReusedVersions());
+      Set<String> activeIds = ConcurrentHashMap.newKeySet();
+      balancer.clearShards();
       Arrays.fill(summaries, ColumnSummary.EMPTY);
       List<Integer> shardIndexes = IntStream.range(0, snapshot.shards().size()).boxed().toList();
       boolean feasible =
-          !Futures.mapConcurrently(shardIndexes, callConcurrency, i -> prepareShard(reuse, i))
+          !Futures.mapConcurrently(
+                  shardIndexes, callConcurrency, i -> prepareShard(reuse, i, activeIds))
               .contains(false);
       for (ColumnPlan plan : reuse.getDirectPlans()) {
         // A shard that is staged with less memory than before may have no templates.
@@ -151,13 +161,14 @@ final class EncodingRun {
         }
       }
       if (feasible) {
+        participants.activateOthers(activeIds, reuse.getReusedVersions());
         return reuse;
       }
     }
   }
 
   /** Returns false, and excludes the shard's copy, if its file is not the manifest's. */
-  private boolean prepareShard(ReusePlan reuse, int shardIndex) {
+  private boolean prepareShard(ReusePlan reuse, int shardIndex, Set<String> activeIds) {
     int[] columnIndexes =
         IntStream.range(0, summaries.length)
             .filter(i -> reuse.getPendingShards(i).get(shardIndex))
@@ -172,7 +183,18 @@ final class EncodingRun {
           router.call(
               location.workerId(),
               new PrepareShard(
-                  tag, shardIndex, shard, location.path(), snapshot.schema(), columnIndexes));
+                  tag,
+                  shardIndex,
+                  shard,
+                  location.path(),
+                  snapshot.schema(),
+                  columnIndexes,
+                  participants.createActivation(location.workerId(), reuse.getReusedVersions())));
+      activeIds.add(location.workerId());
+      int ownerIndex = participants.findOwnerIndex(location.workerId());
+      if (ownerIndex >= 0) {
+        balancer.addShard(ownerIndex, shard.rowCount(), summary.scanNanosPerByte());
+      }
       synchronized (summaries) {
         for (int i = 0; i < columnIndexes.length; i++) {
           summaries[columnIndexes[i]] = summaries[columnIndexes[i]].merge(summary.columns().get(i));

@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.worker.Memory;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** A reservation that grows, and is released as a whole even while tasks still use its owner. */
 final class MemoryAccount implements AutoCloseable {
@@ -25,11 +26,10 @@ final class MemoryAccount implements AutoCloseable {
    * Repeats an idempotent step for a few seconds while it fails with {@code MEMORY_EXHAUSTED}, so
    * that another job's peak does not restart a whole encoding. For virtual threads.
    */
-  static void retryWhileExhausted(Runnable step) {
+  static <T> T retryWhileExhausted(Supplier<T> step) {
     for (int attempt = 1; ; attempt++) {
       try {
-        step.run();
-        return;
+        return step.get();
       } catch (KeymineException e) {
         if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED || attempt == MAX_ATTEMPT_COUNT) {
           throw e;

@@ -4,8 +4,8 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
-import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.transport.RelayGrid;
 import dev.keymine.engine.transport.Transport;
@@ -45,7 +45,7 @@ final class OwnerRouter {
   }
 
   /** Calls an owner, or throws {@code UNAVAILABLE} if no route leads to it. */
-  PackedLongs callOwner(int ownerIndex, OwnerRequest request) {
+  OwnerReply callOwner(int ownerIndex, OwnerRequest request) {
     String ownerId = run.ownerIds().get(ownerIndex);
     String firstHopId = firstHopIds.get(ownerIndex);
     if (!firstHopId.equals(ownerId)) {
@@ -61,7 +61,7 @@ final class OwnerRouter {
     return relays.callOnAnyRoute(ownerId, request);
   }
 
-  PackedLongs forwardRequest(RelayToOwner relayed) {
+  OwnerReply forwardRequest(RelayToOwner relayed) {
     return Futures.callWithPermits(
         permitsByOwner.computeIfAbsent(
             relayed.ownerIndex(), _ -> new Semaphore(MAX_FORWARDED_REQUESTS_PER_OWNER, true)),

@@ -1,105 +1,141 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.storage.ColumnValues;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 
 /**
- * A list of values, counting-sorted by dictionary partition into one buffer. NULLs and the values
- * of other waves or skipped partitions are left out. Different partitions may be resolved
+ * At most 65,536 values, counting-sorted by dictionary partition into one buffer. NULLs and the
+ * values of other waves or skipped partitions are left out. Different partitions may be resolved
  * concurrently.
  */
 final class PartitionedValues {
-  /** The start, length, hash, index and row of a value. */
-  static final int VALUE_OVERHEAD_BYTES = 5 * Integer.BYTES;
+  /** The length and the row of a value. */
+  static final int VALUE_OVERHEAD_BYTES = Integer.BYTES + Character.BYTES;
+
+  /** The first value and the first byte of a partition. */
+  static final int PARTITION_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
   private final DictionaryWave wave;
-  private final int[] partitionStarts;
-  private final ColumnValues.Bytes values;
-  private final int[] hashes;
-  private final int[] rowIndexes;
-  private final int[] entryIndexes;
+  private final int[] firstValues;
+  private final int[] firstBytes;
+  private final byte[] data;
+  private final char[] rowIndexes;
+
+  /** A value's length until its partition is resolved, and then its index in the partition. */
+  private final int[] lengthsOrIndexes;
 
   PartitionedValues(
-      ValueBuffer rows, DictionaryWave wave, BitSet skippedPartitions, ValueHasher hasher) {
+      ValueBuffer rows,
+      DictionaryWave wave,
+      BitSet skippedPartitions,
+      ValueHasher hasher,
+      LookupBuffers buffers) {
     this.wave = wave;
-    int rowCount = rows.getCount();
-    byte[] data = rows.getData();
-    int[] starts = rows.getValues().starts();
-    int[] lengths = rows.getValues().lengths();
-    int skipped = wave.partitionCount();
-    int[] rowHashes = new int[rowCount];
-    int[] rowPartitions = new int[rowCount];
-    int[] cursors = new int[skipped + 2];
-    int skippedBytes = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int length = lengths[row];
-      long hash = hasher.hash(data, starts[row], length);
-      int partitionIndex = length < 0 ? skipped : wave.getPartitionIndex(hash);
-      if (skippedPartitions.get(partitionIndex)) {
-        partitionIndex = skipped;
-      }
-      rowHashes[row] = (int) hash;
-      rowPartitions[row] = partitionIndex;
-      cursors[partitionIndex + 1]++;
-      skippedBytes += partitionIndex == skipped ? Math.max(length, 0) : 0;
-    }
-    for (int i = 1; i < cursors.length; i++) {
-      cursors[i] += cursors[i - 1];
-    }
-    partitionStarts = cursors.clone();
-    int count = partitionStarts[skipped];
-    rowIndexes = new int[count];
-    for (int row = 0; row < rowCount; row++) {
-      if (rowPartitions[row] != skipped) {
-        rowIndexes[cursors[rowPartitions[row]]++] = row;
+    int rowCount = Objects.checkIndex(rows.getCount(), Character.MAX_VALUE + 2);
+    int partitionCount = wave.partitionCount();
+    int[] rowPartitions = buffers.getInts(rowCount);
+    computePartitions(rows.getValues(), rowCount, hasher, rowPartitions);
+    if (!skippedPartitions.isEmpty()) {
+      for (int row = 0; row < rowCount; row++) {
+        rowPartitions[row] =
+            skippedPartitions.get(rowPartitions[row]) ? partitionCount : rowPartitions[row];
       }
     }
-    hashes = new int[count];
-    ValueBuffer sorted = new ValueBuffer(count, rows.getDataBytes() - skippedBytes);
-    for (int i = 0; i < count; i++) {
-      int row = rowIndexes[i];
-      hashes[i] = rowHashes[row];
-      sorted.append(data, starts[row], lengths[row]);
+    firstValues = new int[partitionCount + 2];
+    firstBytes = new int[partitionCount + 2];
+    countPartitions(rowPartitions, rows.getValues().lengths(), rowCount);
+    for (int i = 1; i <= partitionCount; i++) {
+      firstValues[i] += firstValues[i - 1];
+      firstBytes[i] += firstBytes[i - 1];
     }
-    values = sorted.getValues();
-    entryIndexes = new int[count];
+    rowIndexes = new char[firstValues[partitionCount]];
+    lengthsOrIndexes = new int[rowIndexes.length];
+    data = new byte[firstBytes[partitionCount] + Words.PADDING_BYTES];
+    sortRows(rowPartitions, rowCount);
+    gatherValues(rows.getValues());
   }
 
-  int getCount(int partitionIndex) {
-    return partitionStarts[partitionIndex + 1] - partitionStarts[partitionIndex];
+  private void computePartitions(
+      ColumnValues.Bytes rows, int rowCount, ValueHasher hasher, int[] rowPartitions) {
+    byte[] text = rows.data();
+    int[] starts = rows.starts();
+    int[] lengths = rows.lengths();
+    for (int row = 0; row < rowCount; row++) {
+      int partitionIndex = wave.getPartitionIndex(hasher.hash(text, starts[row], lengths[row]));
+      rowPartitions[row] = Math.max(partitionIndex, wave.partitionCount() & (lengths[row] >> 31));
+    }
+  }
+
+  private void countPartitions(int[] rowPartitions, int[] lengths, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      firstValues[rowPartitions[row] + 1]++;
+      firstBytes[rowPartitions[row] + 1] += lengths[row];
+    }
+  }
+
+  private void sortRows(int[] rowPartitions, int rowCount) {
+    int[] cursors = Arrays.copyOf(firstValues, wave.partitionCount());
+    for (int row = 0; row < rowCount; row++) {
+      if (rowPartitions[row] < cursors.length) {
+        rowIndexes[cursors[rowPartitions[row]]++] = (char) row;
+      }
+    }
+  }
+
+  private void gatherValues(ColumnValues.Bytes rows) {
+    byte[] text = rows.data();
+    int[] starts = rows.starts();
+    int[] lengths = rows.lengths();
+    int position = 0;
+    for (int i = 0; i < rowIndexes.length; i++) {
+      int length = lengths[rowIndexes[i]];
+      lengthsOrIndexes[i] = length;
+      Words.copy(text, starts[rowIndexes[i]], data, position, length);
+      position += length;
+    }
+  }
+
+  int countValues(int partitionIndex) {
+    return firstValues[partitionIndex + 1] - firstValues[partitionIndex];
   }
 
   int countBytes(int partitionIndex) {
-    int last = partitionStarts[partitionIndex + 1] - 1;
-    return getCount(partitionIndex) == 0
-        ? 0
-        : values.starts()[last]
-            + values.lengths()[last]
-            - values.starts()[partitionStarts[partitionIndex]];
+    return firstBytes[partitionIndex + 1] - firstBytes[partitionIndex];
   }
 
-  /** Adds the values of one partition to {@code table}, and records their indexes in it. */
-  void addTo(ValueTable table, int partitionIndex) {
-    table.addAll(
-        values,
-        partitionStarts[partitionIndex],
-        partitionStarts[partitionIndex + 1],
-        hashes,
-        entryIndexes);
-  }
-
-  /** Replaces the indexes in a local table by those in the owner's. */
-  void translateIndexes(int partitionIndex, long[] ownerIndexes) {
-    for (int i = partitionStarts[partitionIndex]; i < partitionStarts[partitionIndex + 1]; i++) {
-      entryIndexes[i] = (int) ownerIndexes[entryIndexes[i]];
+  /** Adds the values and the bytes of each partition to the totals. */
+  void addCounts(int[] valueCounts, int[] byteCounts) {
+    for (int i = 0; i < valueCounts.length; i++) {
+      valueCounts[i] += countValues(i);
+      byteCounts[i] += countBytes(i);
     }
+  }
+
+  /** Appends the values of a partition that is not resolved yet to {@code target}. */
+  void copyValues(int partitionIndex, ValueBuffer target) {
+    target.appendRange(
+        data,
+        firstBytes[partitionIndex],
+        firstBytes[partitionIndex + 1],
+        lengthsOrIndexes,
+        firstValues[partitionIndex],
+        firstValues[partitionIndex + 1]);
+  }
+
+  /** Resolves a partition with the {@code indexes} from {@code offset}, and returns their count. */
+  int setIndexes(int partitionIndex, int[] indexes, int offset) {
+    int count = countValues(partitionIndex);
+    System.arraycopy(indexes, offset, lengthsOrIndexes, firstValues[partitionIndex], count);
+    return count;
   }
 
   /** Writes the code of each value to its row, and leaves the other rows unchanged. */
   void writeCodes(long[] codes) {
     for (int partitionIndex = 0; partitionIndex < wave.partitionCount(); partitionIndex++) {
-      for (int i = partitionStarts[partitionIndex]; i < partitionStarts[partitionIndex + 1]; i++) {
-        codes[rowIndexes[i]] = wave.getCode(partitionIndex, entryIndexes[i]);
+      for (int i = firstValues[partitionIndex]; i < firstValues[partitionIndex + 1]; i++) {
+        codes[rowIndexes[i]] = wave.getCode(partitionIndex, lengthsOrIndexes[i]);
       }
     }
   }

@@ -1,12 +1,19 @@
 package dev.keymine.engine.encoding;
 
 import dev.keymine.common.Compute;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the rows of one column of a shard in one wave of its dictionary. Used once. */
 final class RowResolver {
+  /**
+   * Without repeated values to find, a segment needs only to fill the requests. At this size it is
+   * freed before the collector would move it to the old generation.
+   */
+  private static final long MAX_DISTINCT_SEGMENT_BYTES = 128 << 20;
+
   private final RunState run;
   private final StagedShard staged;
   private final ColumnPlan.WavePlan plan;
@@ -14,6 +21,7 @@ final class RowResolver {
   private final @Nullable StoredShard earlierCodes;
   private final BitSet skippedPartitions;
   private final ColumnWriter writer;
+  private final boolean repetitive;
 
   /**
    * Creates a resolver. Rows of other waves and of {@code skippedPartitions} keep their codes in
@@ -33,19 +41,23 @@ final class RowResolver {
     this.skippedPartitions = skippedPartitions;
     this.writer = writer;
     wave = plan.wave();
+    repetitive = !staged.getColumn(wave.columnIndex()).getSummary().sketch().isMostlyDistinct();
   }
 
   /** Resolves the rows in segments as large as memory allows; each is deduplicated as a whole. */
   void resolveRows() {
     List<StagedShard.Chunk> chunks = staged.chunks();
+    long maxBytes =
+        repetitive || run.getWorkerCount() == 1
+            ? run.getMaxSegmentBytes()
+            : Math.min(run.getMaxSegmentBytes(), MAX_DISTINCT_SEGMENT_BYTES);
     int from = 0;
     while (from < chunks.size()) {
       int to = from;
       long bytes = 0;
       do {
         bytes += estimateBytes(chunks.get(to++));
-      } while (to < chunks.size()
-          && bytes + estimateBytes(chunks.get(to)) <= run.getMaxSegmentBytes());
+      } while (to < chunks.size() && bytes + estimateBytes(chunks.get(to)) <= maxBytes);
       int segmentStart = from;
       int segmentEnd = to;
       run.runWithSegmentMemory(bytes, () -> resolveSegment(segmentStart, segmentEnd));
@@ -60,39 +72,55 @@ final class RowResolver {
         valueBytes + (long) chunk.countRunRows() * PartitionedValues.VALUE_OVERHEAD_BYTES;
     double inFlightShare =
         Math.min(1, 2.0 * run.getCompute().getThreadCount() / wave.partitionCount());
-    return (long) (sortedBytes * (1 + 2 * inFlightShare)) / wave.waveCount()
-        + (long) Integer.BYTES * wave.partitionCount();
+    long lookupBytes =
+        2 * valueBytes + (long) chunk.countRunRows() * LookupBuffers.VALUE_OVERHEAD_BYTES;
+    return (long) (sortedBytes + lookupBytes * inFlightShare) / wave.waveCount()
+        + (long) PartitionedValues.PARTITION_OVERHEAD_BYTES * wave.partitionCount();
   }
 
   private void resolveSegment(int from, int to) {
     Compute compute = run.getCompute();
     PartitionedValues[] inputs = new PartitionedValues[to - from];
-    compute.runAll(inputs.length, i -> inputs[i] = partitionChunk(staged.chunks().get(from + i)));
-    DictionaryClient.resolveCodes(run, plan, List.of(inputs));
+    compute.runAll(
+        inputs.length,
+        i ->
+            inputs[i] =
+                run.getBuffers()
+                    .callWithBuffers(
+                        buffers -> partitionChunk(staged.chunks().get(from + i), buffers)));
+    DictionaryClient client = new DictionaryClient(run);
+    client.addInputs(plan, List.of(inputs), repetitive);
+    client.resolveIndexes();
     ColumnWriter.runForChunks(
         compute,
         from,
         to,
         chunkIndex ->
             writer.writeChunk(
-                chunkIndex, compute.call(() -> packChunk(chunkIndex, inputs[chunkIndex - from]))));
+                chunkIndex,
+                run.getBuffers()
+                    .callOnComputeThread(
+                        buffers -> packChunk(chunkIndex, inputs[chunkIndex - from], buffers))));
   }
 
-  private PartitionedValues partitionChunk(StagedShard.Chunk chunk) {
+  private PartitionedValues partitionChunk(StagedShard.Chunk chunk, LookupBuffers buffers) {
     int columnIndex = wave.columnIndex();
-    ValueBuffer values = new ValueBuffer(chunk.countRunRows(), chunk.countValueBytes(columnIndex));
+    ValueBuffer values = buffers.values;
+    values.ensureCapacity(chunk.countRunRows(), chunk.countValueBytes(columnIndex));
     for (StagedRows rows : chunk.rowRuns()) {
       staged
           .getColumn(columnIndex)
           .restoreValues(rows.readColumn(columnIndex, staged.store()), values);
     }
-    return new PartitionedValues(values, wave, skippedPartitions, run.getHasher());
+    return new PartitionedValues(values, wave, skippedPartitions, run.getHasher(), buffers);
   }
 
-  private byte[] packChunk(int chunkIndex, PartitionedValues resolved) {
+  private byte[] packChunk(int chunkIndex, PartitionedValues resolved, LookupBuffers buffers) {
     StagedShard.Chunk chunk = staged.chunks().get(chunkIndex);
-    long[] codes = new long[chunk.countRunRows()];
-    if (earlierCodes != null) {
+    long[] codes = buffers.getLongs(chunk.countRunRows());
+    if (earlierCodes == null) {
+      Arrays.fill(codes, 0, chunk.countRunRows(), EncodedShard.NULL_CODE);
+    } else {
       BitPacking.unpack(
           earlierCodes.readBlock(chunkIndex, 0), chunk.rowCount(), codes, chunk.firstRow());
     }

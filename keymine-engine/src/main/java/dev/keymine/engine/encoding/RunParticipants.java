@@ -84,10 +84,25 @@ final class RunParticipants {
     return ownerIds.stream().map(id -> getOpenedRun(id).dictionaries()).toList();
   }
 
-  void activateRun(Set<ColumnVersion> reusedVersions) {
-    runForWorkers(workerId ->
-        router.call(
-            workerId, new ActivateRun(tag, getOpenedRun(workerId).stateId(), reusedVersions)));
+  /** Returns the index of an owner, or -1 for another worker. */
+  int findOwnerIndex(String workerId) {
+    return ownerIds.indexOf(workerId);
+  }
+
+  ActivateRun createActivation(String workerId, Set<ColumnVersion> reusedVersions) {
+    return new ActivateRun(tag, getOpenedRun(workerId).stateId(), reusedVersions);
+  }
+
+  /** Activates the workers other than {@code activeIds}. */
+  void activateOthers(Set<String> activeIds, Set<ColumnVersion> reusedVersions) {
+    Futures.runForEach(
+        workerIds.stream().filter(id -> !activeIds.contains(id)).toList(),
+        EncodingInventory.CALL_CONCURRENCY,
+        workerId -> router.call(workerId, createActivation(workerId, reusedVersions)));
+  }
+
+  boolean isOpen() {
+    return openedRuns.size() == workerIds.size();
   }
 
   /** Runs a step on a holder, and returns the columns that it has stored. */

@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
 import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
@@ -16,6 +17,7 @@ import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
 import dev.keymine.engine.encoding.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.EncodingProtocol.StepResult;
+import dev.keymine.engine.encoding.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.worker.JobRegistry;
@@ -44,6 +46,7 @@ final class RunState implements JobRegistry.Resource {
   private final WorkerCaches caches;
   private final Compute compute;
   private final ValueHasher hasher;
+  private final LookupBuffers.Pool buffers;
   private final OwnerRouter ownerRouter;
   private final DictionaryOwner owner;
   private final long stateId = ThreadLocalRandom.current().nextLong();
@@ -69,7 +72,8 @@ final class RunState implements JobRegistry.Resource {
     compute = context.getCompute(run.tag());
     hasher = ValueHasher.withBits(context.config().hashBits());
     ownerRouter = new OwnerRouter(context, run);
-    owner = new DictionaryOwner(context, run, hasher, caches.dictionaries());
+    buffers = new LookupBuffers.Pool(compute, context.config().memoryBytes());
+    owner = new DictionaryOwner(context, run, hasher, buffers, caches.dictionaries());
     long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
     segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
@@ -93,6 +97,10 @@ final class RunState implements JobRegistry.Resource {
 
   Compute getCompute() {
     return compute;
+  }
+
+  LookupBuffers.Pool getBuffers() {
+    return buffers;
   }
 
   ValueHasher getHasher() {
@@ -142,29 +150,32 @@ final class RunState implements JobRegistry.Resource {
     return new RunStatus(receivedBytes.get());
   }
 
-  PackedLongs callOwner(int ownerIndex, OwnerRequest request) {
-    PackedLongs reply = ownerRouter.callOwner(ownerIndex, request);
-    if (!isLocal(ownerIndex)) {
-      receivedBytes.addAndGet(reply.block().length);
+  List<PackedLongs> callOwner(int ownerIndex, OwnerRequest request) {
+    if (isLocal(ownerIndex)) {
+      return getOwner().handleRequest(request).results();
     }
-    return reply;
+    List<PackedLongs> results = ownerRouter.callOwner(ownerIndex, request).results();
+    results.forEach(result -> receivedBytes.addAndGet(result.block().length));
+    return results;
   }
 
-  PackedLongs forwardRequest(RelayToOwner request) {
+  OwnerReply forwardRequest(RelayToOwner request) {
     return ownerRouter.forwardRequest(request);
   }
 
-  PackedLongs addTemplates(AddTemplates request) {
-    if (getWorkerCount() > 1) {
+  OwnerReply addTemplates(AddTemplates request) {
+    for (TemplateRanges column : request.columns()) {
       receivedBytes.addAndGet(
-          request.templates().getSizeBytes() + (long) Long.BYTES * request.bounds().length);
+          column.templates().getSizeBytes() + (long) Long.BYTES * column.bounds().length);
     }
-    return getOwner().addTemplates(request);
+    return getOwner().handleRequest(request);
   }
 
-  PackedLongs addValues(AddValues request) {
-    receivedBytes.addAndGet(request.values().values().getSizeBytes());
-    return getOwner().addValues(request);
+  OwnerReply addValues(AddValues request) {
+    request
+        .lookups()
+        .forEach(lookup -> receivedBytes.addAndGet(lookup.values().values().getSizeBytes()));
+    return getOwner().handleRequest(request);
   }
 
   RunStatus closeDictionaries(CloseDictionaries request) {
@@ -186,7 +197,10 @@ final class RunState implements JobRegistry.Resource {
         (int) (reservedBytes / PERMIT_BYTES),
         () -> {
           try (MemoryAccount memory = new MemoryAccount(context.getMemory(run.tag()))) {
-            MemoryAccount.retryWhileExhausted(() -> memory.reserve(reservedBytes));
+            MemoryAccount.retryWhileExhausted(() -> {
+              memory.reserve(reservedBytes);
+              return memory;
+            });
             task.run();
           }
           return Acknowledgement.INSTANCE;
@@ -194,6 +208,7 @@ final class RunState implements JobRegistry.Resource {
   }
 
   ShardSummary prepareShard(PrepareShard request) {
+    var _ = activateState(request.activation());
     StagingArea.Entry entry = caches.staging().pin(request);
     StagedShard staged = entry.getShard();
     ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), staged);
@@ -204,7 +219,8 @@ final class RunState implements JobRegistry.Resource {
         return new ShardSummary(
             Arrays.stream(request.columnIndexes())
                 .mapToObj(i -> staged.getColumn(i).getSummary())
-                .toList());
+                .toList(),
+            staged.scanNanosPerByte());
       }
     }
     caches.staging().unpin(entry, false);

@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.ColumnPlan.OffsetPlan;
 import dev.keymine.engine.encoding.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
 import dev.keymine.engine.encoding.StagedColumn.CodeMapping;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -28,7 +29,7 @@ final class ShardEncoder {
   private final int shardIndex;
   private final StagedShard staged;
   private final int[] chunkRowCounts;
-  private final Map<Integer, TemplateRegistration> registrations = new ConcurrentHashMap<>();
+  private final TemplateClient templates;
 
   // By column index: the result of the waves so far.
   private final Map<Integer, long[]> partialValueCodes = new ConcurrentHashMap<>();
@@ -53,16 +54,11 @@ final class ShardEncoder {
     int[] storedRowCounts = caches.shards().findChunkRowCounts(run.getSnapshotId(), shardIndex);
     staged = storedRowCounts == null ? shard : shard.withChunks(storedRowCounts);
     chunkRowCounts = staged.chunks().stream().mapToInt(StagedShard.Chunk::rowCount).toArray();
+    templates = new TemplateClient(run, staged);
   }
 
   void registerTemplates(List<TemplatePlan> plans) {
-    Futures.runForEach(
-        plans,
-        COLUMN_CONCURRENCY,
-        plan ->
-            registrations.put(
-                plan.getColumnIndex(),
-                TemplateRegistration.register(run, staged.getColumn(plan.getColumnIndex()), plan)));
+    templates.registerTemplates(plans);
   }
 
   /** Runs {@code plans}, and adds the columns that they finish to the cache as one file. */
@@ -101,38 +97,58 @@ final class ShardEncoder {
   /** Returns the writers of the finished columns. */
   private Collection<ColumnWriter> writeColumns(List<ColumnPlan> plans, BlockStore output) {
     Queue<ColumnWriter> finished = new ConcurrentLinkedQueue<>();
-    Queue<MappedColumn> mapped = new ConcurrentLinkedQueue<>();
-    Futures.runForEach(
-        plans,
-        COLUMN_CONCURRENCY,
-        plan -> {
-          StagedColumn column = staged.getColumn(plan.getColumnIndex());
+    List<ColumnPlan> mappedPlans = new ArrayList<>();
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(() -> {
+      List<MappedColumn> columns = fetchMappings(mappedPlans, output);
+      writeMappedColumns(columns);
+      columns.forEach(column -> finished.add(column.writer()));
+    });
+    for (ColumnPlan plan : plans) {
+      if (plan instanceof WavePlan wavePlan
+          && staged.getColumn(plan.getColumnIndex()).getSummary().form()
+              != ColumnSummary.Form.VALUES) {
+        tasks.add(() -> {
           ColumnWriter writer = new ColumnWriter(plan.header(), staged.chunks(), output);
-          if (plan instanceof WavePlan wavePlan
-              && column.getSummary().form() != ColumnSummary.Form.VALUES) {
-            if (resolveRows(wavePlan, writer)) {
-              finished.add(writer);
-            }
-            return;
-          }
-          CodeMapping mapping = fetchMapping(plan, column);
-          if (mapping != null) {
-            mapped.add(new MappedColumn(writer, mapping));
+          if (resolveRows(wavePlan, writer)) {
             finished.add(writer);
           }
         });
-    writeMappedColumns(List.copyOf(mapped));
+      } else {
+        mappedPlans.add(plan);
+      }
+    }
+    Futures.runForEach(tasks, COLUMN_CONCURRENCY, Runnable::run);
     return finished;
   }
 
-  /** Returns null if the column needs further waves, or a dictionary instead of templates. */
-  private @Nullable CodeMapping fetchMapping(ColumnPlan plan, StagedColumn column) {
-    return switch (plan) {
-      case OffsetPlan _ -> new CodeMapping(NO_CODES, new long[] {0, 1 - plan.header().minimum()});
-      case TemplatePlan _ ->
-          Objects.requireNonNull(registrations.remove(plan.getColumnIndex())).fetchMapping(run);
-      case WavePlan wavePlan -> resolveValueTable(column.getValues(), wavePlan);
-    };
+  /** Leaves out the columns that need further waves, or a dictionary instead of templates. */
+  private List<MappedColumn> fetchMappings(List<ColumnPlan> plans, BlockStore output) {
+    Map<Integer, CodeMapping> mappings = new HashMap<>();
+    List<WavePlan> waves = new ArrayList<>();
+    for (ColumnPlan plan : plans) {
+      switch (plan) {
+        case OffsetPlan _ ->
+            mappings.put(
+                plan.getColumnIndex(),
+                new CodeMapping(NO_CODES, new long[] {0, 1 - plan.header().minimum()}));
+        // The first call returns all registered columns.
+        case TemplatePlan _ -> mappings.putAll(templates.fetchMappings());
+        case WavePlan wave -> waves.add(wave);
+      }
+    }
+    mappings.putAll(resolveValueTables(waves));
+    List<MappedColumn> columns = new ArrayList<>();
+    for (ColumnPlan plan : plans) {
+      CodeMapping mapping = mappings.get(plan.getColumnIndex());
+      if (mapping != null) {
+        // Fails unless the column is staged.
+        var _ = staged.getColumn(plan.getColumnIndex());
+        columns.add(
+            new MappedColumn(new ColumnWriter(plan.header(), staged.chunks(), output), mapping));
+      }
+    }
+    return columns;
   }
 
   private void writeMappedColumns(List<MappedColumn> columns) {
@@ -145,7 +161,9 @@ final class ShardEncoder {
           0,
           chunkRowCounts.length,
           chunkIndex -> {
-            byte[][] packed = run.getCompute().call(() -> mapChunk(chunkIndex, group));
+            byte[][] packed =
+                run.getBuffers()
+                    .callOnComputeThread(buffers -> mapChunk(chunkIndex, group, buffers));
             for (int i = 0; i < packed.length; i++) {
               group.get(i).writer().writeChunk(chunkIndex, packed[i]);
             }
@@ -153,9 +171,9 @@ final class ShardEncoder {
     }
   }
 
-  private byte[][] mapChunk(int chunkIndex, List<MappedColumn> columns) {
+  private byte[][] mapChunk(int chunkIndex, List<MappedColumn> columns, LookupBuffers buffers) {
     StagedShard.Chunk chunk = staged.chunks().get(chunkIndex);
-    long[] codes = new long[chunk.countRunRows()];
+    long[] codes = buffers.getLongs(chunk.countRunRows());
     long[] scratch = new long[Math.min(codes.length, ShardStager.MAX_BLOCK_ROW_COUNT)];
     byte[][] packed = new byte[columns.size()][];
     for (int i = 0; i < packed.length; i++) {
@@ -171,23 +189,41 @@ final class ShardEncoder {
     return packed;
   }
 
-  /** Resolves the distinct values of a column that is wholly in form {@code VALUES}. */
-  private @Nullable CodeMapping resolveValueTable(ValueBuffer values, WavePlan plan) {
-    DictionaryWave wave = plan.wave();
-    long[] codes =
-        wave.waveIndex() == 0
-            ? new long[values.getCount()]
-            : Objects.requireNonNull(partialValueCodes.remove(wave.columnIndex()));
-    PartitionedValues partitioned =
-        run.getCompute()
-            .call(() -> new PartitionedValues(values, wave, new BitSet(), run.getHasher()));
-    DictionaryClient.resolveCodes(run, plan, List.of(partitioned));
-    partitioned.writeCodes(codes);
-    if (wave.isLast()) {
-      return new CodeMapping(codes, NO_CODES);
+  /**
+   * Resolves the distinct values of columns that are wholly in form {@code VALUES}, and returns the
+   * codes of those that have no further wave.
+   */
+  private Map<Integer, CodeMapping> resolveValueTables(List<WavePlan> plans) {
+    PartitionedValues[] inputs = new PartitionedValues[plans.size()];
+    run.getCompute()
+        .runAll(inputs.length, i -> inputs[i] = partitionValueTable(plans.get(i).wave()));
+    DictionaryClient client = new DictionaryClient(run);
+    for (int i = 0; i < inputs.length; i++) {
+      client.addInputs(plans.get(i), List.of(inputs[i]), false);
     }
-    partialValueCodes.put(wave.columnIndex(), codes);
-    return null;
+    client.resolveIndexes();
+    Map<Integer, CodeMapping> mappings = new HashMap<>();
+    for (int i = 0; i < inputs.length; i++) {
+      DictionaryWave wave = plans.get(i).wave();
+      long[] codes =
+          wave.waveIndex() == 0
+              ? new long[staged.getColumn(wave.columnIndex()).getValues().getCount()]
+              : Objects.requireNonNull(partialValueCodes.remove(wave.columnIndex()));
+      inputs[i].writeCodes(codes);
+      if (wave.isLast()) {
+        mappings.put(wave.columnIndex(), new CodeMapping(codes, NO_CODES));
+      } else {
+        partialValueCodes.put(wave.columnIndex(), codes);
+      }
+    }
+    return mappings;
+  }
+
+  private PartitionedValues partitionValueTable(DictionaryWave wave) {
+    ValueBuffer values = staged.getColumn(wave.columnIndex()).getValues();
+    return run.getBuffers()
+        .callWithBuffers(
+            buffers -> new PartitionedValues(values, wave, new BitSet(), run.getHasher(), buffers));
   }
 
   /** Resolves one wave, and returns whether it was the last, which goes to {@code output}. */

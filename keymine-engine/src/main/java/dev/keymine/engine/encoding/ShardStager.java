@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,7 @@ final class ShardStager {
   private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Integer, List<StagedRows>> rowRunsBySplit =
       Collections.synchronizedMap(new TreeMap<>());
+  private final LongAdder computeNanos = new LongAdder();
   private final Object readLock = new Object();
 
   ShardStager(
@@ -80,7 +82,12 @@ final class ShardStager {
         columns,
         groupIntoChunks(rowRuns, rowCount),
         store,
-        tableMemory);
+        tableMemory,
+        columns.size() < schema.columns().size()
+            ? 0
+            : computeNanos.doubleValue()
+                / compute.getThreadCount()
+                / Math.max(1, reader.getSizeBytes()));
   }
 
   private boolean stageNextSplit(ShardReader reader, Compute compute) {
@@ -92,7 +99,13 @@ final class ShardStager {
       return false;
     }
     List<StagedRows> rowRuns = new ArrayList<>();
-    compute.runAll(1, _ -> split.parse(batch -> stageBatch(batch, rowRuns)));
+    compute.runAll(
+        1,
+        _ -> {
+          long startNanos = System.nanoTime();
+          split.parse(batch -> stageBatch(batch, rowRuns));
+          computeNanos.add(System.nanoTime() - startNanos);
+        });
     rowRunsBySplit.put(split.getIndex(), rowRuns);
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
@@ -22,6 +23,7 @@ final class SharedRuns implements AutoCloseable {
   private static final int MAX_RELAY_COUNT = 4;
 
   private final WorkerContext context;
+  private final EncodedShardCache shards;
 
   // Guarded by this, as is Run.waiterCount.
   private final Map<String, Run> runsBySnapshotId = new HashMap<>();
@@ -52,7 +54,8 @@ final class SharedRuns implements AutoCloseable {
     }
   }
 
-  SharedRuns(WorkerContext context) {
+  SharedRuns(WorkerContext context, EncodedShardCache shards) {
+    this.shards = shards;
     this.context = context;
   }
 
@@ -92,10 +95,15 @@ final class SharedRuns implements AutoCloseable {
   private RunOutcome encodeWithoutIsolatedWorkers(EncodeSnapshot request) {
     RelayRouter router = new RelayRouter(context, request.tag(), selectRelays(request));
     List<WorkerCapacity> workers = request.liveWorkers();
-    while (true) {
-      // Columns may have been stored since the requester looked.
+    // A run that has ended since the driver looked has normally left columns on this worker too.
+    boolean firstRun =
+        !request.hasCachedColumns() && shards.listColumns(request.snapshot().id()).isEmpty();
+    for (; ; firstRun = false) {
       EncodingInventory inventory =
-          EncodingInventory.collectInventory(router::callOnAnyRoute, request.snapshot(), workers);
+          firstRun
+              ? new EncodingInventory(request.snapshot(), workers)
+              : EncodingInventory.collectInventory(
+                  router::callOnAnyRoute, request.snapshot(), workers);
       if (inventory.listLiveWorkers().size() < workers.size()
           && !request.driverId().equals(context.config().workerId())) {
         return RunOutcome.DECLINED;
@@ -110,10 +118,11 @@ final class SharedRuns implements AutoCloseable {
         return new RunOutcome(run.execute(), List.of(), null);
       } catch (KeymineException e) {
         String isolatedId = run.findIsolatedWorker();
-        if (isolatedId == null) {
+        if (isolatedId != null) {
+          inventory.excludeWorker(isolatedId);
+        } else if (!firstRun || run.hasOpened() || e.getCode() != ErrorCode.UNAVAILABLE) {
           throw e;
         }
-        inventory.excludeWorker(isolatedId);
         workers = inventory.listLiveWorkers();
       }
     }

@@ -11,13 +11,15 @@ import java.util.Map;
  *
  * @param columns by index; a scan for a lost part of an encoding stages only the columns it needs
  * @param chunks the rows in file order, grouped as in the encoded shard
+ * @param scanNanosPerByte the compute time divided by the threads, or 0 if columns were left out
  */
 record StagedShard(
     ScanShard.Result file,
     Map<Integer, StagedColumn> columns,
     List<Chunk> chunks,
     BlockStore store,
-    MemoryAccount tableMemory) {
+    MemoryAccount tableMemory,
+    double scanNanosPerByte) {
   /** The {@code rowCount} rows from {@code firstRow} in consecutive runs of rows. */
   record Chunk(int firstRow, int rowCount, List<StagedRows> rowRuns) {
     int countRunRows() {
@@ -66,7 +68,7 @@ record StagedShard(
               rowCount,
               runs.subList(firstRunIndex, rowInRun > 0 ? runIndex + 1 : runIndex)));
     }
-    return new StagedShard(file, columns, newChunks, store, tableMemory);
+    return new StagedShard(file, columns, newChunks, store, tableMemory, scanNanosPerByte);
   }
 
   void release() {

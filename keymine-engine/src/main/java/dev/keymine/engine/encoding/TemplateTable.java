@@ -35,7 +35,7 @@ final class TemplateTable {
     int[] indexes = new int[count];
     if (!overflowed) {
       hasher.hashAll(added.getValues(), count, hashes);
-      templates.addAll(added.getValues(), 0, count, hashes, indexes);
+      templates.addAll(added.getValues(), count, hashes, indexes);
       ranges.ensureCapacity(templates.getSize());
     }
     for (int i = 0; i < count && !overflowed; i++) {

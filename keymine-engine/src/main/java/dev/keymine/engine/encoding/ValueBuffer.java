@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 final class ValueBuffer {
   private final LongConsumer memory;
   private byte[] data;
+  private byte[] spareData = {};
   private int[] starts;
   private int[] lengths;
   private int count;
@@ -29,7 +30,7 @@ final class ValueBuffer {
   static ValueBuffer unpack(PackedValues packed) {
     ValueBuffer buffer = new ValueBuffer(packed.count(), 0);
     buffer.data = packed.data();
-    buffer.appendLengths(packed);
+    buffer.appendLengths(packed.lengths(), packed.count());
     return buffer;
   }
 
@@ -55,9 +56,45 @@ final class ValueBuffer {
     return lengths[index] == length && Words.areEqual(data, starts[index], source, start, length);
   }
 
-  /** Loads a value into the CPU cache, and returns a number that keeps the loads alive. */
-  int prefetchValue(int index) {
-    return data[starts[index]] + lengths[index];
+  boolean areEqual(int index, int otherIndex) {
+    return isEqual(index, data, starts[otherIndex], lengths[otherIndex]);
+  }
+
+  long getSizeBytes() {
+    return (long) data.length + spareData.length + 2L * Integer.BYTES * starts.length;
+  }
+
+  /**
+   * Removes repeated values from a buffer without NULLs. {@code positions} has the first occurrence
+   * of each value, and receives that occurrence's new position.
+   */
+  void retainFirstOccurrences(int[] positions) {
+    byte[] source = data;
+    data = spareData.length == source.length ? spareData : new byte[source.length];
+    spareData = source;
+    int formerCount = count;
+    clear();
+    for (int i = 0; i < formerCount; i++) {
+      // Every value is copied, and only a first occurrence is kept, so that no branch mispredicts.
+      int first = positions[i];
+      int keptMask = ~((first - i) >> 31);
+      int length = lengths[i];
+      Words.copy(source, starts[i], data, dataBytes, length);
+      starts[count] = dataBytes;
+      lengths[count] = length;
+      positions[i] = count;
+      positions[i] = positions[first];
+      count -= keptMask;
+      dataBytes += length & keptMask;
+    }
+  }
+
+  /** Appends values without NULLs, whose bytes are contiguous in {@code source}. */
+  void appendRange(byte[] source, int fromByte, int toByte, int[] sourceLengths, int from, int to) {
+    ensureCapacity(to - from, toByte - fromByte);
+    System.arraycopy(source, fromByte, data, dataBytes, toByte - fromByte);
+    System.arraycopy(sourceLengths, from, lengths, count, to - from);
+    assignStarts(to - from);
   }
 
   void append(byte[] source, int start, int length) {
@@ -69,7 +106,7 @@ final class ValueBuffer {
     int byteCount = packed.data().length - Words.PADDING_BYTES;
     ensureCapacity(packed.count(), byteCount);
     System.arraycopy(packed.data(), 0, data, dataBytes, byteCount);
-    appendLengths(packed);
+    appendLengths(packed.lengths(), packed.count());
   }
 
   /** Appends a value of undefined content, and returns its position in {@link #getData}. */
@@ -96,12 +133,21 @@ final class ValueBuffer {
         Arrays.copyOf(data, dataBytes + Words.PADDING_BYTES));
   }
 
-  private void appendLengths(PackedValues packed) {
-    for (long length : BitPacking.unpack(packed.lengths(), packed.count())) {
-      starts[count] = dataBytes;
-      lengths[count++] = (int) length;
-      dataBytes += Math.max((int) length, 0);
+  /** Appends values whose bytes the caller has written to {@link #getData}, within capacity. */
+  void appendLengths(byte[] packedLengths, int addedCount) {
+    BitPacking.unpackInts(packedLengths, addedCount, lengths, count);
+    assignStarts(addedCount);
+  }
+
+  private void assignStarts(int addedCount) {
+    int position = dataBytes;
+    int end = count + addedCount;
+    for (int i = count; i < end; i++) {
+      starts[i] = position;
+      position += Math.max(lengths[i], 0);
     }
+    dataBytes = position;
+    count = end;
   }
 
   void ensureCapacity(int addedCount, int addedBytes) {

@@ -18,10 +18,6 @@ final class ValueTable {
   /** Smaller tables stay in the CPU cache, and are kept sparse so that probes rarely collide. */
   private static final int CACHED_SLOT_COUNT = 1 << 13;
 
-  private static final int PREFETCH_COUNT = 256;
-  private static final int MAX_PRESIZED_COUNT = (1 << 15) - 1;
-  private static final int MAX_PRESIZED_BYTES = 2 << 20;
-
   private final LongConsumer memory;
   private final long maxBytes;
   private final ValueBuffer entries;
@@ -30,9 +26,6 @@ final class ValueTable {
   private long[] slots = new long[8];
 
   private int growthThreshold = 2;
-
-  @SuppressWarnings("unused") // Written so that the compiler keeps the loads of prefetch.
-  private long prefetchSink;
 
   /** Creates a table that refuses new values once it needs about {@code maxBytes}. */
   ValueTable(ValueHasher hasher, long maxBytes, LongConsumer memory) {
@@ -50,18 +43,6 @@ final class ValueTable {
 
   ValueBuffer getEntries() {
     return entries;
-  }
-
-  /**
-   * Makes room in an empty table for the first values. Their number of distinct values is unknown,
-   * so the room is limited to what the CPU cache holds.
-   */
-  void reserveCapacity(long valueCount, long bytesPerValue) {
-    int count = (int) Math.min(valueCount, MAX_PRESIZED_COUNT);
-    if (getSize() == 1 && 2 * count > slots.length) {
-      entries.ensureCapacity(count, (int) Math.min(bytesPerValue * count, MAX_PRESIZED_BYTES));
-      resize(Integer.highestOneBit(count) * 4);
-    }
   }
 
   /** Writes each value's index or {@link #ABSENT}, and returns whether all values were present. */
@@ -92,37 +73,11 @@ final class ValueTable {
     return true;
   }
 
-  /** Writes the index of each value in {@code from..to}, adding it if absent. */
-  void addAll(ColumnValues.Bytes values, int from, int to, int[] hashes, int[] indexes) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
-    for (int batchStart = from; batchStart < to; batchStart += PREFETCH_COUNT) {
-      int batchEnd = Math.min(to, batchStart + PREFETCH_COUNT);
-      if (slots.length > CACHED_SLOT_COUNT) {
-        prefetchSlots(hashes, batchStart, batchEnd);
-      }
-      for (int i = batchStart; i < batchEnd; i++) {
-        indexes[i] = add(data, starts[i], lengths[i], hashes[i]);
-      }
+  /** Writes each value's index, adding it if absent, or {@link #ABSENT} if it does not fit. */
+  void addAll(ColumnValues.Bytes values, int count, int[] hashes, int[] indexes) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = add(values.data(), values.starts()[i], values.lengths()[i], hashes[i]);
     }
-  }
-
-  /** Issues independent loads without branches, so that their cache misses overlap. */
-  private void prefetchSlots(int[] hashes, int from, int to) {
-    long[] table = slots;
-    int mask = table.length - 1;
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += table[hashes[i] & mask];
-    }
-    for (int i = from; i < to; i++) {
-      long slot = table[hashes[i] & mask];
-      int hashDifference = (int) (slot >>> 32) ^ hashes[i];
-      int mismatchMask = (hashDifference | -hashDifference) >> 31;
-      sum += entries.prefetchValue(Math.max((int) slot - 1, 0) & ~mismatchMask);
-    }
-    prefetchSink = sum;
   }
 
   private int find(byte[] data, int start, int length, int hash) {

@@ -2,8 +2,16 @@ package dev.keymine.engine.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.engine.encoding.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
+import dev.keymine.engine.encoding.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
+import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
 import dev.keymine.engine.encoding.TestCluster.Settings;
 import dev.keymine.engine.encoding.TestTable.ColumnGenerator;
 import dev.keymine.storage.Shard;
@@ -14,7 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +71,7 @@ class EncodingExactnessTest {
       AtomicInteger maxWaveCount = new AtomicInteger();
       cluster.setInterceptor((_, request) -> {
         if (request instanceof AddValues add) {
-          maxWaveCount.accumulateAndGet(add.wave().waveCount(), Math::max);
+          maxWaveCount.accumulateAndGet(add.lookups().getFirst().wave().waveCount(), Math::max);
         }
       });
       Snapshot snapshot = cluster.createSnapshot("mixed", MIXED, 1);
@@ -170,15 +180,57 @@ class EncodingExactnessTest {
   @Test
   void staysExactIfEveryRequestIsDeliveredTwice() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
-      AtomicInteger repeatCount = new AtomicInteger();
+      Set<Class<?>> repeatedTypes = ConcurrentHashMap.newKeySet();
       cluster.setInterceptor((workerId, request) -> {
         if (!(request instanceof FinishRun)) {
           cluster.getWorker(workerId).router().handle(request);
-          repeatCount.incrementAndGet();
+          repeatedTypes.add(request.getClass());
         }
       });
       encodeAndVerify(cluster, "mixed", MIXED);
-      assertThat(repeatCount.get()).isGreaterThan(100);
+      assertThat(repeatedTypes)
+          .contains(
+              ScanShard.class,
+              EncodeSnapshot.class,
+              OpenRun.class,
+              PrepareShard.class,
+              RegisterTemplates.class,
+              AddTemplates.class,
+              GetTemplateBases.class,
+              EncodeColumns.class,
+              AddValues.class,
+              CloseDictionaries.class);
+    }
+  }
+
+  @Test
+  void sendsAFrequentValueRarelyAlthoughMostValuesAreDistinct() throws IOException {
+    List<ColumnGenerator> columns =
+        List.of((random, _) ->
+            random.nextInt(10) == 0
+                ? "frequent".repeat(100)
+                : TestTable.createWord(random.nextLong()));
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, new Settings(32 << 20, 1L << 30, false, 64))) {
+      Encoding encoding =
+          encodeAndVerify(
+              cluster, "skewed", TestTable.generateTable(9, columns, 150_000, 150_000, 0, 0));
+
+      assertThat(encoding.countSentBytes())
+          .isLessThan(encoding.columns().getFirst().valueBytes() / 4);
+    }
+  }
+
+  @Test
+  void sendsEachOwnerOneRequestForAllColumnsOfASmallShard() throws IOException {
+    int[] rowCounts = new int[12];
+    Arrays.fill(rowCounts, 100);
+    try (TestCluster cluster = new TestCluster(directory, rowCounts.length, Settings.DEFAULT)) {
+      encodeAndVerify(
+          cluster, "small", TestTable.generateTable(10, TestTable.MIXED_COLUMNS, rowCounts));
+
+      assertThat(cluster.countRequests(AddValues.class)).isEqualTo(4 * 11);
+      assertThat(cluster.takeMessages()).hasSizeLessThan(10 * rowCounts.length);
     }
   }
 }

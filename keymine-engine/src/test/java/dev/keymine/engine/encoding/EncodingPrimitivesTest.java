@@ -76,7 +76,7 @@ class EncodingPrimitivesTest {
     ColumnSummary table =
         Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
-    DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30);
+    DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30, new OwnerBalancer(200));
     ColumnHeader header =
         new ColumnHeader(new ColumnVersion(0, "run"), 0, table.valueBytes(), false, 0);
     List<List<DictionaryWave>> rounds = new ArrayList<>();
@@ -129,10 +129,27 @@ class EncodingPrimitivesTest {
   @Test
   void assignsEveryHashToExactlyOneWave() {
     List<DictionaryWave> waves =
-        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 1, 1)).toList();
+        IntStream.range(0, 7).mapToObj(i -> new DictionaryWave(0, i, 7, 1600, 1, 1, 1)).toList();
     LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), new SplittableRandom(3).longs(10_000))
         .forEach(hash ->
             assertThat(waves.stream().filter(wave -> wave.getPartitionIndex(hash) < 1600).count())
                 .isEqualTo(1));
+  }
+
+  @Test
+  void givesSlowAndBusyOwnersFewerPartitions() {
+    OwnerBalancer balancer = new OwnerBalancer(8);
+    double[] nanosPerByte = {1, 1.1, 0.9, 1, 0, 1, 2, 1};
+    for (int i = 0; i < nanosPerByte.length; i++) {
+      balancer.addShard(i, 1_000, nanosPerByte[i]);
+    }
+    balancer.addShard(7, 1_000, 1);
+
+    int[] partitionCounts = new int[8];
+    for (int ownerIndex : balancer.assignPartitions(32, 5)) {
+      partitionCounts[ownerIndex]++;
+    }
+
+    assertThat(partitionCounts).startsWith(5, 5, 5, 5, 5, 5);
   }
 }

@@ -71,7 +71,6 @@ class EncodingRecoveryTest {
   void resumesIfAWorkerRestartsInAnyStep() throws IOException {
     List<Class<?>> steps =
         List.of(
-            ActivateRun.class,
             PrepareShard.class,
             RegisterTemplates.class,
             AddTemplates.class,
@@ -118,8 +117,8 @@ class EncodingRecoveryTest {
         }
         if (request instanceof OpenRun first) {
           open.set(first);
-        } else if (request instanceof ActivateRun first) {
-          activation.set(first);
+        } else if (request instanceof PrepareShard prepare) {
+          activation.set(prepare.activation());
         } else if (request instanceof AddValues && fired.compareAndSet(false, true)) {
           cluster.getWorker(workerId).context().jobs().expireJobs(Duration.ZERO);
           victim.handle(open.get());
@@ -225,7 +224,8 @@ class EncodingRecoveryTest {
                   cluster
                       .getWorker(leaderId)
                       .router()
-                      .handle(new EncodeSnapshot(TestCluster.TAG, leaderId, snapshot, live))));
+                      .handle(
+                          new EncodeSnapshot(TestCluster.TAG, leaderId, snapshot, live, false))));
       waitUntil(() -> secondJob.getState() == Thread.State.WAITING);
       firstJob.interrupt();
       firstJob.join();

@@ -116,7 +116,7 @@ class EncodingReuseTest {
       assertThat(cluster.takeOpenedFileNames()).isEmpty();
       assertThat(cluster.takeMessages())
           .filteredOn(
-              message -> message.request() instanceof AddValues add && add.savedRunId() != null)
+              message -> message.request() instanceof AddValues add && readsSavedPartition(add))
           .extracting(Message::sourceId)
           .as("workers that look values up in the surviving partitions")
           .containsOnly(replicaId);
@@ -162,7 +162,7 @@ class EncodingReuseTest {
       cluster.assertExact(second, table);
       assertThat(second.id()).isNotEqualTo(first.id());
       assertThat(listRequests(cluster.takeMessages(), AddValues.class))
-          .anyMatch(add -> add.savedRunId() != null);
+          .anyMatch(EncodingReuseTest::readsSavedPartition);
     }
   }
 
@@ -320,5 +320,9 @@ class EncodingReuseTest {
         .filter(type::isInstance)
         .map(type::cast)
         .toList();
+  }
+
+  private static boolean readsSavedPartition(AddValues request) {
+    return request.lookups().stream().anyMatch(lookup -> lookup.savedRunId() != null);
   }
 }
