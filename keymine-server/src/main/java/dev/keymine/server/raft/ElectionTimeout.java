@@ -15,6 +15,9 @@ final class ElectionTimeout {
   /** The timeout halves after this long without a delay that would double it again. */
   static final Duration DECAY_INTERVAL = Duration.ofSeconds(20);
 
+  /** The first request of a new process, with its handshake, takes over half of this. */
+  private static final Duration MAX_IGNORED_DELAY = BASE_TIMEOUT;
+
   private static final Logger LOGGER = Logger.getLogger(ElectionTimeout.class.getName());
 
   private final LongSupplier nanoClock;
@@ -38,7 +41,7 @@ final class ElectionTimeout {
       decayStartNanos = nowNanos;
     }
     // All waits that overlap one stall count once.
-    if (delayNanos > timeoutNanos / 2
+    if (delayNanos > Math.max(timeoutNanos / 2, MAX_IGNORED_DELAY.toNanos())
         && startNanos - lastIncreaseNanos >= 0
         && multiplier < MAX_MULTIPLIER) {
       multiplier *= 2;
