@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that awaits its reply. The future's dependents run on a virtual thread, never on the
  * event loop.
+ *
+ * @param sharesConnection whether the flow prefers a lightly used connection to a new one
  */
 record Call(
     long id,
     String nodeId,
     String flowId,
+    long requestBytes,
+    boolean sharesConnection,
     RequestCodec codec,
     CompletableFuture<@Nullable Object> reply) {
   void completeWith(IncomingMessage message) {

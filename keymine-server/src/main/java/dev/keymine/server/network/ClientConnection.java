@@ -10,10 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The end of a connection that sends requests. It sends heartbeats while any is outstanding. */
 final class ClientConnection extends Connection {
+  /** A request waits less behind this many bytes than for a handshake. */
+  static final int MAX_SHARED_BYTES = 256 << 10;
+
+  /** Excludes a connection with large replies. */
+  private static final int MAX_SHARED_RECENT_BYTES = 2 << 20;
+
   private final TransportConfig config;
   private final Consumer<ClientConnection> closeListener;
   private final Map<Long, Call> calls = new HashMap<>();
   private final Map<String, Integer> callCountsByFlow = new HashMap<>();
+  private int exclusiveCallCount;
+  private long outstandingBytes;
   private int idleTicks;
 
   /** Carries over from call to call, so that calls with short timeouts also detect a dead peer. */
@@ -30,6 +38,8 @@ final class ClientConnection extends Connection {
     idleTicks = 0;
     calls.put(call.id(), call);
     callCountsByFlow.merge(call.flowId(), 1, Integer::sum);
+    exclusiveCallCount += call.sharesConnection() ? 0 : 1;
+    outstandingBytes += call.requestBytes();
     sendMessage(call.id(), request);
   }
 
@@ -42,6 +52,13 @@ final class ClientConnection extends Connection {
 
   boolean isIdle() {
     return calls.isEmpty();
+  }
+
+  /** Returns whether this carries only little traffic, of flows that share connections. */
+  boolean isShareable() {
+    return exclusiveCallCount == 0
+        && outstandingBytes < MAX_SHARED_BYTES
+        && getRecentBytes() < MAX_SHARED_RECENT_BYTES;
   }
 
   boolean carriesFlow(String flowId) {
@@ -91,6 +108,8 @@ final class ClientConnection extends Connection {
     Call call = calls.remove(callId);
     if (call != null) {
       callCountsByFlow.computeIfPresent(call.flowId(), (_, count) -> count == 1 ? null : count - 1);
+      exclusiveCallCount -= call.sharesConnection() ? 0 : 1;
+      outstandingBytes -= call.requestBytes();
     }
     return call;
   }

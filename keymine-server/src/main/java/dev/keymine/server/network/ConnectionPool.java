@@ -15,7 +15,8 @@ import java.util.Map;
 /**
  * The outbound connections of one event loop. A flow (one job, or one type of control request) has
  * a connection to itself while it has requests outstanding, because no ordering of frames can
- * overtake the megabytes that another flow has already put into the kernel's buffers.
+ * overtake the megabytes that another flow has already put into the kernel's buffers. Jobs without
+ * high priority share a connection while it has little traffic, which saves handshakes and packets.
  */
 final class ConnectionPool {
   static final int MAX_CONNECTIONS_PER_PEER = 4;
@@ -61,17 +62,18 @@ final class ConnectionPool {
   private ClientConnection selectConnection(Call call) {
     List<ClientConnection> connections =
         connectionsByNode.computeIfAbsent(call.nodeId(), _ -> new ArrayList<>(1));
-    ClientConnection idle = null;
+    ClientConnection available = null;
     for (ClientConnection connection : connections) {
       if (connection.carriesFlow(call.flowId())) {
         return connection;
       }
-      if (idle == null && connection.isIdle()) {
-        idle = connection;
+      if (available == null
+          && (connection.isIdle() || (call.sharesConnection() && connection.isShareable()))) {
+        available = connection;
       }
     }
-    if (idle != null) {
-      return idle;
+    if (available != null) {
+      return available;
     }
     if (connections.size() == MAX_CONNECTIONS_PER_PEER) {
       return Collections.min(connections, Comparator.comparingLong(Connection::getRecentBytes));
@@ -86,8 +88,16 @@ final class ConnectionPool {
 
   private void removeConnection(String nodeId, ClientConnection connection) {
     List<ClientConnection> connections = connectionsByNode.get(nodeId);
-    if (connections != null && connections.remove(connection) && connections.isEmpty()) {
+    if (connections == null || !connections.remove(connection)) {
+      return;
+    }
+    if (connections.isEmpty()) {
       connectionsByNode.remove(nodeId);
+    } else if (!connection.isIdle()) {
+      // After a power loss of the peer, each of its idle connections would fail one more request.
+      for (ClientConnection idle : connections.stream().filter(ClientConnection::isIdle).toList()) {
+        idle.close(new IOException("Another connection to " + nodeId + " failed"));
+      }
     }
   }
 

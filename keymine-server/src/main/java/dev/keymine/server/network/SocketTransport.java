@@ -2,6 +2,7 @@ package dev.keymine.server.network;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.InMemoryTransport;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.RequestRouter;
@@ -129,11 +130,14 @@ public final class SocketTransport implements Transport, AutoCloseable {
       throws InterruptedException {
     RequestCodec codec = RequestCodec.forType(request.getClass());
     EncodedMessage message = codec.encodeRequest(request);
+    JobTag tag = codec.findTag(request);
     Call call =
         new Call(
             nextCallId.incrementAndGet(),
             targetNodeId,
             codec.getFlowId(request),
+            message.getByteCount(),
+            tag != null && !tag.isGuaranteed(),
             codec,
             new CompletableFuture<>());
     Runnable releaseWindow =

@@ -273,7 +273,8 @@ final class SocketTransportTest {
     TcpProxy proxy = startProxiedServer(false);
     SocketTransport client = startNode("client");
     for (int i = 0; i < 20; i++) {
-      client.send("server", createBlock(new JobTag("job" + i, 1, "a", JobOptions.Priority.LOW), 1));
+      JobTag tag = new JobTag("job" + i, 1, "a", JobOptions.Priority.LOW);
+      client.send("server", createBlock(tag, ClientConnection.MAX_SHARED_BYTES));
     }
     waitUntil(() -> handledCount.get() == 20);
     assertThat(proxy.openCount).hasValue(ConnectionPool.MAX_CONNECTIONS_PER_PEER);
@@ -292,6 +293,37 @@ final class SocketTransportTest {
     assertFailure(client.send("server", new Greet("b")), ErrorCode.UNAVAILABLE, "server");
     assertThat(proxy.upstream.corruptsNextChunk).isFalse();
     assertThat(client.call("server", new Greet("c"))).isEqualTo("c2");
+  }
+
+  @Test
+  void smallJobsShareOneConnectionButNotThatOfAHighPriorityJob() throws IOException {
+    TcpProxy proxy = startProxiedServer(false);
+    SocketTransport client = startNode("client");
+    client.send("server", createBlock(LARGE_JOB, 1));
+    for (int i = 0; i < 20; i++) {
+      client.send("server", createBlock(new JobTag("job" + i, 1, "a", JobOptions.Priority.LOW), 1));
+    }
+    waitUntil(() -> handledCount.get() == 21);
+    assertThat(proxy.acceptedCount).hasValue(2);
+  }
+
+  @Test
+  void closesIdleConnectionsToAPeerWhenAnotherOneFails() throws IOException {
+    TcpProxy proxy = startProxiedServer(false);
+    SocketTransport client =
+        SocketTransport.start(
+            new TransportConfig("client", ANY_PORT), credentials, router, addresses::get);
+    resources.push(client);
+    CompletableFuture<?> blocked = client.send("server", createBlock(LARGE_JOB, 1));
+    client.call("server", new Greet(""));
+    release.complete(Acknowledgement.INSTANCE);
+    Futures.await(blocked);
+    assertThat(proxy.acceptedCount).hasValue(2);
+
+    proxy.upstream.corruptsNextChunk.set(true);
+    assertFailure(client.send("server", new Greet("")), ErrorCode.UNAVAILABLE, "server");
+    client.call("server", new Greet(""));
+    assertThat(proxy.acceptedCount).hasValue(3);
   }
 
   @Test

@@ -51,10 +51,13 @@ public final class RequestCodec {
 
   /** Returns the job id of a request with a {@link JobTag}, and otherwise its type's name. */
   public String getFlowId(Request<?> request) {
+    JobTag tag = findTag(request);
+    return tag == null ? type.getName() : tag.jobId();
+  }
+
+  public @Nullable JobTag findTag(Request<?> request) {
     try {
-      return tagAccessor != null && tagAccessor.invoke(request) instanceof JobTag tag
-          ? tag.jobId()
-          : type.getName();
+      return tagAccessor == null ? null : (JobTag) tagAccessor.invoke(request);
     } catch (ReflectiveOperationException e) {
       throw KeymineException.from(e);
     }
