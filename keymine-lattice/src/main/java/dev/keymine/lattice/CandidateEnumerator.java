@@ -24,6 +24,14 @@ public final class CandidateEnumerator {
   /** The fixed cost of a node, in the unit of {@link #TASK_WORK}. */
   private static final int NODE_WORK = 256;
 
+  private static final long REFUTING_SET_WORK = 16;
+
+  /**
+   * Tasks count an LHS once for each subtree that finds it, so a small limit is applied after
+   * merging.
+   */
+  private static final int MIN_TRUNCATION_COUNT = 4096;
+
   private static final double MIN_SHARING_FRACTION = 0.5;
 
   /** A subtree with fewer refuting sets is too small to pay for a fork. */
@@ -55,7 +63,7 @@ public final class CandidateEnumerator {
     long coverBytes = (long) cover.getSets().size() * wordCount * Long.BYTES;
     this.freeForkBytes =
         new AtomicLong(Math.max(MIN_FORK_BYTES, FORK_COVER_COPY_COUNT * coverBytes));
-    this.limit = limit;
+    this.limit = Math.max(limit, MIN_TRUNCATION_COUNT);
     this.tasks = compute.createGroup();
   }
 
@@ -279,7 +287,10 @@ public final class CandidateEnumerator {
     }
 
     private void visitChildren(Node node) {
-      work += node.lists[node.depth].getBlockCount() + NODE_WORK;
+      work +=
+          node.lists[node.depth].getBlockCount()
+              + NODE_WORK
+              + REFUTING_SET_WORK * wordCount * node.refutingCount;
       if (work > nextLimitCheckWork) {
         nextLimitCheckWork = work + TASK_WORK;
         checkLimit();

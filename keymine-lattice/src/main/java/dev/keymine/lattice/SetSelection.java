@@ -115,7 +115,7 @@ final class SetSelection {
     for (int i = 0; i < length; i += 2) {
       for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {
         int index = (int) blocks[i] * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        long refutesNone = (SetList.countMissing(matrix.sets, index, rhs) - 1) >>> 31;
+        long refutesNone = (SetList.countMissing(matrix.sets, index, rhs) - 1L) >>> 63;
         long size = SetList.countMissing(matrix.sets, index, allowed);
         best = Math.min(best, refutesNone << 62 | size << Integer.SIZE | index);
       }

@@ -40,7 +40,7 @@ public record SearchConfig(
           1 << 14,
           64 << 20,
           ShuffleMode.CHEAPEST,
-          new ValidationLimits(4096, 32, ValidationLimits.Method.CHEAPEST),
+          ValidationLimits.DEFAULT,
           Duration.ofSeconds(1),
           1 << 16,
           Duration.ofSeconds(3));

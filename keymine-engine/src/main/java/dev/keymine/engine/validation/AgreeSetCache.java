@@ -11,15 +11,13 @@ final class AgreeSetCache {
   /** With more columns, pairs rarely repeat an agree set. */
   private static final int MAX_COLUMN_COUNT = 24;
 
-  private static final int MAX_SLOT_BITS = 15;
-
   /** Each entry has the key bit, which no agree set has, so that 0 marks an empty slot. */
   private final AtomicLongArray slots;
 
   private final int slotShift;
 
-  AgreeSetCache(ValidateRows.Task task) {
-    int slotBits = Math.min(task.sentColumns().size() + 2, MAX_SLOT_BITS);
+  AgreeSetCache(ValidateRows.Task task, int maxSlotBits) {
+    int slotBits = Math.min(task.sentColumns().size() + 2, maxSlotBits);
     slots = new AtomicLongArray(1 << slotBits);
     slotShift = Long.SIZE - slotBits;
   }

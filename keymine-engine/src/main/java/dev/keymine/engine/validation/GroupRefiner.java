@@ -23,6 +23,33 @@ final class GroupRefiner {
   private int[] positions = {};
   private long[] subgroupCodes = {};
 
+  /** Groups the first {@code rowCount} records by {@code columns}. */
+  Groups groupRecords(long[] records, int rowCount, RowComparator comparator, int[] columns) {
+    Groups groups = Groups.createSingle(rowCount, comparator.getWordCount());
+    for (int column : columns) {
+      Groups refined = new Groups();
+      refineGroups(records, groups, comparator, column, refined);
+      groups = refined;
+    }
+    return groups;
+  }
+
+  /** Replaces {@code target} by the subgroups of all {@code groups}. */
+  void refineGroups(
+      long[] records, Groups groups, RowComparator comparator, int column, Groups target) {
+    target.count = 0;
+    for (int group = 0; group < groups.count; group++) {
+      refineGroup(
+          records,
+          groups.rows,
+          groups.getStart(group),
+          groups.ends[group],
+          comparator,
+          column,
+          target);
+    }
+  }
+
   /**
    * Appends the subgroups of {@code rows[start..end)} that have two or more rows to {@code target}.
    */

@@ -86,7 +86,9 @@ final class GroupSplitter {
 
   /** Validates a large group whose rows agree on {@code common}, which contains the path. */
   private void validateGroup(SplitNode node, Range group, ColumnSet common, Runnable continuation) {
-    List<SplitNode> children = node.listChildren(group.getLength(), common.words());
+    List<SplitNode> children =
+        node.listChildren(
+            new RowSource(records, group.getLength(), i -> rows[group.start + i]), common.words());
     if (node.refutesOwn(common.words())) {
       round.markUnfinished(partition);
       processSlices(
@@ -166,7 +168,7 @@ final class GroupSplitter {
         slicePositions[bucket] = position;
         position += count;
       }
-      if (position - partStart > limits.chunkRowCount() && bucketStart > partStart) {
+      if (position - partStart > limits.getMaxChunkRowCount() / 2 && bucketStart > partStart) {
         parts.add(new Range(partStart, bucketStart));
         partStart = bucketStart;
       }

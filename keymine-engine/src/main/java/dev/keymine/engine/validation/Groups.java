@@ -24,6 +24,18 @@ final class Groups {
     return group == 0 ? 0 : ends[group - 1];
   }
 
+  int getSize(int group) {
+    return ends[group] - getStart(group);
+  }
+
+  long countPairs() {
+    long pairCount = 0;
+    for (int group = 0; group < count; group++) {
+      pairCount += getSize(group) * (getSize(group) - 1L) / 2;
+    }
+    return pairCount;
+  }
+
   int getRowCount() {
     return getStart(count);
   }

@@ -8,42 +8,88 @@ import java.util.Arrays;
  * The resources of one round of validation. A small memory pool gets smaller chunks, and then fewer
  * threads.
  *
+ * @param filterBits the index size of the joins' {@link RefutationFilter}, or 0 for no joins
+ * @param cacheBits the index size of the {@link AgreeSetCache}
  * @param forkBytes the most bytes that forked tasks hold together
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
-record RoundBudget(ValidationLimits limits, int threadCount, long forkBytes, long totalBytes) {
-  /** Workspaces and forked tasks together get at most this fraction of the memory pool. */
-  private static final int POOL_DIVISOR = 8;
+record RoundBudget(
+    ValidationLimits limits,
+    int threadCount,
+    int filterBits,
+    int cacheBits,
+    long forkBytes,
+    long totalBytes) {
+  // The fractions of the memory pool for all threads, for the joins' tries, and for each table.
+  private static final int THREAD_POOL_DIVISOR = 8;
+  private static final int JOIN_POOL_DIVISOR = 16;
+  private static final int TABLE_POOL_DIVISOR = 64;
 
   private static final int MIN_CHUNK_ROW_COUNT = 1024;
   private static final int FORKED_CHUNKS_PER_THREAD = 2;
+  private static final int MIN_FORK_BYTES_PER_THREAD = 16 << 10;
+
+  /** Both tables take 2 MiB at most. Larger ones miss the second-level cache, and gain nothing. */
+  private static final int MAX_TABLE_WORD_BITS = 18;
+
+  private static final int BITS_PER_WORD_INDEX = 6;
 
   /** Plans a round on partitions of {@code rowCounts} rows. */
   static RoundBudget create(
       ValidateRows.Task task, int[] rowCounts, long poolBytes, int availableThreadCount) {
     int[] sortedCounts = rowCounts.clone();
     Arrays.sort(sortedCounts);
-    RecordLayout layout = task.input().layout();
-    long recordBytes = (long) layout.getWordCount() * Long.BYTES;
-    for (ValidationLimits limits = task.limits(); ; limits = limits.halveChunks()) {
-      int rowCount = Math.min(limits.getMaxChunkRowCount(), sortedCounts[sortedCounts.length - 1]);
-      long forkBytes = FORKED_CHUNKS_PER_THREAD * recordBytes * limits.getMaxChunkRowCount();
-      long threadBytes = Workspace.estimateBytes(task, rowCount) + forkBytes;
-      int threadCount = Math.clamp(poolBytes / POOL_DIVISOR / threadBytes, 1, availableThreadCount);
-      if (threadCount == availableThreadCount || limits.chunkRowCount() <= MIN_CHUNK_ROW_COUNT) {
-        long trieBytes =
-            (long) task.candidates().size()
-                * task.candidates().wordCount()
-                * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-        return new RoundBudget(
-            limits,
-            threadCount,
-            threadCount * forkBytes,
-            trieBytes
-                + threadCount * threadBytes
-                + computeSplitterBytes(layout, limits, sortedCounts, threadCount));
-      }
+    int largestCount = sortedCounts[sortedCounts.length - 1];
+    ValidationLimits limits = task.limits();
+    while (limits.chunkRowCount() > MIN_CHUNK_ROW_COUNT
+        && availableThreadCount * computeThreadBytes(task, limits, largestCount)
+            > poolBytes / THREAD_POOL_DIVISOR) {
+      limits = limits.halveChunks();
     }
+    long threadBytes = computeThreadBytes(task, limits, largestCount);
+    int threadCount =
+        Math.clamp(poolBytes / THREAD_POOL_DIVISOR / threadBytes, 1, availableThreadCount);
+    int tableWordBits = chooseTableWordBits(rowCounts, poolBytes);
+    long tableBytes = (long) Long.BYTES << tableWordBits;
+    long candidateBytes =
+        (long) task.candidates().wordCount() * ValidateRows.BYTES_PER_CANDIDATE_WORD;
+    long joinBytes = JoinPlan.getMaxRetainedCount(task) * candidateBytes;
+    boolean joins = JoinPlan.supportsTask(task) && joinBytes <= poolBytes / JOIN_POOL_DIVISOR;
+    return new RoundBudget(
+        limits,
+        threadCount,
+        joins ? tableWordBits + BITS_PER_WORD_INDEX : 0,
+        tableWordBits,
+        threadCount * computeForkBytes(task, limits),
+        task.candidates().size() * candidateBytes
+            + tableBytes
+            + (joins ? joinBytes + tableBytes : 0)
+            + threadCount * threadBytes
+            + computeSplitterBytes(task.input().layout(), limits, sortedCounts, threadCount));
+  }
+
+  /** Gives a table at most 16 words for each row, because it must be initialized. */
+  private static int chooseTableWordBits(int[] rowCounts, long poolBytes) {
+    long rowCount = 0;
+    for (int count : rowCounts) {
+      rowCount += count;
+    }
+    long wordCount = Math.min(16 * rowCount, poolBytes / TABLE_POOL_DIVISOR / Long.BYTES);
+    return Math.clamp(
+        Long.SIZE - 1L - Long.numberOfLeadingZeros(wordCount), 1, MAX_TABLE_WORD_BITS);
+  }
+
+  private static long computeThreadBytes(
+      ValidateRows.Task task, ValidationLimits limits, int largestRowCount) {
+    return Workspace.estimateBytes(task, Math.min(limits.getMaxChunkRowCount(), largestRowCount))
+        + computeForkBytes(task, limits);
+  }
+
+  private static long computeForkBytes(ValidateRows.Task task, ValidationLimits limits) {
+    long recordBytes = (long) task.input().layout().getWordCount() * Long.BYTES;
+    return Math.max(
+        MIN_FORK_BYTES_PER_THREAD,
+        FORKED_CHUNKS_PER_THREAD * recordBytes * limits.getMaxChunkRowCount());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.keymine.engine.validation;
 import dev.keymine.engine.shuffle.RecordLayout;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.SetList;
+import java.util.Arrays;
 
 /** Reads and compares the records of a wide stream, all fields of a word at once. Immutable. */
 final class RowComparator {
@@ -74,6 +75,10 @@ final class RowComparator {
     return nullsDistinct;
   }
 
+  int getOffset(int bit) {
+    return offsets[bit];
+  }
+
   int getCodeBits(int bit) {
     return codeBits[bit];
   }
@@ -130,13 +135,28 @@ final class RowComparator {
         different |= findNonzeroColumns(records[first + word] ^ records[second + word], piece, i);
       }
       if (nullsDistinct) {
-        long nonNull = 0;
-        for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
-          nonNull |= findNonzeroColumns(records[first + (int) piece[i]], piece, i);
-        }
-        different |= sentColumns[w] & ~nonNull;
+        different |= findNullColumns(records, first, w);
       }
       agreeSet[w] = comparedColumns[w] & ~different;
+    }
+  }
+
+  /** Writes the one-word agree sets of {@code count} pairs of record offsets. */
+  void computeAgreeSets(long[] records, int[] firsts, int[] seconds, int count, long[] agreeSets) {
+    long[] piece = pieces[0];
+    Arrays.fill(agreeSets, 0, count, comparedColumns[0]);
+    for (int i = 0; i < count && nullsDistinct; i++) {
+      agreeSets[i] &= ~findNullColumns(records, firsts[i], 0);
+    }
+    for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
+      int word = (int) piece[i];
+      long lowBits = piece[i + 1];
+      long highBits = piece[i + 2];
+      long columns = piece[i + 3];
+      for (int pair = 0; pair < count; pair++) {
+        long difference = records[firsts[pair] + word] ^ records[seconds[pair] + word];
+        agreeSets[pair] &= ~findNonzeroColumns(difference, lowBits, highBits, columns);
+      }
     }
   }
 
@@ -163,9 +183,28 @@ final class RowComparator {
     }
   }
 
+  private long findNullColumns(long[] records, int start, int w) {
+    long[] piece = pieces[w];
+    long nonNull = 0;
+    for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
+      nonNull |= findNonzeroColumns(records[start + (int) piece[i]], piece, i);
+    }
+    return sentColumns[w] & ~nonNull;
+  }
+
   private static long findNonzeroColumns(long word, long[] piece, int index) {
+    return findNonzeroColumns(word, piece[index + 1], piece[index + 2], piece[index + 3]);
+  }
+
+  private static long findNonzeroColumns(long word, long lowBits, long highBits, long columns) {
+    return Long.expand(Long.compress(markNonzeroFields(word, lowBits), highBits), columns);
+  }
+
+  /**
+   * Sets the highest bit of each nonzero field. {@code lowBits} are the other bits of the fields.
+   */
+  static long markNonzeroFields(long word, long lowBits) {
     // Adding all ones carries into the highest bit of a field exactly if a lower bit is set.
-    long nonzero = ((word & piece[index + 1]) + piece[index + 1]) | word;
-    return Long.expand(Long.compress(nonzero, piece[index + 2]), piece[index + 3]);
+    return ((word & lowBits) + lowBits) | word;
   }
 }

@@ -14,10 +14,10 @@ interface SplitNode {
   boolean refutesOwn(long[] agreeSet);
 
   /**
-   * Returns the nodes for the other candidates in a group of {@code rowCount} rows that agree on
-   * {@code commonSet}, which contains the path.
+   * Returns the nodes for the other candidates in a {@code group} whose rows agree on {@code
+   * commonSet}, which contains the path.
    */
-  List<SplitNode> listChildren(int rowCount, long[] commonSet);
+  List<SplitNode> listChildren(RowSource group, long[] commonSet);
 
   /** Validates the first {@code rowCount} records, which agree on the path of the parent. */
   void validateChunk(Workspace workspace, long[] records, int rowCount);

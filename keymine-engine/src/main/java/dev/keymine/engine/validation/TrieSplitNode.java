@@ -18,7 +18,7 @@ record TrieSplitNode(CandidateTrie node, int depth) implements SplitNode {
   }
 
   @Override
-  public List<SplitNode> listChildren(int rowCount, long[] commonSet) {
+  public List<SplitNode> listChildren(RowSource group, long[] commonSet) {
     List<SplitNode> children = new ArrayList<>();
     for (CandidateTrie child : node.getChildren()) {
       if (!new ColumnSet(commonSet).containsAll(child.getSubtreeRhs())) {

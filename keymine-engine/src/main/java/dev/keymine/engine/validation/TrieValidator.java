@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  * rows are at most one chunk.
  */
 final class TrieValidator {
-  /** A task forks what it has left once it has examined about this many pairs. */
-  private static final long TASK_PAIR_COUNT = 1 << 25;
+  /** A task forks what it has left once it has run for this long. */
+  private static final long TIME_SLICE_NANOS = 4 * 1_000_000;
+
+  /** The clock is read after work that takes as long as scanning this many pairs. */
+  private static final int PAIRS_PER_CLOCK_READING = 1 << 14;
+
+  private static final int PAIRS_PER_SURVIVOR = 256;
+  private static final int FORKED_SET_COUNT = 256;
 
   /** Visiting a row takes as long as scanning this many pairs. */
   private static final int PAIRS_PER_ROW_VISIT = 32;
@@ -26,21 +32,35 @@ final class TrieValidator {
   private final List<Groups> groupsByDepth = new ArrayList<>();
   private final long[] agreeSet;
   private @Nullable PairScanner scanner;
+  private final boolean cachesSets;
   private int partition;
+  private long deadlineNanos;
+  private boolean overdue;
+
+  /** In scanned pairs, since the clock was last read. */
   private long work;
+
+  /** The agree sets that an overdue task has yet to test against the current node. */
+  private final long[] deferredSets;
+
+  private int deferredLength;
   private long survivorCount;
 
   TrieValidator(ValidationRound round, GroupRefiner refiner) {
     this.refiner = refiner;
     this.round = round;
+    cachesSets = AgreeSetCache.supportsTask(round.task);
     comparator = round.comparator;
     limits = round.limits;
     agreeSet = new long[round.task.candidates().wordCount()];
+    deferredSets = new long[FORKED_SET_COUNT * agreeSet.length];
   }
 
   void startTask(int partition) {
     this.partition = partition;
     work = 0;
+    overdue = false;
+    deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
   }
 
   /**
@@ -77,7 +97,8 @@ final class TrieValidator {
     }
   }
 
-  private void validateNode(CandidateTrie node, int depth, long[] records, Groups groups) {
+  /** Validates the subtree of {@code node} on {@code groups}, which agree on its path. */
+  void validateNode(CandidateTrie node, int depth, long[] records, Groups groups) {
     validateOwnItem(node, records, groups);
     if (node.getDescendantCount() > 0) {
       validateDescendants(node, depth, records, groups);
@@ -127,13 +148,13 @@ final class TrieValidator {
   private void reportOwnViolations(
       CandidateTrie node, long[] records, int[] rows, int start, int end) {
     Predicate<long[]> refutes = node::refutesOwn;
-    round.sampleViolations(refutes, records, rows, start, end);
     if (end - start > limits.exhaustiveGroupSize()) {
+      round.sampleViolations(refutes, records, rows, start, end);
       round.markUnfinished(partition);
       return;
     }
-    for (int i = start + 2; i < end; i++) {
-      for (int j = start; j < i - 1; j++) {
+    for (int i = start + 1; i < end; i++) {
+      for (int j = start; j < i; j++) {
         round.reportIfRefuting(refutes, records, rows[j], rows[i], agreeSet);
       }
     }
@@ -157,8 +178,7 @@ final class TrieValidator {
     long pairCount = 0;
     survivorCount = 0;
     for (int group = 0; group < groups.count && !round.abandonIfBudgetSpent(partition); group++) {
-      if (work + pairCount > TASK_PAIR_COUNT
-          && tryForkGroups(node, depth, records, groups, group)) {
+      if (isOverdue() && tryForkGroups(node, depth, records, groups, group)) {
         break;
       }
       int start = groups.getStart(group);
@@ -175,11 +195,13 @@ final class TrieValidator {
         comparator.computeCommonSet(records, groups.rows, start, start + size, agreeSet);
         selection.add(group, agreeSet);
       }
-      pairCount += method == ValidationLimits.Method.REFINE ? 0 : size * (size - 1L) / 2;
+      long groupPairCount = method == ValidationLimits.Method.REFINE ? 0 : size * (size - 1L) / 2;
+      pairCount += groupPairCount;
+      work += groupPairCount;
     }
     scanPairs(node, plan, records);
+    flushDeferredSets(node);
     plan.recordPairs(pairCount, survivorCount);
-    work += pairCount + survivorCount * 8 * PAIRS_PER_ROW_VISIT;
     return selection;
   }
 
@@ -188,9 +210,10 @@ final class TrieValidator {
     if (depth < round.routeSize || groupSize > PairScanner.MAX_GROUP_SIZE) {
       return ValidationLimits.Method.REFINE;
     }
-    return limits.method() == ValidationLimits.Method.CHEAPEST
-        ? plan.chooseMethod(groupSize)
-        : limits.method();
+    return switch (limits.method()) {
+      case COMPARE, SCAN, REFINE -> limits.method();
+      case CHEAPEST, TRIE, JOIN -> plan.chooseMethod(groupSize);
+    };
   }
 
   private void compareAllPairs(
@@ -226,24 +249,57 @@ final class TrieValidator {
     int anomalyWeight = node.getAnomalyMask() == 0 ? 0 : round.anomalyTable.weighPair(agreeSet);
     if (node.reachesThreshold(agreeSet, anomalyWeight)) {
       survivorCount++;
+      work += PAIRS_PER_SURVIVOR;
       if (weighedWordCount < comparator.getWordCount()) {
         comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
-        anomalyWeight = round.anomalyTable.weighPair(agreeSet);
       }
-      if (round.testedSets == null) {
-        if (node.refutesDescendant(agreeSet, anomalyWeight)) {
-          round.addWitness(agreeSet);
+      if (cachesSets) {
+        round.checkAgreeSet(agreeSet[0]);
+      } else if (isOverdue()) {
+        System.arraycopy(agreeSet, 0, deferredSets, deferredLength, agreeSet.length);
+        deferredLength += agreeSet.length;
+        if (deferredLength == deferredSets.length) {
+          flushDeferredSets(node);
         }
-      } else if (round.testedSets.add(agreeSet[0])) {
-        checkAllCandidates();
+      } else {
+        round.checkDescendants(node, agreeSet);
       }
     }
   }
 
-  /** Tests {@code agreeSet} from the root, because the cache suppresses it at every other node. */
-  private void checkAllCandidates() {
-    if (round.root.refutesDescendant(agreeSet, round.anomalyTable.weighPair(agreeSet))) {
-      round.addWitness(agreeSet);
+  private boolean isOverdue() {
+    if (work >= PAIRS_PER_CLOCK_READING) {
+      work = 0;
+      overdue = System.nanoTime() - deadlineNanos > 0;
+    }
+    return overdue;
+  }
+
+  /** Lets other threads search the trie for the pairs of one group, which can take minutes. */
+  private void flushDeferredSets(CandidateTrie node) {
+    if (deferredLength == 0) {
+      return;
+    }
+    long[] sets = Arrays.copyOf(deferredSets, deferredLength);
+    deferredLength = 0;
+    long bytes = (long) sets.length * Long.BYTES;
+    if (sets.length == deferredSets.length && round.tryReserveForkBytes(bytes)) {
+      round.fork(
+          partition,
+          _ -> {
+            checkSets(node, sets);
+            round.releaseForkBytes(bytes);
+          });
+    } else {
+      checkSets(node, sets);
+    }
+  }
+
+  private void checkSets(CandidateTrie node, long[] sets) {
+    long[] set = new long[agreeSet.length];
+    for (int start = 0; start < sets.length; start += set.length) {
+      System.arraycopy(sets, start, set, 0, set.length);
+      round.checkDescendants(node, set);
     }
   }
 

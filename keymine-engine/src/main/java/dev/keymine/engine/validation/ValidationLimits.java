@@ -8,9 +8,13 @@ package dev.keymine.engine.validation;
  * @param method how the pairs of a group are examined
  */
 public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Method method) {
+  public static final ValidationLimits DEFAULT =
+      new ValidationLimits(
+          8192, 32, Method.valueOf(System.getProperty("keymine.validationMethod", "CHEAPEST")));
+
   /** Returns the most rows that are validated without being split into chunks first. */
   int getMaxChunkRowCount() {
-    return 2 * chunkRowCount;
+    return Math.min(2 * chunkRowCount, HashJoiner.MAX_ROW_COUNT);
   }
 
   ValidationLimits halveChunks() {
@@ -28,6 +32,10 @@ public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Metho
     /** Filter the pairs by weight, 64 at a time, and compare the rest. */
     SCAN,
     /** Split the group by the column of each child. */
-    REFINE
+    REFINE,
+    /** The cheapest of the three methods above at each node of the trie. */
+    TRIE,
+    /** Hash joins on subsets of the left-hand sides, if a column set has one word. */
+    JOIN
   }
 }

@@ -9,11 +9,11 @@ import dev.keymine.lattice.MaximalSetFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** One reducer's validation of one batch of candidates: the state that its tasks share. */
 final class ValidationRound {
@@ -26,7 +26,7 @@ final class ValidationRound {
   final int routeSize;
   final AnomalyTable anomalyTable;
   final CandidateTrie root;
-  final @Nullable AgreeSetCache testedSets;
+  private final AgreeSetCache testedSets;
 
   private final Compute.TaskGroup tasks;
   private final AgreeSetCollector witnesses;
@@ -51,7 +51,7 @@ final class ValidationRound {
     root =
         compute.call(
             () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
-    testedSets = AgreeSetCache.supportsTask(task) ? new AgreeSetCache(task) : null;
+    testedSets = new AgreeSetCache(task, budget.cacheBits());
     comparator = new RowComparator(task);
     routeSize = task.route().size();
     anomalyTable = new AnomalyTable(task.anomalies(), task.candidates().wordCount());
@@ -79,14 +79,15 @@ final class ValidationRound {
     memory.reserve(budget.totalBytes());
     try {
       ValidationRound round = new ValidationRound(task, budget, partitions.length, compute);
-      round.queuePartitions(new TrieSplitNode(round.root, 0), partitions, rowCounts);
+      List<SplitNode> roots = compute.call(() -> round.createRoots(budget, partitions, rowCounts));
+      round.queuePartitions(roots, partitions, rowCounts);
       for (int i = 0; i < budget.threadCount(); i++) {
         round.offerWorkspace(new Workspace(round));
       }
       round.tasks.await();
-      return new ValidateRows.Reply(
-          MaximalSetFilter.retainMaximal(round.witnesses.toArrays(), task.coverRhs(), compute),
-          round.finished);
+      long[][] agreeSets =
+          MaximalSetFilter.retainMaximal(round.witnesses.toArrays(), task.coverRhs(), compute);
+      return new ValidateRows.Reply(agreeSets, round.finished);
     } finally {
       memory.release(budget.totalBytes());
     }
@@ -130,10 +131,26 @@ final class ValidationRound {
       Predicate<long[]> refutes, long[] records, int first, int second, long[] agreeSet) {
     comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
     boolean refuted = refutes.test(agreeSet);
-    if (refuted && (testedSets == null || testedSets.add(agreeSet[0]))) {
+    if (refuted && (agreeSet.length > 1 || testedSets.add(agreeSet[0]))) {
       addWitness(agreeSet);
     }
     return refuted;
+  }
+
+  /** Reports a one-word {@code agreeSet} if it refutes any candidate, unless it was just tested. */
+  void checkAgreeSet(long agreeSet) {
+    if (testedSets.add(agreeSet)) {
+      checkDescendants(root, new long[] {agreeSet});
+    }
+  }
+
+  /**
+   * Reports {@code agreeSet}, which contains the path of {@code node}, if it refutes a descendant.
+   */
+  void checkDescendants(CandidateTrie node, long[] agreeSet) {
+    if (node.refutesDescendant(agreeSet, anomalyTable.weighPair(agreeSet))) {
+      addWitness(agreeSet);
+    }
   }
 
   void addWitness(long[] agreeSet) {
@@ -155,11 +172,20 @@ final class ValidationRound {
     finished[partition] = false;
   }
 
-  private synchronized void queuePartitions(SplitNode node, long[][] partitions, int[] rowCounts) {
+  private List<SplitNode> createRoots(RoundBudget budget, long[][] partitions, int[] rowCounts) {
+    JoinPlan plan =
+        budget.filterBits() == 0
+            ? null
+            : JoinPlan.create(task, comparator, budget.filterBits(), partitions, rowCounts);
+    return plan == null ? List.of(new TrieSplitNode(root, 0)) : plan.createRoots();
+  }
+
+  private synchronized void queuePartitions(
+      List<SplitNode> roots, long[][] partitions, int[] rowCounts) {
     for (int i = 0; i < partitions.length; i++) {
       long[] records = partitions[i];
       int rowCount = rowCounts[i];
-      if (rowCount > 1) {
+      for (SplitNode node : rowCount > 1 ? roots : List.<SplitNode>of()) {
         queuedWork.addLast(
             new Work(i, workspace -> validatePartition(workspace, node, records, rowCount)));
       }

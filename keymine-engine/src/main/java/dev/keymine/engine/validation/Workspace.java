@@ -1,5 +1,7 @@
 package dev.keymine.engine.validation;
 
+import org.jspecify.annotations.Nullable;
+
 /** The buffers of one running task. Their size depends on the chunk size, and on no group's. */
 final class Workspace {
   /** For each row of a chunk: the refiner's tables, the groups at each depth, and row indexes. */
@@ -11,18 +13,31 @@ final class Workspace {
   /** The partition of the current task. */
   int partition;
 
+  private final ValidationRound round;
   private final int wordCount;
+  private @Nullable HashJoiner joiner;
   private long[] chunk = {};
 
   Workspace(ValidationRound round) {
+    this.round = round;
     wordCount = round.comparator.getWordCount();
     trieValidator = new TrieValidator(round, refiner);
   }
 
   /** Estimates the size of a workspace whose chunks have up to {@code rowCount} rows. */
   static long estimateBytes(ValidateRows.Task task, int rowCount) {
-    return rowCount * (BYTES_PER_ROW + (long) Long.BYTES * task.input().layout().getWordCount())
+    return rowCount
+            * (BYTES_PER_ROW
+                + HashJoiner.BYTES_PER_ROW
+                + (long) Long.BYTES * task.input().layout().getWordCount())
         + PairScanner.estimateBytes(task.sentColumns().size(), rowCount);
+  }
+
+  HashJoiner getJoiner(JoinPlan plan) {
+    if (joiner == null) {
+      joiner = new HashJoiner(round, this, plan);
+    }
+    return joiner;
   }
 
   void startTask(int partition) {
