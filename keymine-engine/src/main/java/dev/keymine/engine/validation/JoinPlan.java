@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the hash joins of one round share. A pair that refutes a candidate agrees on every subset of
@@ -124,10 +123,10 @@ final class JoinPlan {
   }
 
   /**
-   * Returns a plan whose filter has an index of at most {@code filterBits}, or null if the trie
-   * alone is cheaper.
+   * Returns roots that together validate all candidates, or none if the trie alone is cheaper. The
+   * filter has an index of at most {@code filterBits}.
    */
-  static @Nullable JoinPlan create(
+  static List<SplitNode> createRoots(
       ValidateRows.Task task,
       RowComparator comparator,
       int filterBits,
@@ -160,27 +159,25 @@ final class JoinPlan {
         maxPairCount >= minPairCount
             && Long.bitCount(columns & ~indexed) <= MAX_COUNTED_COLUMN_COUNT;
     if (rowCount == 0 || !(forced || promising)) {
-      return null;
+      return List.of();
     }
     AgreementModel model = new AgreementModel(comparator, task.route().toArray(), sources);
     if (!forced && rowCount * model.getPartnerCount() / 2 < minPairCount) {
-      return null;
+      return List.of();
     }
     SignatureLayout layout = new SignatureLayout(comparator, indexed, columns & ~indexed);
     model.fitColumns(layout, task);
     JoinPlan plan = new JoinPlan(task, comparator, layout, model, rowCount);
-    return plan.lhs.length == 0 ? null : plan;
-  }
-
-  /** Returns the roots that together validate all candidates. */
-  List<SplitNode> createRoots() {
-    SplitNode joined = new JoinSplitNode(this, 0, null);
-    if (residual.size() == 0) {
-      return List.of(joined);
+    if (plan.lhs.length == 0) {
+      return List.of();
     }
-    return List.of(
-        new TrieSplitNode(CandidateTrie.create(residual, task.weights(), task.anomalies()), 0),
-        joined);
+    SplitNode joined = new JoinSplitNode(plan, 0, null);
+    return plan.residual.size() == 0
+        ? List.of(joined)
+        : List.of(
+            new TrieSplitNode(
+                CandidateTrie.create(plan.residual, task.weights(), task.anomalies()), 0),
+            joined);
   }
 
   /** Groups of one class differ in size by a factor under 4, and share their keys. */

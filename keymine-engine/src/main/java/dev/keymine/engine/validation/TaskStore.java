@@ -19,7 +19,7 @@ final class TaskStore {
 
   private final WorkerContext context;
 
-  private final class Slot implements JobRegistry.Resource {
+  private static final class Slot implements JobRegistry.Resource {
     private final Memory memory;
 
     // Guarded by this.

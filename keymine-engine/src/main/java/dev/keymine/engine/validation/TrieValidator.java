@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * rows are at most one chunk.
  */
 final class TrieValidator {
-  /** A task forks what it has left once it has run for this long. */
-  private static final long TIME_SLICE_NANOS = 4 * 1_000_000;
-
   /** The clock is read after work that takes as long as scanning this many pairs. */
   private static final int PAIRS_PER_CLOCK_READING = 1 << 14;
 
@@ -60,7 +57,7 @@ final class TrieValidator {
     this.partition = partition;
     work = 0;
     overdue = false;
-    deadlineNanos = System.nanoTime() + TIME_SLICE_NANOS;
+    deadlineNanos = System.nanoTime() + ValidationRound.TIME_SLICE_NANOS;
   }
 
   /**

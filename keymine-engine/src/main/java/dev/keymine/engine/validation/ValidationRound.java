@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.worker.Memory;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.AnomalyTable;
@@ -10,13 +11,18 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One reducer's validation of one batch of candidates: the state that its tasks share. */
 final class ValidationRound {
+  /** A task hands over what it has left once it has run for this long. */
+  static final long TIME_SLICE_NANOS = 4_000_000;
+
   /** How many witnesses a group that is too large for all its pairs gives. */
   private static final int MAX_SAMPLED_WITNESS_COUNT = 64;
 
@@ -45,17 +51,20 @@ final class ValidationRound {
   private record Work(int partition, Consumer<Workspace> action) {}
 
   private ValidationRound(
-      ValidateRows.Task task, RoundBudget budget, int partitionCount, Compute compute) {
+      ValidateRows.Task task,
+      RoundBudget budget,
+      RowComparator comparator,
+      CandidateTrie root,
+      int partitionCount,
+      Compute.TaskGroup tasks) {
     this.task = task;
     limits = budget.limits();
-    root =
-        compute.call(
-            () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()));
+    this.root = root;
     testedSets = new AgreeSetCache(task, budget.cacheBits());
-    comparator = new RowComparator(task);
+    this.comparator = comparator;
     routeSize = task.route().size();
     anomalyTable = new AnomalyTable(task.anomalies(), task.candidates().wordCount());
-    tasks = compute.createGroup();
+    this.tasks = tasks;
     witnesses = new AgreeSetCollector(task.candidates().wordCount());
     freeForkBytes = new AtomicLong(budget.forkBytes());
     finished = new boolean[partitionCount];
@@ -78,13 +87,34 @@ final class ValidationRound {
         RoundBudget.create(task, rowCounts, memory.getCapacityBytes(), compute.getThreadCount());
     memory.reserve(budget.totalBytes());
     try {
-      ValidationRound round = new ValidationRound(task, budget, partitions.length, compute);
-      List<SplitNode> roots = compute.call(() -> round.createRoots(budget, partitions, rowCounts));
-      round.queuePartitions(roots, partitions, rowCounts);
-      for (int i = 0; i < budget.threadCount(); i++) {
-        round.offerWorkspace(new Workspace(round));
-      }
-      round.tasks.await();
+      Compute.TaskGroup tasks = compute.createGroup();
+      RowComparator comparator = new RowComparator(task);
+      CompletableFuture<List<SplitNode>> joinRoots =
+          budget.filterBits() == 0
+              ? CompletableFuture.completedFuture(List.of())
+              : CompletableFuture.supplyAsync(
+                  () ->
+                      JoinPlan.createRoots(
+                          task, comparator, budget.filterBits(), partitions, rowCounts),
+                  tasks::submit);
+      CompletableFuture<ValidationRound> started =
+          CompletableFuture.supplyAsync(
+                  () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()),
+                  tasks::submit)
+              .thenApply(root ->
+                  new ValidationRound(task, budget, comparator, root, partitions.length, tasks))
+              .thenCombine(
+                  joinRoots,
+                  (round, roots) -> {
+                    round.queuePartitions(
+                        roots.isEmpty() ? List.of(new TrieSplitNode(round.root, 0)) : roots,
+                        partitions,
+                        rowCounts);
+                    round.addWorkspaces(budget.threadCount());
+                    return round;
+                  });
+      tasks.await();
+      ValidationRound round = Futures.await(started);
       long[][] agreeSets =
           MaximalSetFilter.retainMaximal(round.witnesses.toArrays(), task.coverRhs(), compute);
       return new ValidateRows.Reply(agreeSets, round.finished);
@@ -97,7 +127,7 @@ final class ValidationRound {
   synchronized void fork(int partition, Consumer<Workspace> action) {
     queuedWork.addFirst(new Work(partition, action));
     if (!idleWorkspaces.isEmpty()) {
-      offerWorkspace(idleWorkspaces.removeFirst());
+      startTask(idleWorkspaces.removeFirst());
     }
   }
 
@@ -172,12 +202,10 @@ final class ValidationRound {
     finished[partition] = false;
   }
 
-  private List<SplitNode> createRoots(RoundBudget budget, long[][] partitions, int[] rowCounts) {
-    JoinPlan plan =
-        budget.filterBits() == 0
-            ? null
-            : JoinPlan.create(task, comparator, budget.filterBits(), partitions, rowCounts);
-    return plan == null ? List.of(new TrieSplitNode(root, 0)) : plan.createRoots();
+  private void addWorkspaces(int count) {
+    for (int i = 0; i < count; i++) {
+      startTask(new Workspace(this));
+    }
   }
 
   private synchronized void queuePartitions(
@@ -202,19 +230,33 @@ final class ValidationRound {
     }
   }
 
-  /** Starts the next queued work in {@code workspace}, as a task that the pool schedules fairly. */
-  private synchronized void offerWorkspace(Workspace workspace) {
-    Work work = queuedWork.pollFirst();
-    if (work == null) {
-      idleWorkspaces.addFirst(workspace);
-      return;
+  private void startTask(Workspace workspace) {
+    Work first = takeWork(workspace);
+    if (first != null) {
+      tasks.submit(() -> runTimeSlice(workspace, first));
     }
-    tasks.submit(() -> {
+  }
+
+  /** Runs queued work, and then continues as a new task, so that the pool can serve other jobs. */
+  private void runTimeSlice(Workspace workspace, Work first) {
+    long startNanos = System.nanoTime();
+    for (Work work = first; work != null; work = takeWork(workspace)) {
       if (!abandonIfBudgetSpent(work.partition)) {
         workspace.startTask(work.partition);
         work.action.accept(workspace);
       }
-      offerWorkspace(workspace);
-    });
+      if (System.nanoTime() - startNanos > TIME_SLICE_NANOS) {
+        startTask(workspace);
+        return;
+      }
+    }
+  }
+
+  /** Returns the next work for {@code workspace}, or makes it idle. */
+  private synchronized @Nullable Work takeWork(Workspace workspace) {
+    if (queuedWork.isEmpty()) {
+      idleWorkspaces.addFirst(workspace);
+    }
+    return queuedWork.pollFirst();
   }
 }
