@@ -16,14 +16,26 @@ final class ChecksumInputStream extends InputStream {
   /** Small enough that the native copy, the heap copy and the hash share the L2 cache. */
   private static final int MAX_READ_BYTES = 64 << 10;
 
+  private static final int READ_AHEAD_BLOCK_COUNT = 8;
+
+  /** A file is read ahead if it fills the buffers this many times. */
+  private static final int MIN_READ_AHEAD_RATIO = 16;
+
   private final Path file;
   private final InputStream input;
   private final Checksum checksum = new Checksum();
 
-  ChecksumInputStream(Path file) {
+  /** Opens {@code file}. If it is large, up to {@code readAheadBytes} are read in advance. */
+  ChecksumInputStream(Path file, int readAheadBytes) {
     this.file = file;
     try {
-      input = new FileInputStream(file.toFile());
+      int blockBytes = readAheadBytes / READ_AHEAD_BLOCK_COUNT;
+      input =
+          blockBytes >= MAX_READ_BYTES
+                  && file.toFile().length() / MIN_READ_AHEAD_RATIO >= readAheadBytes
+              ? new ReadAheadInputStream(
+                  file, READ_AHEAD_BLOCK_COUNT, Integer.highestOneBit(blockBytes))
+              : new FileInputStream(file.toFile());
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);
     }

@@ -22,9 +22,12 @@ final class CsvParser implements RowBatch {
   private final int batchRowCount;
   private final SpecialByteIndex specialBytes;
 
-  // By field index, then row index.
-  private final int[][] starts;
-  private final int[][] lengths;
+  /** By row index, then field index: a field's length in the high half, and its start. */
+  private final long[] fields;
+
+  // Of the column that was requested last.
+  private final int[] starts;
+  private final int[] lengths;
 
   private byte[] data = new byte[0];
   private int rowCount;
@@ -38,8 +41,9 @@ final class CsvParser implements RowBatch {
     batchRowCount =
         Math.clamp(
             BATCH_FIELD_COUNT / fieldIndexes.length, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
-    starts = new int[fieldIndexes.length][batchRowCount];
-    lengths = new int[fieldIndexes.length][batchRowCount];
+    fields = new long[fieldIndexes.length * batchRowCount];
+    starts = new int[batchRowCount];
+    lengths = new int[batchRowCount];
   }
 
   void parse(CsvChunker.Chunk chunk, Consumer<RowBatch> consumer) {
@@ -63,8 +67,9 @@ final class CsvParser implements RowBatch {
   /** Appends the record at {@code recordStart} to the batch, and returns the offset after it. */
   private int parseRecord(int recordStart, int end) {
     byte[] text = data;
-    int rowIndex = rowCount;
-    int fieldIndex = 0;
+    long[] output = fields;
+    int firstIndex = rowCount * fieldIndexes.length;
+    int index = firstIndex;
     int fieldStart = recordStart;
     int blockStart = recordStart & -CsvBytes.BLOCK_BYTES;
     long mask = specialBytes.getMask(blockStart) & (-1L << recordStart);
@@ -91,13 +96,12 @@ final class CsvParser implements RowBatch {
           continue;
         }
       }
-      if (fieldIndex < starts.length) {
-        starts[fieldIndex][rowIndex] = fieldStart;
-        lengths[fieldIndex][rowIndex] = length;
+      if (index < output.length) {
+        output[index] = ((long) length << 32) | fieldStart;
       }
-      fieldIndex++;
+      index++;
       if (value != delimiter) {
-        finishRecord(recordStart, offset, fieldIndex);
+        finishRecord(recordStart, offset, index - firstIndex);
         return CsvBytes.skipLineBreak(text, offset, end);
       }
       fieldStart = offset + 1;
@@ -105,7 +109,7 @@ final class CsvParser implements RowBatch {
   }
 
   private void finishRecord(int start, int end, int fieldCount) {
-    if (fieldCount == starts.length) {
+    if (fieldCount == fieldIndexes.length) {
       rowCount++;
     } else if (fieldCount > 1 || !CsvBytes.isBlank(data, start, end)) {
       throw new MalformedRecordException(
@@ -114,24 +118,21 @@ final class CsvParser implements RowBatch {
               .formatted(
                   fieldCount,
                   fieldCount == 1 ? "field" : "fields",
-                  starts.length,
+                  fieldIndexes.length,
                   Delimiters.formatDelimiter(delimiter)));
     }
   }
 
   /** Makes the unquoted token NULL in place of the unquoted empty field. */
   private void applyNullToken() {
-    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
-      int[] fieldLengths = lengths[fieldIndex];
-      for (int i = 0; i < rowCount; i++) {
-        int start = starts[fieldIndex][i];
-        int length = Math.max(0, fieldLengths[i]);
-        boolean isNull =
-            length == nullToken.length
-                && Arrays.equals(data, start, start + length, nullToken, 0, length)
-                && (start == 0 || data[start - 1] != CsvBytes.QUOTE);
-        fieldLengths[i] = isNull ? -1 : length;
-      }
+    for (int i = 0; i < rowCount * fieldIndexes.length; i++) {
+      int start = (int) fields[i];
+      int length = Math.max(0, (int) (fields[i] >> 32));
+      boolean isNull =
+          length == nullToken.length
+              && Arrays.equals(data, start, start + length, nullToken, 0, length)
+              && (start == 0 || data[start - 1] != CsvBytes.QUOTE);
+      fields[i] = ((long) (isNull ? -1 : length) << 32) | start;
     }
   }
 
@@ -142,16 +143,18 @@ final class CsvParser implements RowBatch {
 
   @Override
   public ColumnValues getColumn(int columnIndex) {
-    int fieldIndex = fieldIndexes[columnIndex];
-    return new ColumnValues.Bytes(data, starts[fieldIndex], lengths[fieldIndex]);
+    int index = fieldIndexes[columnIndex];
+    for (int i = 0; i < rowCount; i++, index += fieldIndexes.length) {
+      starts[i] = (int) fields[index];
+      lengths[i] = (int) (fields[index] >> 32);
+    }
+    return new ColumnValues.Bytes(data, starts, lengths);
   }
 
   @Override
   public @Nullable String formatValue(int columnIndex, int rowIndex) {
-    int fieldIndex = fieldIndexes[columnIndex];
-    int length = lengths[fieldIndex][rowIndex];
-    return length < 0
-        ? null
-        : new String(data, starts[fieldIndex][rowIndex], length, StandardCharsets.UTF_8);
+    long field = fields[rowIndex * fieldIndexes.length + fieldIndexes[columnIndex]];
+    int length = (int) (field >> 32);
+    return length < 0 ? null : new String(data, (int) field, length, StandardCharsets.UTF_8);
   }
 }

@@ -32,7 +32,7 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
   static CsvSample readSample(Path file, byte delimiter, int skipLineCount) {
     List<Row> rows = new ArrayList<>();
     int lineIndex = skipLineCount;
-    try (CsvChunker chunker = new CsvChunker(new TextInput(file), delimiter)) {
+    try (CsvChunker chunker = new CsvChunker(new TextInput(file, 0), delimiter)) {
       chunker.skipLines(skipLineCount);
       byte[] buffer = CsvChunker.allocateBuffer(BUFFER_BYTES);
       boolean afterBlankLine = false;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class CsvShardReader implements ShardReader {
   private static final int HEADER_BUFFER_BYTES = 16 << 10;
   private static final int MIN_SPLIT_BYTES = 256 << 10;
+  private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
   private static final int SPLITS_PER_THREAD = 2;
   private static final SplitSizing DIAGNOSIS_SIZING = new SplitSizing(1, 1 << 20);
 
@@ -54,7 +55,7 @@ public final class CsvShardReader implements ShardReader {
     for (int i = 0; i < fieldIndexes.length; i++) {
       fieldIndexes[i] = i;
     }
-    input = new TextInput(file);
+    input = new TextInput(file, (int) Math.min(MAX_READ_AHEAD_BYTES, 2L * sizing.maxSplitBytes()));
     chunker = new CsvChunker(input, (byte) dialect.delimiter().charAt(0));
     try {
       splitBytes = chooseSplitBytes(readHeader(), sizing);

@@ -26,9 +26,9 @@ final class TextInput implements AutoCloseable {
   private final InputStream text;
   private final long estimatedBytes;
 
-  TextInput(Path file) {
+  TextInput(Path file, int readAheadBytes) {
     this.file = file;
-    source = new ChecksumInputStream(file);
+    source = new ChecksumInputStream(file, readAheadBytes);
     try {
       PushbackInputStream input = new PushbackInputStream(source, UTF_8_MARK.length);
       boolean compressed = startsWith(input, GZIP_MAGIC);
