@@ -118,4 +118,15 @@ public final class Futures {
       semaphore.release(permitCount);
     }
   }
+
+  /** As {@link #callWithPermits}, for a task without a result. */
+  public static void runWithPermits(Semaphore semaphore, int permitCount, Runnable task) {
+    callWithPermits(
+        semaphore,
+        permitCount,
+        () -> {
+          task.run();
+          return task;
+        });
+  }
 }

@@ -25,7 +25,7 @@ final class ColumnWriter {
   /** Runs {@code action} on virtual threads, so that a slow disk never blocks a compute thread. */
   static void runForChunks(Compute compute, int from, int to, Consumer<Integer> action) {
     Futures.runForEach(
-        IntStream.range(from, to).boxed().toList(), compute.getThreadCount() + 1, action);
+        IntStream.range(from, to).boxed().toList(), 2 * compute.getThreadCount(), action);
   }
 
   int getColumnIndex() {

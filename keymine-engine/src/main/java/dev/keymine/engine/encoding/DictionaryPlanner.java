@@ -70,13 +70,15 @@ final class DictionaryPlanner {
 
   /** Returns the waves of a new dictionary. */
   List<WavePlan> planDictionary(ColumnHeader header, ColumnSummary column) {
-    // A table's byte array may be half empty.
+    // A table's byte array may be one third empty.
     long allDistinctBytes =
-        1 + 2 * column.entryBytes() + column.entryCount() * DictionaryTable.ENTRY_OVERHEAD_BYTES;
+        1
+            + column.entryBytes() * 3 / 2
+            + column.entryCount() * DictionaryTable.ENTRY_OVERHEAD_BYTES;
     long distinctCount = column.estimateDistinctCount();
     long tableBytes =
         1
-            + 2 * column.estimateDistinctBytes()
+            + column.estimateDistinctBytes() * 3 / 2
             + distinctCount * DictionaryTable.ENTRY_OVERHEAD_BYTES;
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
     long requiredOwnerCount =

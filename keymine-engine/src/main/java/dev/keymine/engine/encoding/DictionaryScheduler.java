@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Groups the dictionaries of a run into rounds, and runs as many at a time as fit the owners'
@@ -25,6 +27,7 @@ final class DictionaryScheduler {
   private final int ownerCount;
   private final long budgetBytes;
   private final Semaphore memoryPermits = new Semaphore(PERMIT_COUNT, true);
+  private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUND_COUNT, true);
 
   /**
    * The waves of one column.
@@ -37,10 +40,15 @@ final class DictionaryScheduler {
   private static final class Group {
     final List<WavePlan> plans = new ArrayList<>();
     final long[] bytesByOwner;
+    final CompletableFuture<Void> started = new CompletableFuture<>();
     long shardBytes;
 
     Group(int ownerCount) {
       bytesByOwner = new long[ownerCount];
+    }
+
+    List<List<WavePlan>> listRounds() {
+      return isSequential() ? plans.stream().map(List::of).toList() : List.of(plans);
     }
 
     boolean isSequential() {
@@ -53,24 +61,41 @@ final class DictionaryScheduler {
     budgetBytes = DictionaryPlanner.getBudgetBytes(workerMemoryBytes);
   }
 
-  /** Passes each round to {@code runRound}. Concurrent calls share the memory budget. */
-  void runRounds(List<Column> columns, Consumer<List<WavePlan>> runRound) {
+  /**
+   * Passes each round to {@code encodeRound} and then to {@code closeRound}, during which the next
+   * round already runs. Concurrent calls share the memory budget.
+   */
+  void runRounds(
+      List<Column> columns,
+      Consumer<List<WavePlan>> encodeRound,
+      Consumer<List<WavePlan>> closeRound) {
+    List<Group> groups = groupColumns(columns);
     Futures.runForEach(
-        groupColumns(columns),
+        IntStream.range(0, groups.size()).boxed().toList(),
         // With no network to overlap, large columns run one after another and reuse their memory.
-        ownerCount == 1 ? 1 : MAX_CONCURRENT_ROUND_COUNT,
-        group ->
-            Futures.callWithPermits(
-                memoryPermits,
-                countPermits(group),
-                () -> {
-                  if (group.isSequential()) {
-                    group.plans.forEach(plan -> runRound.accept(List.of(plan)));
-                  } else {
-                    runRound.accept(group.plans);
-                  }
-                  return group;
-                }));
+        ownerCount == 1 ? 1 : 2 * MAX_CONCURRENT_ROUND_COUNT,
+        index -> {
+          if (index > 0) {
+            Futures.await(groups.get(index - 1).started);
+          }
+          Group group = groups.get(index);
+          Futures.runWithPermits(
+              memoryPermits, countPermits(group), () -> runGroup(group, encodeRound, closeRound));
+        });
+  }
+
+  private void runGroup(
+      Group group, Consumer<List<WavePlan>> encodeRound, Consumer<List<WavePlan>> closeRound) {
+    for (List<WavePlan> round : group.listRounds()) {
+      Futures.runWithPermits(
+          roundPermits,
+          1,
+          () -> {
+            group.started.complete(null);
+            encodeRound.accept(round);
+          });
+      closeRound.accept(round);
+    }
   }
 
   private int countPermits(Group group) {

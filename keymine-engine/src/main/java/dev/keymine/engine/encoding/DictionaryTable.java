@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  */
 final class DictionaryTable {
   /** An upper bound for the slots and the header of an entry, with room to grow. */
-  static final int ENTRY_OVERHEAD_BYTES = 48;
+  static final int ENTRY_OVERHEAD_BYTES = 34;
 
   /** An entry starts with its index and its length. */
   private static final int HEADER_BYTES = Long.BYTES;

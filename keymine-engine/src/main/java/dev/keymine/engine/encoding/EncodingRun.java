@@ -275,11 +275,6 @@ final class EncodingRun {
       long shardBytes = summaries[waves.getFirst().getColumnIndex()].maxShardEntryBytes();
       columns.add(new DictionaryScheduler.Column(waves, shardBytes));
     }
-    scheduler.runRounds(
-        columns,
-        round -> {
-          steps.encodeColumns(round);
-          participants.closeDictionaries(round);
-        });
+    scheduler.runRounds(columns, steps::encodeColumns, participants::closeDictionaries);
   }
 }

@@ -81,13 +81,17 @@ final class RowResolver {
   private void resolveSegment(int from, int to) {
     Compute compute = run.getCompute();
     PartitionedValues[] inputs = new PartitionedValues[to - from];
-    compute.runAll(
-        inputs.length,
-        i ->
-            inputs[i] =
-                run.getBuffers()
-                    .callWithBuffers(
-                        buffers -> partitionChunk(staged.chunks().get(from + i), buffers)));
+    // Task groups take turns, so one group would starve beside the requests of all other senders.
+    run.runPartitioning(() ->
+        ColumnWriter.runForChunks(
+            compute,
+            from,
+            to,
+            i ->
+                inputs[i - from] =
+                    run.getBuffers()
+                        .callOnComputeThread(
+                            buffers -> partitionChunk(staged.chunks().get(i), buffers))));
     DictionaryClient client = new DictionaryClient(run);
     client.addInputs(plan, List.of(inputs), repetitive);
     client.resolveIndexes();

@@ -19,7 +19,6 @@ import dev.keymine.engine.encoding.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.worker.JobRegistry;
 import dev.keymine.engine.worker.WorkerContext;
 import java.util.ArrayList;
@@ -53,6 +52,7 @@ final class RunState implements JobRegistry.Resource {
   private final AtomicLong receivedBytes = new AtomicLong();
   private final long maxSegmentBytes;
   private final Semaphore segmentPermits;
+  private final Semaphore partitioningPermits;
   private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
 
   /** Null until the state is activated. */
@@ -74,6 +74,8 @@ final class RunState implements JobRegistry.Resource {
     ownerRouter = new OwnerRouter(context, run);
     buffers = new LookupBuffers.Pool(compute, context.config().memoryBytes());
     owner = new DictionaryOwner(context, run, hasher, buffers, caches.dictionaries());
+    partitioningPermits =
+        new Semaphore(run.workerCount() == 1 ? compute.getThreadCount() : 1, true);
     long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
     segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
@@ -192,7 +194,7 @@ final class RunState implements JobRegistry.Resource {
    */
   void runWithSegmentMemory(long bytes, Runnable task) {
     long reservedBytes = Math.min(bytes, maxSegmentBytes);
-    Futures.callWithPermits(
+    Futures.runWithPermits(
         segmentPermits,
         (int) (reservedBytes / PERMIT_BYTES),
         () -> {
@@ -203,8 +205,12 @@ final class RunState implements JobRegistry.Resource {
             });
             task.run();
           }
-          return Acknowledgement.INSTANCE;
         });
+  }
+
+  /** Runs {@code task} when no other segment is being partitioned, so that one can be sent. */
+  void runPartitioning(Runnable task) {
+    Futures.runWithPermits(partitioningPermits, 1, task);
   }
 
   ShardSummary prepareShard(PrepareShard request) {

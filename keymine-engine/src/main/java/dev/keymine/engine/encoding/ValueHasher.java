@@ -16,23 +16,41 @@ record ValueHasher(long mask) {
   /** Hashes one value, or NULL if {@code length} is -1. */
   long hash(byte[] data, int start, int length) {
     long state = length * SPREAD_MULTIPLIER;
-    int offset = 0;
-    do {
-      int position = start + offset;
-      int remaining = length - offset;
-      long low =
-          mixWords(
-              Words.getMasked(data, position, remaining, 0),
-              Words.getMasked(data, position, remaining, 1) ^ state);
-      long high =
-          mixWords(
-              Words.getMasked(data, position, remaining, 2),
-              Words.getMasked(data, position, remaining, 3));
-      state = low + Long.rotateLeft(high, 29);
-      offset += Words.PADDING_BYTES;
-    } while (offset < length);
+    int position = start;
+    int remaining = length;
+    if (length > Words.PADDING_BYTES) {
+      int prefixBytes = (length - 1) & -Words.PADDING_BYTES;
+      state = hashPrefix(data, start, start + prefixBytes, state);
+      position += prefixBytes;
+      remaining -= prefixBytes;
+    }
+    state =
+        mixStep(
+            state,
+            Words.getMaskedShort(data, position, remaining, 0),
+            Words.getMaskedShort(data, position, remaining, 1),
+            Words.getMaskedShort(data, position, remaining, 2),
+            Words.getMaskedShort(data, position, remaining, 3));
     long spread = (state & mask) * SPREAD_MULTIPLIER;
     return spread ^ (spread >>> 32);
+  }
+
+  private static long hashPrefix(byte[] data, int start, int end, long initialState) {
+    long state = initialState;
+    for (int i = start; i < end; i += Words.PADDING_BYTES) {
+      state =
+          mixStep(
+              state,
+              Words.get(data, i),
+              Words.get(data, i + 8),
+              Words.get(data, i + 16),
+              Words.get(data, i + 24));
+    }
+    return state;
+  }
+
+  private static long mixStep(long state, long first, long second, long third, long fourth) {
+    return mixWords(first, second ^ state) + Long.rotateLeft(mixWords(third, fourth), 29);
   }
 
   private static long mixWords(long first, long second) {

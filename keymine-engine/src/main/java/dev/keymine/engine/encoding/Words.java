@@ -4,6 +4,7 @@ import dev.keymine.storage.ColumnValues;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Word-at-a-time access to values. Every value is followed by {@link #PADDING_BYTES} bytes. */
 final class Words {
@@ -15,10 +16,11 @@ final class Words {
   /** Loops advance by the padding, so that they run once for most values and predict well. */
   private static final int WORDS_PER_STEP = PADDING_BYTES / Long.BYTES;
 
-  private static final long[] MASKS = new long[(PADDING_BYTES + 1) * WORDS_PER_STEP];
+  /** By the length modulo 64, then by word. NULL has no bytes. */
+  private static final long[] MASKS = new long[Long.SIZE * WORDS_PER_STEP];
 
   static {
-    for (int i = 0; i < MASKS.length; i++) {
+    for (int i = 0; i < (PADDING_BYTES + 1) * WORDS_PER_STEP; i++) {
       int byteCount = Math.max(0, i / WORDS_PER_STEP - i % WORDS_PER_STEP * Long.BYTES);
       MASKS[i] = byteCount >= Long.BYTES ? -1 : (1L << (byteCount * Byte.SIZE)) - 1;
     }
@@ -44,23 +46,28 @@ final class Words {
     return get(data, start + wordIndex * Long.BYTES) & getMask(length, wordIndex);
   }
 
+  /** As {@link #getMasked}, for a {@code length} from -1 to {@link #PADDING_BYTES}. */
+  static long getMaskedShort(byte[] data, int start, int length, int wordIndex) {
+    return get(data, start + wordIndex * Long.BYTES)
+        & MASKS[(length * WORDS_PER_STEP + wordIndex) & (Long.SIZE * WORDS_PER_STEP - 1)];
+  }
+
   /** Returns {@code start}, or 0 for a NULL, whose start is undefined. */
   static int getReadableStart(int start, int length) {
     return start & ~(length >> 31);
   }
 
   static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length > PADDING_BYTES) {
+      return Arrays.equals(
+          left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    }
     long difference = 0;
-    int offset = 0;
-    do {
-      for (int word = 0; word < WORDS_PER_STEP; word++) {
-        int position = offset + word * Long.BYTES;
-        difference |=
-            (get(left, leftStart + position) ^ get(right, rightStart + position))
-                & getMask(length - offset, word);
-      }
-      offset += PADDING_BYTES;
-    } while (offset < length);
+    for (int word = 0; word < WORDS_PER_STEP; word++) {
+      difference |=
+          getMaskedShort(left, leftStart, length, word)
+              ^ getMaskedShort(right, rightStart, length, word);
+    }
     return difference == 0;
   }
 

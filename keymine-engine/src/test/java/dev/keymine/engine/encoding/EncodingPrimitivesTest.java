@@ -85,7 +85,8 @@ class EncodingPrimitivesTest {
             List.of(
                 new DictionaryScheduler.Column(
                     planner.planDictionary(header, table), table.maxShardEntryBytes())),
-            round -> rounds.add(round.stream().map(ColumnPlan.WavePlan::wave).toList()));
+            round -> rounds.add(round.stream().map(ColumnPlan.WavePlan::wave).toList()),
+            _ -> {});
     assertThat(rounds).hasSizeGreaterThan(1).allMatch(round -> round.size() == 1);
 
     Set<Long> codes = new HashSet<>();
