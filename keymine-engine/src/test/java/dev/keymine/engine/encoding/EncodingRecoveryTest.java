@@ -94,10 +94,16 @@ class EncodingRecoveryTest {
         assertFailsWith(
             () -> cluster.encode(snapshot), ErrorCode.STATE_LOST, ErrorCode.UNAVAILABLE);
         waitUntil(restarted::get);
+        cluster.takeOpenedFileNames();
+        // By the last step, the worker may have stored every column.
+        List<String> expectedFiles =
+            cluster.countCachedShards("w1", snapshot) == 1
+                ? List.of()
+                : List.of(snapshot.id() + "-1-w1.csv");
         cluster.assertExact(cluster.encode(snapshot), TABLE);
-        assertThat(cluster.getOpenedFileCount())
+        assertThat(cluster.takeOpenedFileNames())
             .as("only the restarted worker parses again")
-            .isEqualTo(4);
+            .isEqualTo(expectedFiles);
       }
     }
   }
