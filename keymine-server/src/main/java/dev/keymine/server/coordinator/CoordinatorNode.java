@@ -33,6 +33,7 @@ public final class CoordinatorNode implements AutoCloseable {
       lifetime.addResource(
           ApiServer.start(
               service, config.apiBindAddress(), https ? credentials.getSslContext() : null));
+      Thread.startVirtualThread(StateCodec::prefetchCodecs);
       return new CoordinatorNode(lifetime, service);
     } catch (RuntimeException e) {
       lifetime.close();

@@ -37,6 +37,14 @@ final class StateCodec {
 
   private StateCodec() {}
 
+  /** Builds the codecs of all commands, for which the first job would otherwise wait. */
+  static void prefetchCodecs() {
+    for (Class<?> type : Command.class.getPermittedSubclasses()) {
+      var _ = MAPPER.readerFor(type);
+      var _ = MAPPER.writerFor(type);
+    }
+  }
+
   static void writeValue(Object value, OutputStream output) {
     try {
       output.write(FORMAT_VERSION);

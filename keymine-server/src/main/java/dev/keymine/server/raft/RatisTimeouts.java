@@ -36,7 +36,7 @@ final class RatisTimeouts implements DivisionProperties {
     boolean isSingleMember = config.memberIds().size() == 1;
     RaftProperties properties =
         new RaftProperties() {
-          /** Ratis reads this key before each election, until it has seen a leader. */
+          // Ratis reads this key before each election, until it has seen a leader.
           @Override
           public String getTrimmed(String name) {
             if (!name.equals(RaftServerConfigKeys.Rpc.FIRST_ELECTION_TIMEOUT_MAX_KEY)) {
