@@ -89,7 +89,11 @@ final class RatisServers {
         properties, SizeInBytes.valueOf(ENTRY_LIMIT_BYTES + 8));
     RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
         properties, SizeInBytes.valueOf("1MB"));
-    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    // These entries repeat each commit index, which a restarted member learns from the leader
+    // anyway.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    // Entries stay on the heap until their whole segment is purged.
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("256KB"));
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("32MB"));
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);

@@ -19,7 +19,7 @@ public record StoreConfig(
     Path directory,
     int snapshotEntryCount,
     long reservedDiskBytes) {
-  private static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 4096;
+  private static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 2048;
   private static final long DEFAULT_RESERVED_DISK_BYTES = 128L << 20;
 
   public StoreConfig {

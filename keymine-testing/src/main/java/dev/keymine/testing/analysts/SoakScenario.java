@@ -23,6 +23,9 @@ final class SoakScenario extends ClusterScenario {
   /** Longer than the idle timeout of connections and of the coordinators' thread pools. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(75);
 
+  /** How long a worker remembers the epoch of a finished job. */
+  private static final Duration TOMBSTONE_TIME = Duration.ofMinutes(10);
+
   @Option(
       names = "--directory",
       required = true,
@@ -66,6 +69,9 @@ final class SoakScenario extends ClusterScenario {
       Futures.sleep(SETTLING_TIME);
       printUsage(round * jobCount);
     }
+    Futures.sleep(TOMBSTONE_TIME);
+    System.out.println("after the workers have forgotten the finished jobs:");
+    printUsage(roundCount * jobCount);
   }
 
   private void runCancelledJob(UserSession user, AnalystTable table, int index) {
