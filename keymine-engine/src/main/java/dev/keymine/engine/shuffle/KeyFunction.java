@@ -27,21 +27,24 @@ public record KeyFunction(int[] columnIndexes, int[] codeBits, int bits, long se
   public void computeKeys(CodeSource source, long[] keys, boolean @Nullable [] hasNull) {
     int rowCount = source.getRowCount();
     boolean exact = isExact();
-    Arrays.fill(keys, 0, rowCount, exact ? 0 : seed);
+    if (columnIndexes.length == 0) {
+      Arrays.fill(keys, 0, rowCount, 0);
+    }
     for (int c = 0; c < columnIndexes.length; c++) {
       long[] codes = source.readColumn(columnIndexes[c]);
-      if (exact) {
+      if (c == 0) {
+        System.arraycopy(codes, 0, keys, 0, rowCount);
+      } else if (exact) {
         appendCodes(keys, codes, rowCount, codeBits[c]);
       } else {
-        hashCodes(keys, codes, rowCount);
+        hashCodes(keys, codes, rowCount, c == 1 ? seed : 0);
       }
-      for (int i = 0; hasNull != null && i < rowCount; i++) {
-        hasNull[i] |= codes[i] == EncodedShard.NULL_CODE;
+      if (hasNull != null) {
+        flagNulls(codes, rowCount, hasNull);
       }
     }
-    int shift = Long.SIZE - bits;
-    for (int i = 0; !exact && i < rowCount; i++) {
-      keys[i] = (keys[i] * MULTIPLIER) >>> shift;
+    if (!exact) {
+      finishHashes(keys, rowCount, columnIndexes.length == 1 ? seed : 0, Long.SIZE - bits);
     }
   }
 
@@ -68,10 +71,26 @@ public record KeyFunction(int[] columnIndexes, int[] codeBits, int bits, long se
     }
   }
 
-  private static void hashCodes(long[] keys, long[] codes, int rowCount) {
+  private static void hashCodes(long[] keys, long[] codes, int rowCount, long salt) {
     for (int i = 0; i < rowCount; i++) {
-      long product = (keys[i] ^ codes[i]) * MULTIPLIER;
-      keys[i] = product ^ product >>> 29;
+      keys[i] = advanceHash(keys[i] ^ salt) ^ codes[i];
+    }
+  }
+
+  private static void finishHashes(long[] keys, int rowCount, long salt, int shift) {
+    for (int i = 0; i < rowCount; i++) {
+      keys[i] = (advanceHash(keys[i] ^ salt) * MULTIPLIER) >>> shift;
+    }
+  }
+
+  private static long advanceHash(long state) {
+    long product = state * MULTIPLIER;
+    return product ^ product >>> 29;
+  }
+
+  private static void flagNulls(long[] codes, int rowCount, boolean[] hasNull) {
+    for (int i = 0; i < rowCount; i++) {
+      hasNull[i] |= codes[i] == EncodedShard.NULL_CODE;
     }
   }
 }

@@ -16,8 +16,10 @@ final class RecordBuffer {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int SCATTER_BLOCK_SIZE = 1024;
+  private static final long[] ZERO_WORDS = new long[512];
 
   private final RecordLayout layout;
+  private final int reducerCount;
 
   /** Word-major, so that packing a column is a vectorizable loop. */
   private final long[][] words;
@@ -25,8 +27,9 @@ final class RecordBuffer {
   private short[] reducers = {};
   private int size;
 
-  RecordBuffer(RecordLayout layout) {
+  RecordBuffer(RecordLayout layout, int reducerCount) {
     this.layout = layout;
+    this.reducerCount = reducerCount;
     words = new long[layout.getWordCount()][0];
   }
 
@@ -43,14 +46,14 @@ final class RecordBuffer {
       Arrays.setAll(words, w -> Arrays.copyOf(words[w], reducers.length));
     }
     long[] keys = rows.getKeys();
-    for (int i = 0; i < count; i++) {
-      reducers[size + i] = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)];
-    }
-    for (long[] word : words) {
-      Arrays.fill(word, size, size + count, 0);
+    if (reducerCount > 1) {
+      routeRecords(keys, count, key, reducerByBucket);
     }
     if (layout.getKeyBits() > 0) {
       System.arraycopy(keys, 0, words[0], size, count);
+    }
+    for (int w = layout.getKeyBits() > 0 ? 1 : 0; w < words.length; w++) {
+      clearWords(words[w], size, count);
     }
     for (int field = layout.hasRowCount() ? 1 : 0; field < layout.columnIndexes().length; field++) {
       long[] codes = rows.readColumn(layout.columnIndexes()[field]);
@@ -68,12 +71,10 @@ final class RecordBuffer {
   }
 
   /** Empties the buffer into one slice for each reducer. */
-  ByteSlice[] flush(int reducerCount) {
+  ByteSlice[] flush() {
     int recordBytes = layout.getByteCount();
-    int[] positions = new int[reducerCount];
-    for (int i = 0; i < size; i++) {
-      positions[reducers[i]] += recordBytes;
-    }
+    int[] positions =
+        reducerCount == 1 ? new int[] {size * recordBytes} : sumBytesByReducer(recordBytes);
     byte[] data = new byte[size * recordBytes + reducerCount * ByteSlice.PADDING_BYTES];
     ByteSlice[] slices = new ByteSlice[reducerCount];
     int offset = 0;
@@ -85,10 +86,7 @@ final class RecordBuffer {
     int[] targets = new int[SCATTER_BLOCK_SIZE];
     for (int start = 0; start < size; start += SCATTER_BLOCK_SIZE) {
       int count = Math.min(SCATTER_BLOCK_SIZE, size - start);
-      for (int i = 0; i < count; i++) {
-        targets[i] = positions[reducers[start + i]];
-        positions[reducers[start + i]] += recordBytes;
-      }
+      assignTargets(reducers, start, count, recordBytes, positions, targets);
       // A record's last word overlaps the next record, whose first word must be written later.
       for (int w = words.length - 1; w >= 0; w--) {
         scatterWords(words[w], start, count, targets, w * Long.BYTES, data);
@@ -96,6 +94,36 @@ final class RecordBuffer {
     }
     size = 0;
     return slices;
+  }
+
+  private void routeRecords(long[] keys, int count, KeyFunction key, short[] reducerByBucket) {
+    for (int i = 0; i < count; i++) {
+      reducers[size + i] = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)];
+    }
+  }
+
+  private int[] sumBytesByReducer(int recordBytes) {
+    int[] byteCounts = new int[reducerCount];
+    for (int i = 0; i < size; i++) {
+      byteCounts[reducers[i]] += recordBytes;
+    }
+    return byteCounts;
+  }
+
+  private static void assignTargets(
+      short[] reducers, int start, int count, int recordBytes, int[] positions, int[] targets) {
+    for (int i = 0; i < count; i++) {
+      targets[i] = positions[reducers[start + i]];
+      positions[reducers[start + i]] += recordBytes;
+    }
+  }
+
+  /** Unlike {@link Arrays#fill}, a copy is fast before C2 has compiled it. */
+  private static void clearWords(long[] target, int start, int count) {
+    for (int offset = 0; offset < count; offset += ZERO_WORDS.length) {
+      System.arraycopy(
+          ZERO_WORDS, 0, target, start + offset, Math.min(ZERO_WORDS.length, count - offset));
+    }
   }
 
   private static void insertCodes(

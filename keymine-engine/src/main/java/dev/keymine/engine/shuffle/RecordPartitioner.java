@@ -100,36 +100,46 @@ final class RecordPartitioner {
         } else {
           input.key().computeKeys(this, keys, null);
         }
-        int count = getRowCount();
-        for (int i = 0; i < count; i++) {
-          int partition = input.key().getPartition(keys[i], positions.length);
-          partitionIndexes[recordIndex + i] = (short) partition;
-          positions[partition]++;
-        }
-        recordIndex += count;
+        countKeys(keys, getRowCount(), recordIndex);
+        recordIndex += getRowCount();
       }
     }
 
     void copyRecords() {
+      int recordIndex = 0;
+      for (ByteSlice piece : pieces) {
+        copyPiece(piece, recordIndex);
+        recordIndex += piece.length() / recordBytes;
+      }
+    }
+
+    private void countKeys(long[] keys, int count, int firstRecordIndex) {
+      KeyFunction key = input.key();
+      for (int i = 0; i < count; i++) {
+        int partition = key.getPartition(keys[i], positions.length);
+        partitionIndexes[firstRecordIndex + i] = (short) partition;
+        positions[partition]++;
+      }
+    }
+
+    private void copyPiece(ByteSlice piece, int firstRecordIndex) {
       int lastWord = wordCount - 1;
       long lastWordMask =
           RecordLayout.createMask((recordBytes - lastWord * Long.BYTES) * Byte.SIZE);
-      int recordIndex = 0;
-      for (ByteSlice piece : pieces) {
-        byte[] data = piece.data();
-        for (int offset = piece.offset();
-            offset < piece.offset() + piece.length();
-            offset += recordBytes) {
-          int partition = partitionIndexes[recordIndex++];
-          long[] target = partitions[partition];
-          int position = positions[partition];
-          positions[partition] = position + wordCount;
-          for (int w = 0; w < lastWord; w++) {
-            target[position + w] = (long) RecordBuffer.WORDS.get(data, offset + w * Long.BYTES);
-          }
-          target[position + lastWord] =
-              (long) RecordBuffer.WORDS.get(data, offset + lastWord * Long.BYTES) & lastWordMask;
+      byte[] data = piece.data();
+      int recordIndex = firstRecordIndex;
+      for (int offset = piece.offset();
+          offset < piece.offset() + piece.length();
+          offset += recordBytes) {
+        int partition = partitionIndexes[recordIndex++];
+        long[] target = partitions[partition];
+        int position = positions[partition];
+        positions[partition] = position + wordCount;
+        for (int w = 0; w < lastWord; w++) {
+          target[position + w] = (long) RecordBuffer.WORDS.get(data, offset + w * Long.BYTES);
         }
+        target[position + lastWord] =
+            (long) RecordBuffer.WORDS.get(data, offset + lastWord * Long.BYTES) & lastWordMask;
       }
     }
 

@@ -1,11 +1,12 @@
 package dev.keymine.engine.shuffle;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
 public final class RowSelection implements CodeSource {
+  /** Valid only after a row of the chunk has been removed. */
   private final int[] rowIndexes;
+
   private final long[] keys;
   private final long[] codes;
   private final boolean[] dropped;
@@ -28,9 +29,6 @@ public final class RowSelection implements CodeSource {
   public void selectAll(Chunk nextChunk) {
     chunk = nextChunk;
     rowCount = nextChunk.getRowCount();
-    for (int i = 0; i < rowCount; i++) {
-      rowIndexes[i] = i;
-    }
   }
 
   @Override
@@ -40,7 +38,7 @@ public final class RowSelection implements CodeSource {
 
   @Override
   public long[] readColumn(int columnIndex) {
-    if (rowCount == chunk.getRowCount()) {
+    if (hasAllRows()) {
       chunk.shard().readCodes(chunk.chunkIndex(), columnIndex, codes);
     } else if (rowCount > 0) {
       chunk.shard().gatherCodes(chunk.chunkIndex(), columnIndex, rowIndexes, rowCount, codes);
@@ -49,7 +47,7 @@ public final class RowSelection implements CodeSource {
   }
 
   public int getRowIndex(int position) {
-    return rowIndexes[position];
+    return hasAllRows() ? position : rowIndexes[position];
   }
 
   public long[] getKeys() {
@@ -76,13 +74,22 @@ public final class RowSelection implements CodeSource {
 
   /** Removes the flagged rows, and clears the flags. */
   public void removeDropped() {
+    rowCount = compactRows(rowIndexes, keys, dropped, rowCount, hasAllRows());
+  }
+
+  private boolean hasAllRows() {
+    return rowCount == chunk.getRowCount();
+  }
+
+  private static int compactRows(
+      int[] rowIndexes, long[] keys, boolean[] dropped, int rowCount, boolean allRows) {
     int keptCount = 0;
     for (int i = 0; i < rowCount; i++) {
-      rowIndexes[keptCount] = rowIndexes[i];
+      rowIndexes[keptCount] = allRows ? i : rowIndexes[i];
       keys[keptCount] = keys[i];
       keptCount += dropped[i] ? 0 : 1;
+      dropped[i] = false;
     }
-    Arrays.fill(dropped, 0, rowCount, false);
-    rowCount = keptCount;
+    return keptCount;
   }
 }

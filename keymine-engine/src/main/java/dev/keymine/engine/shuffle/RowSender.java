@@ -155,7 +155,7 @@ final class RowSender {
       if (!stream.hasChunks()) {
         continue;
       }
-      RecordBuffer buffer = new RecordBuffer(stream.plan.layout());
+      RecordBuffer buffer = new RecordBuffer(stream.plan.layout(), request.reducerIds().size());
       RecordMerger merger = RecordMerger.create(stream.plan);
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
         ByteSlice[] slices = compute.call(() -> packBatch(stream, selection, buffer, merger));
@@ -194,7 +194,7 @@ final class RowSender {
       stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount - nullRowCount);
       scannedRowCount += chunk.getRowCount();
     }
-    return buffer.flush(request.reducerIds().size());
+    return buffer.flush();
   }
 
   /** Selects the rows to send, and returns how many it dropped for a NULL in the key. */
@@ -207,20 +207,27 @@ final class RowSender {
     selection.computeKeys(key, stream.plan.nullsDistinct());
     int nullRowCount = 0;
     if (!wholeTable || stream.plan.nullsDistinct()) {
-      long[] keys = selection.getKeys();
-      boolean[] dropped = selection.getDropped();
-      short[] reducerByBucket = request.reducerByBucket();
-      for (int i = 0; i < selection.getRowCount(); i++) {
-        boolean outside = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)] < 0;
-        nullRowCount += dropped[i] && !outside ? 1 : 0;
-        dropped[i] |= outside;
-      }
+      nullRowCount = flagOtherWaves(selection, key, request.reducerByBucket());
       selection.removeDropped();
     }
     if (stream.suspectFilter != null) {
       stream.suspectFilter.apply(selection);
     }
     return nullRowCount;
+  }
+
+  /** Flags the rows of other waves, and returns how many rows of this wave were flagged before. */
+  private static int flagOtherWaves(
+      RowSelection selection, KeyFunction key, short[] reducerByBucket) {
+    long[] keys = selection.getKeys();
+    boolean[] dropped = selection.getDropped();
+    int flaggedCount = 0;
+    for (int i = 0; i < selection.getRowCount(); i++) {
+      boolean outside = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)] < 0;
+      flaggedCount += dropped[i] && !outside ? 1 : 0;
+      dropped[i] |= outside;
+    }
+    return flaggedCount;
   }
 
   /** Returns the pending reply of each worker that is a first hop. */

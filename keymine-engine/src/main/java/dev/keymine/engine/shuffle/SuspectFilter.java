@@ -28,9 +28,7 @@ final class SuspectFilter {
   void apply(RowSelection selection) {
     long[] keys = selection.getKeys();
     boolean[] dropped = selection.getDropped();
-    for (int i = 0; i < selection.getRowCount(); i++) {
-      dropped[i] = index.find(keys[i]) < 0;
-    }
+    flagOtherKeys(keys, selection.getRowCount(), dropped);
     selection.removeDropped();
     long[] rhsValues = new long[selection.getRowCount()];
     suspects.rhs().computeKeys(selection, rhsValues, null);
@@ -45,6 +43,12 @@ final class SuspectFilter {
 
   synchronized boolean isTruncated() {
     return truncated;
+  }
+
+  private void flagOtherKeys(long[] keys, int rowCount, boolean[] dropped) {
+    for (int i = 0; i < rowCount; i++) {
+      dropped[i] = index.find(keys[i]) < 0;
+    }
   }
 
   private boolean admitRow(int keyIndex, long value) {
