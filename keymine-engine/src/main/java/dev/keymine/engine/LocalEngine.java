@@ -126,11 +126,14 @@ public final class LocalEngine implements AutoCloseable {
   /** Runs a job, whose driver is on the first worker, with other than the default thresholds. */
   public JobOutcome runJob(
       Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress, SearchConfig config) {
-    JobSpecification specification =
-        new JobSpecification(
-            createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes);
-    return JobDriver.runJob(
-        workers.getFirst().getContext(), specification, createListener(progress), config);
+    return runDriver(snapshot, options, createListener(progress, /* ranked= */ true), config);
+  }
+
+  /** Runs a job whose result will only be listed, and so has no statistics for ranking. */
+  public JobOutcome runUnrankedJob(
+      Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress) {
+    return runDriver(
+        snapshot, options, createListener(progress, /* ranked= */ false), SearchConfig.DEFAULT);
   }
 
   public Explanation explain(
@@ -142,7 +145,7 @@ public final class LocalEngine implements AutoCloseable {
         lhs,
         rhs,
         nullsDistinct,
-        createListener(_ -> {}));
+        createListener(_ -> {}, /* ranked= */ false));
   }
 
   public List<WorkerEngine> getWorkers() {
@@ -156,6 +159,14 @@ public final class LocalEngine implements AutoCloseable {
     }
   }
 
+  private JobOutcome runDriver(
+      Snapshot snapshot, JobOptions options, JobListener listener, SearchConfig config) {
+    JobSpecification specification =
+        new JobSpecification(
+            createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes);
+    return JobDriver.runJob(workers.getFirst().getContext(), specification, listener, config);
+  }
+
   private static JobTag createTag() {
     return new JobTag(
         Long.toHexString(ThreadLocalRandom.current().nextLong()),
@@ -164,7 +175,7 @@ public final class LocalEngine implements AutoCloseable {
         JobOptions.Priority.NORMAL);
   }
 
-  private JobListener createListener(Consumer<JobProgress> progress) {
+  private JobListener createListener(Consumer<JobProgress> progress, boolean ranked) {
     return new JobListener() {
       @Override
       public List<WorkerCapacity> listLiveWorkers() {
@@ -178,6 +189,11 @@ public final class LocalEngine implements AutoCloseable {
       @Override
       public void reportProgress(JobProgress update) {
         progress.accept(update);
+      }
+
+      @Override
+      public boolean needsRanking() {
+        return ranked;
       }
     };
   }

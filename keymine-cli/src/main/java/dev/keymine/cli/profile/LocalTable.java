@@ -9,6 +9,7 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobProgress;
 import dev.keymine.storage.CsvDialect;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Snapshot;
@@ -16,6 +17,7 @@ import dev.keymine.storage.TableColumn;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of local files, in an engine in this process. */
@@ -58,20 +60,21 @@ final class LocalTable implements AutoCloseable {
   }
 
   /** Runs a job. It fails where a cluster would hold it, since no replica can return here. */
-  JobOutcome runJob(JobOptions options) {
+  JobOutcome runJob(JobOptions options, boolean ranked) {
     Thread driverThread = Thread.currentThread();
     AtomicReference<List<String>> changedFiles = new AtomicReference<>();
+    Consumer<JobProgress> listener =
+        progress -> {
+          if (progress.unreachableShards().isEmpty()) {
+            reporter.showProgress(progress);
+          } else if (changedFiles.compareAndSet(null, progress.unreachableShards())) {
+            driverThread.interrupt();
+          }
+        };
     try {
-      return engine.runJob(
-          snapshot,
-          options,
-          progress -> {
-            if (progress.unreachableShards().isEmpty()) {
-              reporter.showProgress(progress);
-            } else if (changedFiles.compareAndSet(null, progress.unreachableShards())) {
-              driverThread.interrupt();
-            }
-          });
+      return ranked
+          ? engine.runJob(snapshot, options, listener)
+          : engine.runUnrankedJob(snapshot, options, listener);
     } catch (KeymineException failure) {
       if (changedFiles.get() == null) {
         throw failure;

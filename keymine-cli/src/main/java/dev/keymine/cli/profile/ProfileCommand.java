@@ -100,7 +100,10 @@ public final class ProfileCommand extends BaseCommand {
     long startMillis = System.currentTimeMillis();
     JobOutcome outcome;
     try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter)) {
-      outcome = table.runJob(options.reduceTimeout(System.currentTimeMillis() - startMillis));
+      outcome =
+          table.runJob(
+              options.reduceTimeout(System.currentTimeMillis() - startMillis),
+              output.needsRanking());
     }
     long finishMillis = System.currentTimeMillis();
     reporter.eraseLine();

@@ -62,9 +62,12 @@ public final class OutputOptions extends OptionGroup {
       ProcessEnvironment environment)
       throws IOException {
     result.writeFormat(
-        format.getOrDefault(ResultFormat.SUMMARY),
-        toFormatOptions(defaultTableName, filter),
-        environment.standardOutput());
+        getFormat(), toFormatOptions(defaultTableName, filter), environment.standardOutput());
+  }
+
+  /** Returns false if the result is only listed. A saved one may be summarized later. */
+  public boolean needsRanking() {
+    return getOutputFile() != null || !getFormat().listsItems();
   }
 
   public @Nullable Path getOutputFile() {
@@ -88,6 +91,10 @@ public final class OutputOptions extends OptionGroup {
 
   int getTop() {
     return top.getOrDefault(0);
+  }
+
+  private ResultFormat getFormat() {
+    return format.getOrDefault(ResultFormat.SUMMARY);
   }
 
   private FormatOptions toFormatOptions(String defaultTableName, ItemFilter filter) {

@@ -9,6 +9,11 @@ public interface JobListener {
 
   void reportProgress(JobProgress progress);
 
+  /** Returns whether the result needs the statistics by which summaries and exports rank items. */
+  default boolean needsRanking() {
+    return true;
+  }
+
   /**
    * Returns whether the host removes the job's checkpoints once the result is stored. Otherwise the
    * driver removes them when the search ends.

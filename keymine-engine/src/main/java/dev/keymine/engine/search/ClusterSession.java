@@ -63,7 +63,7 @@ final class ClusterSession {
   final ShardHolders holders;
   final ReducerSpeeds speeds = new ReducerSpeeds();
 
-  private final JobListener listener;
+  final JobListener listener;
   private final WorkerMonitor transport;
   private final AtomicLong lastTaskId = new AtomicLong();
 

@@ -254,6 +254,9 @@ final class LatticeSearch {
   }
 
   private void rankItems(RowSample sample) {
+    if (!session.listener.needsRanking()) {
+      return;
+    }
     session.startPhase("rank");
     Knowledge known = Objects.requireNonNull(knowledge);
     NarrowValidator narrow =
