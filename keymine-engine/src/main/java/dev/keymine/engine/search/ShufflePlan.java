@@ -19,6 +19,15 @@ record ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCo
     return totalBytes;
   }
 
+  /** Returns the number of equal buckets in which two rows would meet as often as in these. */
+  double countEffectiveBuckets() {
+    double sumOfSquares = 0;
+    for (double bytes : bucketBytes) {
+      sumOfSquares += bytes * bytes;
+    }
+    return Math.pow(sumBytes(), 2) / sumOfSquares;
+  }
+
   ShufflePlan selectBuckets(IntPredicate filter) {
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);

@@ -1,5 +1,6 @@
 package dev.keymine.engine.search;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import java.time.Duration;
@@ -72,7 +73,9 @@ final class StragglerRace {
         session.meter.addCount("backups_won", 1);
       }
     } catch (KeymineException e) {
-      session.logDetail(() -> "backup ended with " + e.getCode() + ": " + e.getMessage());
+      if (e.getCode() != ErrorCode.CANCELLED) {
+        session.logDetail(() -> "backup failed with " + e.getCode() + ": " + e.getMessage());
+      }
     }
   }
 

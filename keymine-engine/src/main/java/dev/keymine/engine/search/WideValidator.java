@@ -26,6 +26,15 @@ final class WideValidator {
 
   private static final int WITNESSES_PER_CANDIDATE = 4;
 
+  /** A partition that exceeds the budget starts again, so each round of a shuffle raises it. */
+  private static final int BUDGET_GROWTH = 3;
+
+  /** Bounds that growth, so that small waves do not flood the driver. */
+  private static final int ROWS_PER_WITNESS = 128;
+
+  /** With fewer groups, each slice would keep only some of the reducers busy. */
+  private static final int MIN_SLICED_GROUPS_PER_REDUCER = 4;
+
   /**
    * The first wave is validated in slices of 1/64, 7/64 and the rest, if it has a chunk for each
    * 64th.
@@ -40,6 +49,7 @@ final class WideValidator {
   private final Shuffler shuffler;
   private final StreamFactory streams;
   private @Nullable List<Anomaly> anomalies;
+  private int roundIndex;
 
   /**
    * A shuffle of the rows of a scope.
@@ -109,6 +119,7 @@ final class WideValidator {
   void validateRegion(
       Region region, Plan plan, @Nullable BucketFilter skipped, @Nullable Plan next) {
     session.meter.addCount("wide_shuffles", 1);
+    roundIndex = 0;
     AtomicBoolean firstWave = new AtomicBoolean(true);
     shuffler.shuffleRows(
         skipped == null
@@ -125,6 +136,8 @@ final class WideValidator {
           double start = 0;
           boolean sliced =
               firstWave.getAndSet(false)
+                  && plan.shuffle.countEffectiveBuckets()
+                      >= MIN_SLICED_GROUPS_PER_REDUCER * (wave.getReducerCount() - 1)
                   && rows.getRecordCount() / FIRST_SLICE_DIVISOR
                       >= session.config.validation().chunkRowCount();
           for (double end = sliced ? 1.0 / FIRST_SLICE_DIVISOR : 1; end < 1; end *= SLICE_GROWTH) {
@@ -138,6 +151,16 @@ final class WideValidator {
           }
           validateBatches(region, rows, ResidentRows.selectSlice(reducers, start, 1));
         });
+  }
+
+  private long chooseWitnessBudget(int candidateCount, long recordCount) {
+    int minBudget = session.config.minWitnessBudget();
+    long budget = Math.max(minBudget, (long) WITNESSES_PER_CANDIDATE * candidateCount);
+    long grownBudget =
+        Math.min(
+            (long) (budget * Math.pow(BUDGET_GROWTH, roundIndex++)),
+            recordCount / ROWS_PER_WITNESS);
+    return Math.max(minBudget, Math.min(Math.max(budget, grownBudget), knowledge.getBatchSize()));
   }
 
   private Anomaly[] chooseAnomalies(Region region) {
@@ -196,11 +219,7 @@ final class WideValidator {
       if (items.size() == 0) {
         break;
       }
-      int minBudget = session.config.minWitnessBudget();
-      long budget =
-          Math.max(
-              minBudget,
-              Math.min((long) WITNESSES_PER_CANDIDATE * items.size(), knowledge.getBatchSize()));
+      long budget = chooseWitnessBudget(items.size(), rows.getRecordCount());
       List<ResidentRows.Reducer> current = pending;
       long startNanos = System.nanoTime();
       ResidentRows.Round round =
