@@ -40,6 +40,11 @@ final class NarrowValidator {
    */
   private static final int SAMPLED_SUSPECT_COUNT = 512;
 
+  private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
+
+  /** A round reserves a few MB for each thread, and two waves may hold half of the pool. */
+  private static final long POOL_BYTES_PER_ROUND_THREAD = 32 << 20;
+
   private final ClusterSession session;
   private final Knowledge knowledge;
   private final RowSample sample;
@@ -339,10 +344,12 @@ final class NarrowValidator {
   }
 
   private void findWitnesses(List<Check> checks, Wave wave) {
+    long poolBytesPerThread = session.getWorkerMemoryBytes() / session.getWorkerThreadCount();
     List<ResidentRows.Round> rounds =
         Futures.mapConcurrently(
             IntStream.range(0, checks.size()).boxed().toList(),
-            8,
+            Math.clamp(
+                poolBytesPerThread / POOL_BYTES_PER_ROUND_THREAD, 1, MAX_CONCURRENT_ROUND_COUNT),
             stream -> {
               Item item = checks.get(stream).item;
               ResidentRows rows =
