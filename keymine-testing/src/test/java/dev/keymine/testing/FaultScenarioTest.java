@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -217,8 +218,9 @@ class FaultScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumesFromTheCheckpointAndFencesTheOldDriver(boolean replayOldRequests) throws IOException {
+  @CsvSource({"false, 1", "true, 1", "false, 0"})
+  void resumesFromTheCheckpointAndFencesTheOldDriver(boolean replayOldRequests, int minPivotCount)
+      throws IOException {
     startCluster(Resources.DEFAULT);
     Queue<Message> oldMessages = new ConcurrentLinkedQueue<>();
     AtomicInteger saveCount = new AtomicInteger();
@@ -238,11 +240,15 @@ class FaultScenarioTest {
         }
       }
       Object reply = cluster.network.deliverMessage(message);
-      saveCount.addAndGet(message.request() instanceof Checkpoint.Save ? 1 : 0);
+      saveCount.addAndGet(
+          message.request() instanceof Checkpoint.Save
+                  && cluster.getFinishedPivotCount() >= minPivotCount
+              ? 1
+              : 0);
       return reply;
     });
     CompletableFuture<JobOutcome> oldDriver = startJob(DRIVER_ID, TAG);
-    waitUntil("some pivots are checkpointed", () -> saveCount.get() >= 8);
+    waitUntil("some checkpoints are saved", () -> saveCount.get() >= 8);
 
     JobOutcome outcome = startJob(PEER_ID, createTag("job", 2)).join();
 

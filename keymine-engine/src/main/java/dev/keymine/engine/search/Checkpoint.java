@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The progress of a search. It states facts about the snapshot's values, so it is valid under any
  * encoding and any epoch. The items are not stored, because the agree sets determine them.
  *
- * @param validatedLevels by pivot bit, the largest LHS size whose candidates all hold
+ * @param validatedLevels by pivot bit, the largest LHS size whose candidates all hold; empty until
+ *     the columns are reduced
  * @param unprobedColumns the columns that further probes for near-duplicates may use
  */
 public record Checkpoint(
@@ -37,9 +38,39 @@ public record Checkpoint(
 
   /** Returns a number that grows as the search advances. */
   long measureProgress() {
-    return Arrays.stream(validatedLevels).asLongStream().sum()
-        + space.getBitCount()
-        - unprobedColumns.size();
+    long stepCount =
+        Arrays.stream(validatedLevels).asLongStream().sum()
+            + space.getBitCount()
+            - unprobedColumns.size();
+    return stepCount * Short.MAX_VALUE + Math.min(verifiedItems.size(), Short.MAX_VALUE - 1);
+  }
+
+  boolean hasReducedColumns() {
+    return validatedLevels.length > 0;
+  }
+
+  static Checkpoint capture(Knowledge knowledge, int[] validatedLevels) {
+    return new Checkpoint(
+        knowledge.space,
+        knowledge.cover.getSets().toArrays(),
+        List.copyOf(knowledge.getVerifiedItems()),
+        validatedLevels,
+        List.copyOf(knowledge.getLhsStatistics().values()),
+        knowledge.unprobedColumns);
+  }
+
+  Knowledge restoreKnowledge(ClusterSession session, long memoryBytes) {
+    Knowledge restored = new Knowledge(session, space, hasReducedColumns(), memoryBytes);
+    restored.cover.addAll(agreeSets, session.compute);
+    verifiedItems.forEach(restored::addVerified);
+    restored.unprobedColumns = unprobedColumns;
+    for (LhsStatistics statistics : lhsStatistics) {
+      restored.recordDistinctCount(
+          space.getEmptySet().with(statistics.classIndexes()),
+          statistics.distinctCount(),
+          statistics.exact());
+    }
+    return restored;
   }
 
   long getSizeBytes() {

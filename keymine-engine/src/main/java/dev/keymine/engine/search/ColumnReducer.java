@@ -1,7 +1,5 @@
 package dev.keymine.engine.search;
 
-import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.Item;
@@ -21,56 +19,24 @@ import java.util.stream.IntStream;
 
 /** Decides levels 0 and 1, and reduces the columns to classes of equivalent, non-constant ones. */
 final class ColumnReducer {
-  /** Bounds the comparisons of values that seed the cover. */
-  private static final int SEED_COMPARISON_COUNT = 1 << 21;
-
-  private static final int MIN_SEED_PAIR_COUNT = 32;
-
   private final ClusterSession session;
-  private final RowSample sample;
   private final double[] selectivityBits;
   private final Knowledge knowledge;
   private final RegionSearch search;
   private final long memoryBytes;
 
-  /** Orders the columns by selectivity, and seeds the cover from the sample. */
+  /** Continues from {@code knowledge}, whose space has one class for each column. */
   ColumnReducer(
       ClusterSession session,
       RowSample sample,
       Shuffler shuffler,
-      int[] columnIndexes,
+      Knowledge knowledge,
       long memoryBytes) {
     this.session = session;
-    this.sample = sample;
+    this.knowledge = knowledge;
     this.memoryBytes = memoryBytes;
-    Frequencies[] frequencies = new Frequencies[session.snapshot.schema().columns().size()];
-    session.compute.runAll(
-        columnIndexes.length,
-        i -> frequencies[columnIndexes[i]] = sample.countValues(columnIndexes[i]));
-    List<int[]> classes = new ArrayList<>();
-    for (int columnIndex : columnIndexes) {
-      classes.add(new int[] {columnIndex});
-    }
-    classes.sort(
-        (a, b) -> Long.compare(frequencies[b[0]].pairCount(), frequencies[a[0]].pairCount()));
-    classes.addFirst(new int[0]);
-    ColumnSet empty = ColumnSet.empty(classes.size());
-    selectivityBits = new double[classes.size()];
-    List<ColumnSet> closures = new ArrayList<>(List.of(empty));
-    for (int bit = 1; bit < classes.size(); bit++) {
-      selectivityBits[bit] = frequencies[classes.get(bit)[0]].getSelectivityBits();
-      closures.add(empty.with(bit));
-    }
-    SearchSpace space =
-        new SearchSpace(
-            classes,
-            selectivityBits,
-            ColumnWeights.create(selectivityBits, closures),
-            empty,
-            new int[0]);
-    knowledge = new Knowledge(session, space, space.getUniverse(), memoryBytes);
+    selectivityBits = knowledge.space.selectivityBits();
     search = new RegionSearch(session, knowledge, sample, shuffler);
-    seedCover(frequencies);
   }
 
   /** Decides level 0, and returns the space without its constant columns, unmerged. */
@@ -162,47 +128,6 @@ final class ColumnReducer {
     return items;
   }
 
-  /**
-   * Adds the agree sets of sampled rows that share a value, and of some that are merely adjacent.
-   */
-  private void seedCover(Frequencies[] frequencies) {
-    List<int[]> classes = knowledge.space.classes();
-    int pairLimit =
-        Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / classes.size());
-    AgreeSetCollector agreeSets = new AgreeSetCollector(knowledge.universe.words().length);
-    session.compute.runAll(
-        classes.size(),
-        bit -> {
-          int[] firstRows = new int[Math.min(pairLimit, sample.getRowCount())];
-          int[] secondRows = new int[firstRows.length];
-          int pairCount = 0;
-          for (int row = sample.getRowCount() - 1; row > 0 && pairCount < firstRows.length; row--) {
-            firstRows[pairCount] = row;
-            secondRows[pairCount] =
-                bit == ItemBlock.KEY_BIT
-                    ? row / 2
-                    : frequencies[classes.get(bit)[0]].previousRows()[row];
-            pairCount += secondRows[pairCount] < 0 ? 0 : 1;
-          }
-          agreeSets.addAll(compareRows(firstRows, secondRows, pairCount), pairCount);
-        });
-    knowledge.addAgreeSets(agreeSets.toArrays());
-  }
-
-  private long[][] compareRows(int[] firstRows, int[] secondRows, int pairCount) {
-    long[][] sets = new long[knowledge.universe.words().length][pairCount];
-    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
-    for (int bit = 1; bit < selectivityBits.length; bit++) {
-      long[] codes = sample.readColumn(knowledge.space.classes().get(bit)[0]);
-      long[] words = sets[bit >>> 6];
-      for (int i = 0; i < pairCount; i++) {
-        long code = codes[firstRows[i]];
-        words[i] |= (code == codes[secondRows[i]] && code != unequalCode ? 1L : 0) << bit;
-      }
-    }
-    return sets;
-  }
-
   /** Builds a space whose bit {@code i + 1} stands for the old bits {@code classes.get(i)}. */
   private SearchSpace createSpace(List<ColumnSet> classes, List<ColumnSet> closures) {
     ColumnSet unique = ColumnSet.empty(classes.size() + 1);
@@ -227,7 +152,7 @@ final class ColumnReducer {
 
   private Knowledge transferKnowledge(
       SearchSpace space, List<ColumnSet> classes, List<ColumnSet> closures) {
-    Knowledge reduced = new Knowledge(session, space, memoryBytes);
+    Knowledge reduced = new Knowledge(session, space, true, memoryBytes);
     SetList sets = knowledge.cover.getSets();
     long[][] projected = new long[reduced.universe.words().length][sets.size()];
     for (int i = 0; i < classes.size(); i++) {

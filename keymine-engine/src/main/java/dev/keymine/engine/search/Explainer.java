@@ -51,7 +51,7 @@ public final class Explainer {
 
   private Explainer(ClusterSession session, int[] lhsColumns, int[] itemColumns) {
     this.session = session;
-    this.shuffler = new Shuffler(session);
+    this.shuffler = new Shuffler(session, () -> {});
     this.lhsColumns = lhsColumns;
     this.itemColumns = itemColumns;
   }

@@ -47,18 +47,12 @@ final class Knowledge {
 
   private record Enumeration(Region region, long coverVersion, Candidates candidates) {}
 
-  /** Creates knowledge about the right-hand sides that the job asks for. */
-  Knowledge(ClusterSession session, SearchSpace space, long memoryBytes) {
-    this(
-        session,
-        space,
-        session.options.keysOnly()
+  /** Until the columns are {@code reduced}, even a search for keys needs every right-hand side. */
+  Knowledge(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
+    ColumnSet rhs =
+        reduced && session.options.keysOnly()
             ? space.getEmptySet().with(ItemBlock.KEY_BIT)
-            : space.getUniverse(),
-        memoryBytes);
-  }
-
-  Knowledge(ClusterSession session, SearchSpace space, ColumnSet rhs, long memoryBytes) {
+            : space.getUniverse();
     this.session = session;
     this.space = space;
     this.memoryBytes = memoryBytes;

@@ -43,6 +43,10 @@ final class LatticeSearch {
 
   private @Nullable SearchSpace levelZeroSpace;
   private @Nullable Checkpoint levelOneState;
+
+  /** What is known before the columns are reduced. */
+  private @Nullable Knowledge seedKnowledge;
+
   private @Nullable Knowledge knowledge;
   private @Nullable PivotResults results;
   private List<LhsStatistics> lhsStatistics = List.of();
@@ -51,7 +55,7 @@ final class LatticeSearch {
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
-    shuffler = new Shuffler(session);
+    shuffler = new Shuffler(session, this::saveProgress);
     checkpointer = new Checkpointer(session);
     selectedColumns = session.options.selectColumns(session.snapshot.schema());
     memoryBytes = specification.driverMemoryBytes();
@@ -131,14 +135,18 @@ final class LatticeSearch {
     session.startPhase("seed");
     shuffler.retainSmallTable(selectedColumns);
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
-    Checkpoint checkpoint = knowledge == null ? checkpointer.load() : null;
+    Checkpoint checkpoint = knowledge == null && seedKnowledge == null ? checkpointer.load() : null;
     if (checkpoint != null) {
       session.meter.addCount("checkpoints_restored", 1);
       restoreCheckpoint(checkpoint);
     }
     if (knowledge == null) {
+      if (seedKnowledge == null) {
+        seedKnowledge =
+            new SampleSeeder(session, sample).createKnowledge(selectedColumns, memoryBytes);
+      }
       ColumnReducer reducer =
-          new ColumnReducer(session, sample, shuffler, selectedColumns, memoryBytes);
+          new ColumnReducer(session, sample, shuffler, seedKnowledge, memoryBytes);
       levelZeroSpace = reducer.findConstants();
       if (targetLevel == 0) {
         return;
@@ -179,7 +187,7 @@ final class LatticeSearch {
   private void probeNearDuplicates(RowSample sample) {
     if (!hasReachedTarget()) {
       new RegionSearch(session, Objects.requireNonNull(knowledge), sample, shuffler)
-          .probeNearDuplicates(() -> checkpointer.saveIfDue(this::createCheckpoint));
+          .probeNearDuplicates();
     }
   }
 
@@ -238,7 +246,7 @@ final class LatticeSearch {
       if (pivots.getStoredLevel(pivot) < level) {
         long pivotStartNanos = System.nanoTime();
         pivots.advancePivot(pivot, level, search);
-        checkpointer.saveIfDue(this::createCheckpoint);
+        saveProgress();
         recentSeconds += ((System.nanoTime() - pivotStartNanos) / 1e9 - recentSeconds) / 4;
         double remainingSeconds =
             level == targetLevel ? recentSeconds * (pivots.getPivotCount() - pivot) : -1;
@@ -266,28 +274,23 @@ final class LatticeSearch {
             session, known, sample, narrow, Objects.requireNonNull(results).listBlocks());
   }
 
+  private void saveProgress() {
+    if (knowledge != null || seedKnowledge != null) {
+      checkpointer.saveIfDue(this::createCheckpoint);
+    }
+  }
+
   private Checkpoint createCheckpoint() {
-    Knowledge known = Objects.requireNonNull(knowledge);
-    return new Checkpoint(
-        known.space,
-        known.cover.getSets().toArrays(),
-        List.copyOf(known.getVerifiedItems()),
-        Objects.requireNonNull(results).copyValidatedLevels(),
-        List.copyOf(known.getLhsStatistics().values()),
-        known.unprobedColumns);
+    return knowledge == null
+        ? Checkpoint.capture(Objects.requireNonNull(seedKnowledge), new int[0])
+        : Checkpoint.capture(knowledge, Objects.requireNonNull(results).copyValidatedLevels());
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
-    SearchSpace space = checkpoint.space();
-    Knowledge restored = new Knowledge(session, space, memoryBytes);
-    restored.cover.addAll(checkpoint.agreeSets(), session.compute);
-    checkpoint.verifiedItems().forEach(restored::addVerified);
-    restored.unprobedColumns = checkpoint.unprobedColumns();
-    for (LhsStatistics statistics : checkpoint.lhsStatistics()) {
-      restored.recordDistinctCount(
-          space.getEmptySet().with(statistics.classIndexes()),
-          statistics.distinctCount(),
-          statistics.exact());
+    Knowledge restored = checkpoint.restoreKnowledge(session, memoryBytes);
+    if (!checkpoint.hasReducedColumns()) {
+      seedKnowledge = restored;
+      return;
     }
     results =
         new PivotResults(

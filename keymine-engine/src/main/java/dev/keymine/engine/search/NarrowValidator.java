@@ -163,18 +163,8 @@ final class NarrowValidator {
       session.meter.countCandidates(batch.size());
       session.meter.addCount("narrow_checks", batch.size());
       shuffleFingerprints(batch);
-      List<Check> conflicting = new ArrayList<>();
-      for (Check check : batch) {
-        if (check.suspectKeys.size() == 0) {
-          knowledge.addVerified(check.item);
-        } else {
-          conflicting.add(check);
-        }
-        if (!check.overflowed) {
-          knowledge.recordDistinctCount(
-              check.item.lhs(), check.distinctCount, check.stream.key().isExact());
-        }
-      }
+      List<Check> conflicting = new ArrayList<>(batch);
+      conflicting.removeIf(check -> check.suspectKeys.size() == 0);
       if (!conflicting.isEmpty()) {
         shuffleSuspects(conflicting);
       }
@@ -252,6 +242,18 @@ final class NarrowValidator {
           plans.get(i),
           i + 1 < plans.size() ? plans.get(i + 1) : null,
           wave -> findConflicts(group, wave));
+      group.forEach(this::recordOutcome);
+    }
+  }
+
+  /** Records what a check has shown, after all of its buckets. */
+  private void recordOutcome(Check check) {
+    if (check.suspectKeys.size() == 0) {
+      knowledge.addVerified(check.item);
+    }
+    if (!check.overflowed) {
+      knowledge.recordDistinctCount(
+          check.item.lhs(), check.distinctCount, check.stream.key().isExact());
     }
   }
 

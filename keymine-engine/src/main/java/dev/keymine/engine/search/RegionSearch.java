@@ -59,9 +59,9 @@ final class RegionSearch {
   }
 
   /** Adds the near-duplicate rows of the table to the cover, before the first pivot. */
-  void probeNearDuplicates(Runnable saveProgress) {
+  void probeNearDuplicates() {
     while (!knowledge.unprobedColumns.isEmpty()) {
-      saveProgress.run();
+
       prober.probeDisjointBlock();
     }
     knowledge.cover.compactSets(session.compute);

@@ -59,6 +59,7 @@ final class Shuffler {
 
   private final ClusterSession session;
   private final ExchangeClient exchanges;
+  private final Runnable saveProgress;
 
   /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
   private final Map<String, Double> assignedBytes = new HashMap<>();
@@ -66,7 +67,9 @@ final class Shuffler {
   private @Nullable Wave prefetched;
   private boolean reducesLocally;
 
-  Shuffler(ClusterSession session) {
+  /** {@code saveProgress} runs before each wave. */
+  Shuffler(ClusterSession session, Runnable saveProgress) {
+    this.saveProgress = saveProgress;
     this.session = session;
     exchanges = new ExchangeClient(session);
   }
@@ -151,6 +154,7 @@ final class Shuffler {
     ShufflePlan remainder = plan;
     for (int waveIndex = 0; !remainder.isEmpty(); waveIndex++) {
       session.meter.addCount("later_waves", Math.min(waveIndex, 1));
+      saveProgress.run();
       ShufflePlan current = remainder;
       remainder = session.retryAttempt(() -> runWave(current, next, capacityBytes, reduce));
     }
