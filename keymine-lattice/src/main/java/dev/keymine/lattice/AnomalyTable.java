@@ -22,10 +22,10 @@ public final class AnomalyTable {
           getIndex(new ColumnSet(new long[wordCount]).with(anomaly.equalColumn()).words());
       int differentBit =
           getIndex(new ColumnSet(new long[wordCount]).with(anomaly.differentColumn()).words());
-      for (int index = 0; index < weights.length; index++) {
-        if ((index & (equalBit | differentBit)) == equalBit) {
-          weights[index] = (byte) Math.max(weights[index], anomaly.weight());
-        }
+      // Visits the indexes that have the equal bit and lack the different bit.
+      int fixedBits = equalBit | differentBit;
+      for (int free = 0; free < weights.length; free = ((free | fixedBits) + 1) & ~fixedBits) {
+        weights[free | equalBit] = (byte) Math.max(weights[free | equalBit], anomaly.weight());
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.keymine.lattice;
 
+import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ public final class CandidateEnumerator {
    */
   private static final int MIN_TRUNCATION_COUNT = 4096;
 
+  private static final int MAX_SMALL_COVER_SIZE = 4096;
   private static final double MIN_SHARING_FRACTION = 0.5;
 
   /** A subtree with fewer refuting sets is too small to pay for a fork. */
@@ -64,7 +66,9 @@ public final class CandidateEnumerator {
     this.freeForkBytes =
         new AtomicLong(Math.max(MIN_FORK_BYTES, FORK_COVER_COPY_COUNT * coverBytes));
     this.limit = Math.max(limit, MIN_TRUNCATION_COUNT);
-    this.tasks = compute.createGroup();
+    this.tasks =
+        (cover.getSets().size() <= MAX_SMALL_COVER_SIZE ? new CallerFirstCompute(compute) : compute)
+            .createGroup();
   }
 
   /**

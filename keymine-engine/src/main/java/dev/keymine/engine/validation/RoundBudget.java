@@ -2,6 +2,7 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.engine.shuffle.Exchange;
 import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.lattice.Item;
 import java.util.Arrays;
 
 /**
@@ -25,7 +26,11 @@ record RoundBudget(
   private static final int JOIN_POOL_DIVISOR = 16;
   private static final int TABLE_POOL_DIVISOR = 64;
 
-  private static final int MIN_CHUNK_ROW_COUNT = 1024;
+  /** Several single checks of one job run at once. */
+  private static final int SINGLE_CHECK_POOL_DIVISOR = 64;
+
+  private static final int MIN_CHUNK_ROW_COUNT = 128;
+  private static final int MIN_PARALLEL_CHUNK_ROW_COUNT = 1024;
   private static final int FORKED_CHUNKS_PER_THREAD = 2;
   private static final int MIN_FORK_BYTES_PER_THREAD = 16 << 10;
 
@@ -36,25 +41,37 @@ record RoundBudget(
 
   /** Plans a round on partitions of {@code rowCounts} rows. */
   static RoundBudget create(
-      ValidateRows.Task task, int[] rowCounts, long poolBytes, int availableThreadCount) {
+      ValidateRows.Task task,
+      int[] rowCounts,
+      long totalRowCount,
+      long poolBytes,
+      int availableThreadCount) {
     int[] sortedCounts = rowCounts.clone();
     Arrays.sort(sortedCounts);
-    int largestCount = sortedCounts[sortedCounts.length - 1];
+    int largestCount = Math.max(1, sortedCounts[sortedCounts.length - 1]);
+    long allThreadBytes =
+        poolBytes / (isSingleCheck(task) ? SINGLE_CHECK_POOL_DIVISOR : THREAD_POOL_DIVISOR);
     ValidationLimits limits = task.limits();
     while (limits.chunkRowCount() > MIN_CHUNK_ROW_COUNT
-        && availableThreadCount * computeThreadBytes(task, limits, largestCount)
-            > poolBytes / THREAD_POOL_DIVISOR) {
+        && computeThreadBytes(task, limits, largestCount)
+                * (limits.chunkRowCount() > MIN_PARALLEL_CHUNK_ROW_COUNT ? availableThreadCount : 1)
+            > allThreadBytes) {
       limits = limits.halveChunks();
     }
     long threadBytes = computeThreadBytes(task, limits, largestCount);
-    int threadCount =
-        Math.clamp(poolBytes / THREAD_POOL_DIVISOR / threadBytes, 1, availableThreadCount);
-    int tableWordBits = chooseTableWordBits(rowCounts, poolBytes);
+    int threadCount = Math.clamp(allThreadBytes / threadBytes, 1, availableThreadCount);
+    int tableWordBits =
+        chooseTableWordBits(
+            isSingleCheck(task) ? Math.min(totalRowCount, MIN_CHUNK_ROW_COUNT) : totalRowCount,
+            poolBytes);
     long tableBytes = (long) Long.BYTES << tableWordBits;
     long candidateBytes =
         (long) task.candidates().wordCount() * ValidateRows.BYTES_PER_CANDIDATE_WORD;
     long joinBytes = JoinPlan.getMaxRetainedCount(task) * candidateBytes;
-    boolean joins = JoinPlan.supportsTask(task) && joinBytes <= poolBytes / JOIN_POOL_DIVISOR;
+    boolean joins =
+        !isSingleCheck(task)
+            && JoinPlan.supportsTask(task)
+            && joinBytes <= poolBytes / JOIN_POOL_DIVISOR;
     return new RoundBudget(
         limits,
         threadCount,
@@ -68,12 +85,14 @@ record RoundBudget(
             + computeSplitterBytes(task.input().layout(), limits, sortedCounts, threadCount));
   }
 
+  /** Returns whether the route is the only LHS, so that refinement alone decides the round. */
+  private static boolean isSingleCheck(ValidateRows.Task task) {
+    return task.candidates().size() == 1
+        && Item.read(task.candidates(), 0).lhs().equals(task.route());
+  }
+
   /** Gives a table at most 16 words for each row, because it must be initialized. */
-  private static int chooseTableWordBits(int[] rowCounts, long poolBytes) {
-    long rowCount = 0;
-    for (int count : rowCounts) {
-      rowCount += count;
-    }
+  private static int chooseTableWordBits(long rowCount, long poolBytes) {
     long wordCount = Math.min(16 * rowCount, poolBytes / TABLE_POOL_DIVISOR / Long.BYTES);
     return Math.clamp(
         Long.SIZE - 1L - Long.numberOfLeadingZeros(wordCount), 1, MAX_TABLE_WORD_BITS);
@@ -81,8 +100,12 @@ record RoundBudget(
 
   private static long computeThreadBytes(
       ValidateRows.Task task, ValidationLimits limits, int largestRowCount) {
-    return Workspace.estimateBytes(task, Math.min(limits.getMaxChunkRowCount(), largestRowCount))
-        + computeForkBytes(task, limits);
+    int rowCount = Math.min(limits.getMaxChunkRowCount(), largestRowCount);
+    long pairBytes =
+        (long) rowCount * HashJoiner.BYTES_PER_ROW
+            + PairScanner.estimateBytes(task.sentColumns().size(), rowCount)
+            + computeForkBytes(task, limits);
+    return Workspace.estimateBytes(task, rowCount) + (isSingleCheck(task) ? 0 : pairBytes);
   }
 
   private static long computeForkBytes(ValidateRows.Task task, ValidationLimits limits) {

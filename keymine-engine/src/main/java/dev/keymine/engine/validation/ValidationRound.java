@@ -1,5 +1,6 @@
 package dev.keymine.engine.validation;
 
+import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.worker.Memory;
@@ -25,6 +26,9 @@ final class ValidationRound {
 
   /** How many witnesses a group that is too large for all its pairs gives. */
   private static final int MAX_SAMPLED_WITNESS_COUNT = 64;
+
+  /** A round with at most this many rows and candidates starts on the calling thread. */
+  private static final int MAX_SMALL_ROUND_SIZE = 256;
 
   final ValidateRows.Task task;
   final ValidationLimits limits;
@@ -79,12 +83,19 @@ final class ValidationRound {
       long[][] partitions,
       boolean[] skipped,
       Memory memory,
-      Compute compute) {
+      Compute pooled) {
     int wordCount = task.input().layout().getWordCount();
     int[] rowCounts = new int[partitions.length];
     Arrays.setAll(rowCounts, i -> skipped[i] ? 0 : (partitions[i].length - 1) / wordCount);
+    long rowCount = 0;
+    for (int count : rowCounts) {
+      rowCount += count;
+    }
+    boolean small = Math.max(rowCount, task.candidates().size()) <= MAX_SMALL_ROUND_SIZE;
+    Compute compute = small ? new CallerFirstCompute(pooled) : pooled;
     RoundBudget budget =
-        RoundBudget.create(task, rowCounts, memory.getCapacityBytes(), compute.getThreadCount());
+        RoundBudget.create(
+            task, rowCounts, rowCount, memory.getCapacityBytes(), compute.getThreadCount());
     memory.reserve(budget.totalBytes());
     try {
       Compute.TaskGroup tasks = compute.createGroup();

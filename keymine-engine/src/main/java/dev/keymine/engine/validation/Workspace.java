@@ -24,13 +24,9 @@ final class Workspace {
     trieValidator = new TrieValidator(round, refiner);
   }
 
-  /** Estimates the size of a workspace whose chunks have up to {@code rowCount} rows. */
+  /** Estimates the size for chunks of {@code rowCount} rows, without the scanner and the joiner. */
   static long estimateBytes(ValidateRows.Task task, int rowCount) {
-    return rowCount
-            * (BYTES_PER_ROW
-                + HashJoiner.BYTES_PER_ROW
-                + (long) Long.BYTES * task.input().layout().getWordCount())
-        + PairScanner.estimateBytes(task.sentColumns().size(), rowCount);
+    return rowCount * (BYTES_PER_ROW + (long) Long.BYTES * task.input().layout().getWordCount());
   }
 
   HashJoiner getJoiner(JoinPlan plan) {
