@@ -55,7 +55,8 @@ final class AgreementModel {
           position,
           wordCount);
     }
-    groups = refiner.groupRecords(records, sampleSize, comparator, route);
+    groups =
+        refiner.refineByAll(records, Groups.createSingle(sampleSize, wordCount), comparator, route);
     partnerCount = 2.0 * groups.countPairs() / sampleSize * sourceRowCount / sampleSize;
   }
 

@@ -23,9 +23,9 @@ final class GroupRefiner {
   private int[] positions = {};
   private long[] subgroupCodes = {};
 
-  /** Groups the first {@code rowCount} records by {@code columns}. */
-  Groups groupRecords(long[] records, int rowCount, RowComparator comparator, int[] columns) {
-    Groups groups = Groups.createSingle(rowCount, comparator.getWordCount());
+  /** Returns the subgroups of {@code source} that agree on all {@code columns}. */
+  Groups refineByAll(long[] records, Groups source, RowComparator comparator, int[] columns) {
+    Groups groups = source;
     for (int column : columns) {
       Groups refined = new Groups();
       refineGroups(records, groups, comparator, column, refined);

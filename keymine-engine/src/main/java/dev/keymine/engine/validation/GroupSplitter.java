@@ -2,6 +2,7 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -27,8 +28,8 @@ final class GroupSplitter {
   private final int[] sortedRows;
   private final byte[] digits;
 
-  /** Positions in {@link #rows}. */
-  private record Range(int start, int end) {
+  /** Positions in {@link #rows}, whose codes are equal outside {@code unknownColumns}. */
+  private record Range(int start, int end, ColumnSet unknownColumns) {
     int getLength() {
       return end - start;
     }
@@ -50,7 +51,8 @@ final class GroupSplitter {
   }
 
   void validatePartition(Workspace workspace, SplitNode root) {
-    validateRange(workspace, root, new Range(0, rows.length), 0, () -> {});
+    validateRange(
+        workspace, root, new Range(0, rows.length, round.task.sentColumns()), 0, () -> {});
   }
 
   /**
@@ -60,9 +62,9 @@ final class GroupSplitter {
   private void validateRange(
       Workspace workspace, SplitNode node, Range range, int equalBitCount, Runnable continuation) {
     if (range.getLength() <= limits.getMaxChunkRowCount()) {
-      long[] chunk = workspace.gatherRecords(records, rows, range.start, range.end);
+      Groups chunk = Groups.createSingle(Arrays.copyOfRange(rows, range.start, range.end));
       continuation.run();
-      node.validateChunk(workspace, chunk, range.getLength());
+      node.validateChunk(workspace, records, chunk);
       return;
     }
     long[][] sliceSets = new long[countSlices(range)][round.task.candidates().wordCount()];
@@ -70,14 +72,23 @@ final class GroupSplitter {
         range,
         (index, slice) ->
             comparator.computeCommonSet(
-                records, rows, Math.max(range.start, slice.start - 1), slice.end, sliceSets[index]),
+                records,
+                rows,
+                Math.max(range.start, slice.start - 1),
+                slice.end,
+                range.unknownColumns.words(),
+                sliceSets[index]),
         () -> {
           ColumnSet common = new ColumnSet(sliceSets[0]);
           for (long[] sliceSet : sliceSets) {
             common = common.intersect(new ColumnSet(sliceSet));
           }
           if (equalBitCount == 0 || common.contains(node.getColumn())) {
-            validateGroup(node, range, common, continuation);
+            validateGroup(
+                node,
+                new Range(range.start, range.end, range.unknownColumns.minus(common)),
+                common,
+                continuation);
           } else {
             splitRange(node, range, equalBitCount, continuation);
           }
@@ -135,7 +146,12 @@ final class GroupSplitter {
         range,
         (index, slice) -> countDigits(node.getColumn(), equalBitCount, slice, positions[index]),
         () -> {
-          List<Range> parts = assignPositions(range, positions);
+          boolean lastByte = equalBitCount + Byte.SIZE >= comparator.getCodeBits(node.getColumn());
+          List<Range> parts =
+              assignPositions(
+                  range,
+                  positions,
+                  lastByte ? range.unknownColumns.without(node.getColumn()) : range.unknownColumns);
           processSlices(
               range,
               (index, slice) -> scatterRows(slice, positions[index]),
@@ -157,7 +173,7 @@ final class GroupSplitter {
    * Turns the counts by slice and bucket into start positions. Returns the buckets, with small
    * neighbours merged into chunks.
    */
-  private List<Range> assignPositions(Range range, int[][] positions) {
+  private List<Range> assignPositions(Range range, int[][] positions, ColumnSet unknownColumns) {
     List<Range> parts = new ArrayList<>();
     int partStart = range.start;
     int position = range.start;
@@ -169,11 +185,11 @@ final class GroupSplitter {
         position += count;
       }
       if (position - partStart > limits.getMaxChunkRowCount() / 2 && bucketStart > partStart) {
-        parts.add(new Range(partStart, bucketStart));
+        parts.add(new Range(partStart, bucketStart, unknownColumns));
         partStart = bucketStart;
       }
     }
-    parts.add(new Range(partStart, range.end));
+    parts.add(new Range(partStart, range.end, unknownColumns));
     return parts;
   }
 
@@ -210,7 +226,8 @@ final class GroupSplitter {
       Range slice =
           new Range(
               range.start + (int) (length * i / sliceCount),
-              range.start + (int) (length * (i + 1) / sliceCount));
+              range.start + (int) (length * (i + 1) / sliceCount),
+              range.unknownColumns);
       round.fork(
           partition,
           _ -> {

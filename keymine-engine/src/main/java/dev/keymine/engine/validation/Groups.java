@@ -10,11 +10,16 @@ final class Groups {
 
   /** Returns one group of the first {@code rowCount} records of an array. */
   static Groups createSingle(int rowCount, int wordCount) {
-    Groups groups = new Groups();
-    groups.rows = new int[rowCount];
+    int[] rows = new int[rowCount];
     for (int i = 0; i < rowCount; i++) {
-      groups.rows[i] = i * wordCount;
+      rows[i] = i * wordCount;
     }
+    return createSingle(rows);
+  }
+
+  static Groups createSingle(int[] rows) {
+    Groups groups = new Groups();
+    groups.rows = rows;
     groups.ends = new int[] {groups.rows.length};
     groups.count = groups.rows.length > 1 ? 1 : 0;
     return groups;

@@ -16,10 +16,10 @@ final class HashJoiner {
   static final int MAX_ROW_COUNT = Character.MAX_VALUE - 1;
 
   /** The arrays by position, and the hash table, each rounded up to a power of two. */
-  static final int BYTES_PER_ROW = 2 * (54 + 2 * 8);
+  static final int BYTES_PER_ROW = 2 * (54 + 2 * 4);
 
   private static final int SURVIVOR_BATCH_SIZE = 128;
-  private static final int SLOTS_PER_ROW = 8;
+  private static final int SLOTS_PER_ROW = 4;
 
   private final ValidationRound round;
   private final Workspace workspace;
@@ -55,9 +55,9 @@ final class HashJoiner {
     this.plan = plan;
   }
 
-  /** Validates the first {@code rowCount} records, which are whole route groups. */
-  void joinRouteGroups(long[] records, int rowCount) {
-    Groups groups = workspace.refiner.groupRecords(records, rowCount, round.comparator, plan.route);
+  /** Validates {@code chunk}, whose one group consists of whole route groups. */
+  void joinRouteGroups(long[] records, Groups chunk) {
+    Groups groups = workspace.refiner.refineByAll(records, chunk, round.comparator, plan.route);
     int sizeClasses = 0;
     for (int group = 0; group < groups.count; group++) {
       sizeClasses |= 1 << JoinPlan.getSizeClass(groups.getSize(group));
@@ -78,13 +78,9 @@ final class HashJoiner {
   }
 
   /**
-   * Joins the first {@code rowCount} records, which agree on the route, on each of {@code keys}.
+   * Joins the rows of each of {@code groups}, which agree on the route, on each of {@code keys}.
    */
-  void joinGroup(long[] records, int rowCount, List<JoinKey> keys) {
-    joinGroups(records, Groups.createSingle(rowCount, round.comparator.getWordCount()), keys);
-  }
-
-  private void joinGroups(long[] records, Groups groups, List<JoinKey> keys) {
+  void joinGroups(long[] records, Groups groups, List<JoinKey> keys) {
     if (groups.count == 0) {
       return;
     }

@@ -51,11 +51,11 @@ record JoinSplitNode(JoinPlan plan, int column, @Nullable List<JoinKey> keys) im
   }
 
   @Override
-  public void validateChunk(Workspace workspace, long[] records, int rowCount) {
+  public void validateChunk(Workspace workspace, long[] records, Groups chunk) {
     if (keys == null) {
-      workspace.getJoiner(plan).joinRouteGroups(records, rowCount);
+      workspace.getJoiner(plan).joinRouteGroups(records, chunk);
     } else {
-      workspace.getJoiner(plan).joinGroup(records, rowCount, keys);
+      workspace.getJoiner(plan).joinGroups(records, chunk, keys);
     }
   }
 

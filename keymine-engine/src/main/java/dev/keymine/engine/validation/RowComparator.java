@@ -162,6 +162,12 @@ final class RowComparator {
 
   /** Writes the columns on which all of {@code rows[start..end)} agree with each other. */
   void computeCommonSet(long[] records, int[] rows, int start, int end, long[] commonSet) {
+    computeCommonSet(records, rows, start, end, sentColumns, commonSet);
+  }
+
+  /** The same, for rows that are known to have equal codes outside {@code unknownColumns}. */
+  void computeCommonSet(
+      long[] records, int[] rows, int start, int end, long[] unknownColumns, long[] commonSet) {
     int first = rows[start];
     computeAgreeSet(records, first, rows[end - 1], wordCount, commonSet);
     for (int w = 0; w < commonSet.length && end - start > 2; w++) {
@@ -170,8 +176,9 @@ final class RowComparator {
         int word = (int) piece[i];
         long firstWord = records[first + word];
         long common = commonSet[w];
+        long tested = piece[i + 3] & unknownColumns[w];
         // A word is read only while one of its columns is still common.
-        for (int row = start + 1; row < end - 1 && (common & piece[i + 3]) != 0; ) {
+        for (int row = start + 1; row < end - 1 && (common & tested) != 0; ) {
           long difference = 0;
           for (int runEnd = Math.min(end - 1, row + RUN_ROW_COUNT); row < runEnd; row++) {
             difference |= records[rows[row] + word] ^ firstWord;

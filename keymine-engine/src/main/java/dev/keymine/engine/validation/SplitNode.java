@@ -19,6 +19,6 @@ interface SplitNode {
    */
   List<SplitNode> listChildren(RowSource group, long[] commonSet);
 
-  /** Validates the first {@code rowCount} records, which agree on the path of the parent. */
-  void validateChunk(Workspace workspace, long[] records, int rowCount);
+  /** Validates {@code chunk}, which is one group that agrees on the path of the parent. */
+  void validateChunk(Workspace workspace, long[] records, Groups chunk);
 }

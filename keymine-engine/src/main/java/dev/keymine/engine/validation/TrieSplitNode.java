@@ -29,7 +29,9 @@ record TrieSplitNode(CandidateTrie node, int depth) implements SplitNode {
   }
 
   @Override
-  public void validateChunk(Workspace workspace, long[] records, int rowCount) {
-    workspace.trieValidator.validateChunk(node, depth, records, rowCount);
+  public void validateChunk(Workspace workspace, long[] records, Groups chunk) {
+    // The trie reads each record many times, so they are made adjacent first.
+    workspace.trieValidator.validateChunk(
+        node, depth, workspace.gatherRecords(records, chunk.rows), chunk.rows.length);
   }
 }

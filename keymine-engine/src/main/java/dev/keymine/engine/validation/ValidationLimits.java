@@ -21,19 +21,24 @@ public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Metho
     return new ValidationLimits(chunkRowCount / 2, exhaustiveGroupSize, method);
   }
 
-  /** How a group of rows at a trie node is checked against the node's descendants. */
+  /**
+   * How rows are checked against the candidates. {@code -Dkeymine.validationMethod=NAME} in the
+   * driver's JVM forces a method. The forced ones are off because each is several times slower on
+   * some table, and at best about as fast as {@link #CHEAPEST}. Turn one on to test or measure it,
+   * or if the cost estimate fails on a table (journal/pair-filtering.md).
+   */
   public enum Method {
     /**
-     * The cheapest of the others, by estimate. The others are forced only to test or measure them.
+     * {@link #JOIN} if a round has enough pairs to pay for planning, and otherwise {@link #TRIE}.
      */
     CHEAPEST,
-    /** Compute the agree set of each pair. */
+    /** Pairs as a list: compute the agree set of each. */
     COMPARE,
-    /** Filter the pairs by weight, 64 at a time, and compare the rest. */
+    /** Per-column bitsets: filter the pairs by weight, 64 at a time, and compare the rest. */
     SCAN,
-    /** Split the group by the column of each child. */
+    /** Split each group by the column of each child in the trie. */
     REFINE,
-    /** The cheapest of the three methods above at each node of the trie. */
+    /** The cheapest of the three methods above, by estimate, at each node of the trie. */
     TRIE,
     /** Hash joins on subsets of the left-hand sides, if a column set has one word. */
     JOIN

@@ -234,7 +234,8 @@ final class ValidationRound {
   private void validatePartition(
       Workspace workspace, SplitNode node, long[] records, int rowCount) {
     if (rowCount <= limits.getMaxChunkRowCount()) {
-      node.validateChunk(workspace, records, rowCount);
+      node.validateChunk(
+          workspace, records, Groups.createSingle(rowCount, comparator.getWordCount()));
     } else {
       new GroupSplitter(this, workspace.partition, records, rowCount)
           .validatePartition(workspace, node);

@@ -41,12 +41,16 @@ final class Workspace {
     trieValidator.startTask(partition);
   }
 
-  /** Returns the records {@code rows[start..end)} in a buffer that the next call overwrites. */
-  long[] gatherRecords(long[] records, int[] rows, int start, int end) {
-    if (chunk.length <= (end - start) * wordCount) {
-      chunk = new long[(end - start) * wordCount * 9 / 8 + 1];
+  /** Returns an array that starts with the records {@code rows}. The next call may overwrite it. */
+  long[] gatherRecords(long[] records, int[] rows) {
+    int length = rows.length * wordCount;
+    if (records.length == length + 1) {
+      return records;
     }
-    copyRecords(records, rows, start, end, wordCount, chunk);
+    if (chunk.length <= length) {
+      chunk = new long[length + length / 8 + 1];
+    }
+    copyRecords(records, rows, 0, rows.length, wordCount, chunk);
     return chunk;
   }
 
