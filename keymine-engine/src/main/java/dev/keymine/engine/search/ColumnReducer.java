@@ -9,7 +9,6 @@ import dev.keymine.lattice.Region;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +64,8 @@ final class ColumnReducer {
     Function<ColumnSet, Double> selectivity =
         closure ->
             selectivityBits[Objects.requireNonNull(classesByClosure.get(closure)).toArray()[0]];
-    closures.sort(Comparator.comparing(selectivity).thenComparingInt(ColumnSet::size));
+    closures.sort((a, b) -> a.size() - b.size());
+    closures.sort((a, b) -> Double.compare(selectivity.apply(a), selectivity.apply(b)));
     List<ColumnSet> classes = closures.stream().map(classesByClosure::get).toList();
     return transferKnowledge(createSpace(classes, closures), classes, closures);
   }
