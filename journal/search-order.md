@@ -71,3 +71,6 @@ A region that outgrew a batch was first split by every further column, which gav
 wave, which have far more accidental candidates than the wave, it made property tests on 70 columns time out. A region is now halved by
 the column that divides its candidates most evenly, and a slice is abandoned when it overflows. Our first guess, unbounded splits
 of heavy values, was not the cause; the bound of 16 splits a pivot stayed.
+
+A small wave of 135 columns still took 500,000 rounds without finishing, because its few rows satisfy millions of candidates. Once
+the split batches have held more candidates than the wave has pairs, all pairs are now compared in one round.

@@ -96,6 +96,7 @@ class EnginePropertyTest {
           }
         });
     assertCounted("later_waves", 20);
+    assertCounted("all_pair_rounds", 1);
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(wordCounts).as("words in a set of column classes").contains(1, 2, 3);
     }

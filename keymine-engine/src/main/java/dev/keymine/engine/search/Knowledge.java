@@ -63,9 +63,13 @@ final class Knowledge {
 
   /** Returns how many left-hand sides are enumerated and validated at once. */
   int getBatchSize() {
+    return Math.clamp(getSetCapacity(), 1, session.config.candidateBatchSize());
+  }
+
+  /** Returns how many candidates or witnesses of one round fit in memory. */
+  long getSetCapacity() {
     long bytesPerCandidate = (long) universe.words().length * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-    long capacity = Math.min(memoryBytes, session.getWorkerMemoryBytes() / 4) / bytesPerCandidate;
-    return Math.clamp(capacity, 1, session.config.candidateBatchSize());
+    return Math.min(memoryBytes, session.getWorkerMemoryBytes() / 4) / bytesPerCandidate;
   }
 
   void addAgreeSets(long[][] agreeSets) {

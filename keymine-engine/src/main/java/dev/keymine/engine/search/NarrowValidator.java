@@ -6,7 +6,6 @@ import dev.keymine.engine.shuffle.RecordLayout;
 import dev.keymine.engine.shuffle.StreamInput;
 import dev.keymine.engine.shuffle.StreamPlan;
 import dev.keymine.engine.validation.CheckFingerprints;
-import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -362,11 +361,7 @@ final class NarrowValidator {
                       stream,
                       item.lhs(),
                       streams.getWideColumns(item.lhs()));
-              return rows.validateCandidates(
-                  Item.toBlock(item.lhs().words().length, List.of(item)),
-                  new Anomaly[0],
-                  rows.getReducers(),
-                  16L * session.config.suspectLimit());
+              return rows.validateRoute(item.rhs(), 16L * session.config.suspectLimit());
             });
     for (int stream = 0; stream < checks.size(); stream++) {
       knowledge.addAgreeSets(rounds.get(stream).agreeSets());

@@ -5,6 +5,7 @@ import dev.keymine.engine.validation.ValidateRows;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.MaximalSetFilter;
 import java.util.ArrayList;
@@ -108,6 +109,25 @@ final class ResidentRows {
     }
     slice.removeIf(Reducer::isFinished);
     return slice;
+  }
+
+  /** Returns the number of pairs if all rows of each reducer were one group. */
+  double getMaxPairCount() {
+    double pairCount = 0;
+    for (Reducer reducer : reducers) {
+      pairCount +=
+          Math.pow((double) wave.getPart(reducer.index()).getRecordCount(streamIndex), 2) / 2;
+    }
+    return pairCount;
+  }
+
+  /** Validates the dependency of {@code rhs} on the route, once and on all partitions. */
+  Round validateRoute(ColumnSet rhs, long witnessBudget) {
+    return validateCandidates(
+        Item.toBlock(route.words().length, List.of(new Item(route, rhs))),
+        new Anomaly[0],
+        reducers,
+        witnessBudget);
   }
 
   /** Validates {@code candidates} once on the unfinished partitions of {@code pending}. */

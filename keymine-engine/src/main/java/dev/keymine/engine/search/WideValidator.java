@@ -49,7 +49,10 @@ final class WideValidator {
   private final Shuffler shuffler;
   private final StreamFactory streams;
   private @Nullable List<Anomaly> anomalies;
+
+  // Both count within one shuffle.
   private int roundIndex;
+  private long splitCandidateCount;
 
   /**
    * A shuffle of the rows of a scope.
@@ -120,6 +123,7 @@ final class WideValidator {
       Region region, Plan plan, @Nullable BucketFilter skipped, @Nullable Plan next) {
     session.meter.addCount("wide_shuffles", 1);
     roundIndex = 0;
+    splitCandidateCount = 0;
     AtomicBoolean firstWave = new AtomicBoolean(true);
     shuffler.shuffleRows(
         skipped == null
@@ -189,18 +193,38 @@ final class WideValidator {
 
   /**
    * Finishes every partition of {@code reducers} for the whole region, in batches of bounded size.
+   * Returns whether it compared all pairs of {@code rows} instead, which finishes every region.
    */
-  private void validateBatches(
+  private boolean validateBatches(
       Region region, ResidentRows rows, List<ResidentRows.Reducer> reducers) {
     List<ResidentRows.Reducer> pending = validateBatch(region, rows, reducers);
-    if (!pending.isEmpty()) {
-      session.meter.addCount("split_batches", 1);
-      for (Region part :
-          region.bisectRegion(
-              knowledge.enumerateCandidates(region, knowledge.getBatchSize()).items())) {
-        validateBatches(part, rows, pending);
+    if (pending.isEmpty()) {
+      return false;
+    }
+    splitCandidateCount += knowledge.getBatchSize();
+    // Few rows of many columns satisfy far more candidates than they have pairs.
+    long pairLimit = Math.min(splitCandidateCount, knowledge.getSetCapacity());
+    if (rows.getMaxPairCount() < pairLimit && compareAllPairs(rows, pairLimit)) {
+      return true;
+    }
+    session.meter.addCount("split_batches", 1);
+    for (Region part :
+        region.bisectRegion(
+            knowledge.enumerateCandidates(region, knowledge.getBatchSize()).items())) {
+      if (validateBatches(part, rows, pending)) {
+        return true;
       }
     }
+    return false;
+  }
+
+  /** Validates the route as a key, which every pair of a group violates. */
+  private boolean compareAllPairs(ResidentRows rows, long witnessBudget) {
+    session.meter.addCount("all_pair_rounds", 1);
+    ResidentRows.Round round =
+        rows.validateRoute(knowledge.space.getEmptySet().with(ItemBlock.KEY_BIT), witnessBudget);
+    knowledge.addAgreeSets(round.agreeSets());
+    return round.unfinished().isEmpty();
   }
 
   /**
