@@ -29,16 +29,16 @@ public final class KeymineException extends RuntimeException {
         && (failure instanceof ExecutionException || failure instanceof CompletionException)) {
       return from(cause);
     }
-    ErrorCode code =
-        switch (failure) {
-          case KeymineException known -> known.code;
-          case InterruptedException _, CancellationException _ -> ErrorCode.CANCELLED;
-          case OutOfMemoryError _ -> ErrorCode.MEMORY_EXHAUSTED;
-          default -> ErrorCode.INTERNAL;
-        };
-    return failure instanceof KeymineException known
-        ? known
-        : new KeymineException(code, failure.toString(), failure);
+    if (failure instanceof KeymineException known) {
+      return known;
+    }
+    ErrorCode code = ErrorCode.INTERNAL;
+    if (failure instanceof InterruptedException || failure instanceof CancellationException) {
+      code = ErrorCode.CANCELLED;
+    } else if (failure instanceof OutOfMemoryError) {
+      code = ErrorCode.MEMORY_EXHAUSTED;
+    }
+    return new KeymineException(code, failure.toString(), failure);
   }
 
   public ErrorCode getCode() {

@@ -28,7 +28,7 @@ final class OrderedOutput implements AutoCloseable {
   private final OutputStream output;
   private final ExecutorService executor =
       Executors.newFixedThreadPool(
-          THREAD_COUNT, Thread.ofPlatform().daemon().name("format-", 0).factory());
+          THREAD_COUNT, Thread.ofPlatform().daemon().name("format").factory());
   private final Deque<Segment> pendingSegments = new ArrayDeque<>();
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
 

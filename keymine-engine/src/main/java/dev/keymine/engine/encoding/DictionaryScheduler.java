@@ -4,7 +4,6 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.ColumnPlan.WavePlan;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -106,7 +105,7 @@ final class DictionaryScheduler {
   /** Returns the groups, with the smallest columns first. */
   private List<Group> groupColumns(List<Column> columns) {
     List<Column> sorted = new ArrayList<>(columns);
-    sorted.sort(Comparator.comparingLong(Column::shardBytes));
+    sorted.sort((a, b) -> Long.compare(a.shardBytes(), b.shardBytes()));
     List<Group> groups = new ArrayList<>();
     for (Column column : sorted) {
       long[] bytesByOwner = DictionaryPlanner.countOwnerBytes(column.waves(), ownerCount);

@@ -41,7 +41,7 @@ public final class EncodingDriver {
           new EncodeSnapshot(
               tag, driverId, snapshot, inventory.listLiveWorkers(), inventory.hasColumns());
       RunOutcome outcome = transport.call(leaderId, request);
-      if (outcome.equals(RunOutcome.DECLINED)) {
+      if (outcome.isDeclined()) {
         outcome = transport.call(driverId, request);
       }
       String failure = outcome.failure();

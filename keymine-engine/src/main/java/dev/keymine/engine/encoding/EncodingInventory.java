@@ -17,7 +17,6 @@ import dev.keymine.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -213,7 +212,8 @@ final class EncodingInventory {
 
   private Collection<Holdings> selectVersions(List<List<ShardLocation>> candidates) {
     List<Holdings> oldestFirst = new ArrayList<>(holdingsByVersion.values());
-    oldestFirst.sort(Comparator.comparing(holdings -> holdings.column().getVersion().runId()));
+    oldestFirst.sort(
+        (a, b) -> a.column().getVersion().runId().compareTo(b.column().getVersion().runId()));
     Map<Integer, Holdings> selected = new HashMap<>();
     Map<Integer, Integer> minMissingCounts = new HashMap<>();
     for (Holdings holdings : oldestFirst) {

@@ -64,6 +64,10 @@ public final class EncodingProtocol {
     /** The receiver has no route to a holder that the driver reaches, so the driver should lead. */
     static final RunOutcome DECLINED =
         new RunOutcome(null, List.of(), "The leader cannot reach every holder");
+
+    boolean isDeclined() {
+      return failure != null && failure.equals(DECLINED.failure);
+    }
   }
 
   /**

@@ -127,14 +127,16 @@ final class ShardEncoder {
     Map<Integer, CodeMapping> mappings = new HashMap<>();
     List<WavePlan> waves = new ArrayList<>();
     for (ColumnPlan plan : plans) {
-      switch (plan) {
-        case OffsetPlan _ ->
-            mappings.put(
-                plan.getColumnIndex(),
-                new CodeMapping(NO_CODES, new long[] {0, 1 - plan.header().minimum()}));
+      if (plan instanceof WavePlan wave) {
+        waves.add(wave);
+      } else if (plan instanceof TemplatePlan) {
         // The first call returns all registered columns.
-        case TemplatePlan _ -> mappings.putAll(templates.fetchMappings());
-        case WavePlan wave -> waves.add(wave);
+        mappings.putAll(templates.fetchMappings());
+      } else {
+        OffsetPlan offset = (OffsetPlan) plan;
+        mappings.put(
+            offset.getColumnIndex(),
+            new CodeMapping(NO_CODES, new long[] {0, 1 - offset.header().minimum()}));
       }
     }
     mappings.putAll(resolveValueTables(waves));

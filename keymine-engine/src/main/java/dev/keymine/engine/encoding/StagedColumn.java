@@ -81,10 +81,9 @@ final class StagedColumn {
   }
 
   StagedBlock stageBlock(ColumnValues column, int count, StagingBuffers buffers) {
-    return switch (column) {
-      case ColumnValues.Bytes text -> stageText(text, count, buffers);
-      case ColumnValues.Longs longs -> stageLongs(longs, count, buffers);
-    };
+    return column instanceof ColumnValues.Bytes text
+        ? stageText(text, count, buffers)
+        : stageLongs((ColumnValues.Longs) column, count, buffers);
   }
 
   private StagedBlock stageText(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
