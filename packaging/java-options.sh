@@ -21,11 +21,23 @@ set_java_options() {
     -XX:ArchiveRelocationMode=0
   )
   case $1 in
-    # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.
-    # Less inlining keeps C2's compilations short, and their deoptimizations local.
+    # journal/one-process-speed.md has the gain of each group.
     profile)
-      java_options+=(-XX:MaxRAMPercentage=80 -XX:NewRatio=4 -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0
-        -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000)
+      java_options+=(
+        -XX:MaxRAMPercentage=80 -XX:NewRatio=4
+        # Code that gathers profiles scales badly over threads, so it waits while C2 has a backlog.
+        -XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0
+        # Less inlining keeps C2's compilations short, and their deoptimizations local.
+        -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000
+        # So do fewer loop optimizations, which cost no measurable time on large tables.
+        -XX:LoopUnrollLimit=0 -XX:-RangeCheckElimination -XX:-LoopUnswitching -XX:LoopOptsCount=5 -XX:-OptoRegScheduling
+        # A trained method is compiled at its first counter notification, so these are its thresholds.
+        -XX:Tier0InvokeNotifyFreqLog=9 -XX:Tier2InvokeNotifyFreqLog=13 -XX:Tier2BackedgeNotifyFreqLog=17
+        # Otherwise a method that training only inlined stays interpreted 100 times as long.
+        -XX:Tier0ProfileDelayFactor=1
+      )
+      # Reusing a small young generation saves page faults. It grows if collections take 10% of the time.
+      [[ ${KEYMINE_JAVA_OPTIONS:-} =~ -Xm[nsx]|HeapSize|RAM|GC ]] || java_options+=(-XX:NewSize=96m -XX:GCTimeRatio=9)
       ;;
     # The old generation must hold the memory pool and the drivers. The page cache gets 25%.
     worker) java_options+=(-XX:MaxRAMPercentage=75 -XX:NewRatio=4 -XX:+UseTransparentHugePages) ;;
