@@ -54,6 +54,21 @@ class LocalCommandsTest {
   }
 
   @Test
+  void ranksAListedResultOnlyIfItIsSaved() throws IOException {
+    Path statistics = directory.resolve("stats.json");
+    Path saved = directory.resolve("shipments.kmr");
+    run("profile", table, "--format", "csv", "--stats", statistics).assertSuccess();
+    assertThat(Files.readString(statistics)).contains("\"search\"").doesNotContain("\"rank\"");
+
+    run("profile", table, "--format", "csv", "--stats", statistics, "--output", saved)
+        .assertSuccess();
+    assertThat(Files.readString(statistics)).contains("\"rank\"");
+    assertThat(run("result", "show", saved, "--format", "summary").assertSuccess())
+        .isEqualTo(run("profile", table, "--stats", statistics).assertSuccess());
+    assertThat(Files.readString(statistics)).contains("\"rank\"");
+  }
+
+  @Test
   void exitsWithZeroAtTheRequestedLevel() {
     CommandResult result = run("profile", table, "--max-lhs", 1, "--format", "canonical");
     assertThat(result.assertSuccess()).isEqualTo(Shipments.CANONICAL);
@@ -159,6 +174,27 @@ class LocalCommandsTest {
     assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
         .contains("Holds", "(größe)");
     assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void profilesWithoutGeneratingAnnotationProxies() throws IOException, InterruptedException {
+    Path classLog = directory.resolve("classes.log");
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                System.getProperty("keymine.root") + "/bin/keymine",
+                "profile",
+                table.toString(),
+                "--format",
+                "canonical")
+            .redirectErrorStream(true);
+    builder.environment().put("KEYMINE_JAVA_OPTIONS", "-Xlog:class+load:file=" + classLog);
+    Process process = builder.start();
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .endsWith(Shipments.CANONICAL);
+    assertThat(process.waitFor()).isZero();
+    assertThat(Files.readAllLines(classLog))
+        .anyMatch(line -> line.contains("picocli.CommandLine"))
+        .noneMatch(line -> line.contains("__dynamic_proxy__"));
   }
 
   @Test
