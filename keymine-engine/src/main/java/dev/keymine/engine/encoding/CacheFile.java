@@ -7,6 +7,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * interrupting one job's thread would close a shared {@code FileChannel} for all jobs.
  */
 final class CacheFile {
+  /** The concurrent reads of a scratch file, which cannot be opened again once it is unlinked. */
+  private static final int SCRATCH_READER_COUNT = 4;
+
   private final CacheDirectory directory;
   private final boolean scratch;
 
   // Guarded by this.
   private @Nullable Path path;
   private @Nullable RandomAccessFile handle;
+  private final Deque<RandomAccessFile> idleReaders = new ArrayDeque<>(0);
   private long sizeBytes;
   private boolean closed;
 
@@ -58,6 +64,9 @@ final class CacheFile {
         path = directory.createTemporaryFile();
         handle = new RandomAccessFile(path.toFile(), "rw");
         if (scratch) {
+          for (int i = 0; i < SCRATCH_READER_COUNT; i++) {
+            idleReaders.add(new RandomAccessFile(path.toFile(), "r"));
+          }
           Files.delete(path);
         }
       }
@@ -72,20 +81,49 @@ final class CacheFile {
 
   byte[] read(long position, int length) {
     byte[] data = new byte[length];
-    synchronized (this) {
-      checkOpen();
-      try {
-        if (handle == null) {
-          handle = new RandomAccessFile(Objects.requireNonNull(path).toFile(), "r");
-        }
-        handle.seek(position);
-        handle.readFully(data);
-      } catch (IOException e) {
-        throw new KeymineException(
-            ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + e, e);
+    RandomAccessFile reader = takeIdleReader();
+    try {
+      if (reader == null) {
+        readWithSharedHandle(position, data);
+      } else {
+        reader.seek(position);
+        reader.readFully(data);
+      }
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    } finally {
+      if (reader != null) {
+        returnReader(reader);
       }
     }
     return data;
+  }
+
+  private synchronized @Nullable RandomAccessFile takeIdleReader() {
+    checkOpen();
+    return idleReaders.poll();
+  }
+
+  private synchronized void returnReader(RandomAccessFile reader) {
+    if (closed) {
+      closeHandle(reader);
+    } else {
+      idleReaders.push(reader);
+    }
+  }
+
+  private synchronized void readWithSharedHandle(long position, byte[] data) throws IOException {
+    checkOpen();
+    if (handle == null) {
+      handle = new RandomAccessFile(Objects.requireNonNull(path).toFile(), "r");
+    }
+    handle.seek(position);
+    handle.readFully(data);
+  }
+
+  private synchronized KeymineException createReadFailure(IOException cause) {
+    return new KeymineException(
+        ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + cause, cause);
   }
 
   synchronized long getSizeBytes() {
@@ -108,20 +146,26 @@ final class CacheFile {
 
   /** Closes the descriptor of a published file. The next read reopens it. */
   synchronized void releaseHandle() {
+    if (handle != null) {
+      closeHandle(handle);
+    }
+    handle = null;
+  }
+
+  private void closeHandle(RandomAccessFile file) {
     try {
-      if (handle != null) {
-        handle.close();
-      }
+      file.close();
     } catch (IOException e) {
       logWarning("Cannot close cache file " + path, e);
     }
-    handle = null;
   }
 
   /** Ends all access, and leaves a published file on disk. */
   synchronized void close() {
     closed = true;
     releaseHandle();
+    idleReaders.forEach(this::closeHandle);
+    idleReaders.clear();
   }
 
   synchronized void delete() {

@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * One encoding of a snapshot, and where its shards are. Codes of two encodings never meet.
  *
+ * @param id names the version of each column; see {@link EncodingId}
  * @param columns by schema index; an unsupported column is all NULL
  * @param shardWorkerIds by shard index, a worker that holds the encoded shard
  * @param receivedBytesByWorker the network traffic of the encoding run; empty if it was cached

@@ -112,9 +112,9 @@ final class RowResolver {
     ValueBuffer values = buffers.values;
     values.ensureCapacity(chunk.countRunRows(), chunk.countValueBytes(columnIndex));
     for (StagedRows rows : chunk.rowRuns()) {
-      staged
-          .getColumn(columnIndex)
-          .restoreValues(rows.readColumn(columnIndex, staged.store()), values);
+      for (StagedBlock block : rows.readColumn(columnIndex, staged.store())) {
+        staged.getColumn(columnIndex).restoreValues(block, values);
+      }
     }
     return new PartitionedValues(values, wave, skippedPartitions, run.getHasher(), buffers);
   }

@@ -182,9 +182,11 @@ final class ShardEncoder {
       MappedColumn column = columns.get(i);
       int offset = 0;
       for (StagedRows rows : chunk.rowRuns()) {
-        StagedBlock block = rows.readColumn(column.writer().getColumnIndex(), staged.store());
-        StagedColumn.writeCodes(block, column.mapping(), codes, offset, scratch);
-        offset += rows.rowCount();
+        for (StagedBlock block :
+            rows.readColumn(column.writer().getColumnIndex(), staged.store())) {
+          StagedColumn.writeCodes(block, column.mapping(), codes, offset, scratch);
+          offset += block.rowCount();
+        }
       }
       packed[i] = column.writer().packCodes(chunkIndex, codes);
     }

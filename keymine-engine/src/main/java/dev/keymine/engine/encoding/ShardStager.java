@@ -40,6 +40,31 @@ final class ShardStager {
   private final LongAdder computeNanos = new LongAdder();
   private final Object readLock = new Object();
 
+  /** Joins the batches of one split into runs of rows. */
+  private final class RunBuilder {
+    final List<StagedRows> finishedRuns = new ArrayList<>();
+    private final List<StagedBlock[]> batches = new ArrayList<>();
+    private final int maxRowCount;
+
+    RunBuilder(int maxRowCount) {
+      this.maxRowCount = maxRowCount;
+    }
+
+    void addBatch(StagedBlock[] blocks) {
+      if (StagedRows.countRows(batches) + blocks[0].rowCount() > maxRowCount) {
+        finishRun();
+      }
+      batches.add(blocks);
+    }
+
+    void finishRun() {
+      if (!batches.isEmpty()) {
+        finishedRuns.add(StagedRows.storeBlocks(batches, store));
+        batches.clear();
+      }
+    }
+  }
+
   ShardStager(
       TableSchema schema,
       int[] columnIndexes,
@@ -98,19 +123,25 @@ final class ShardStager {
     if (split == null) {
       return false;
     }
-    List<StagedRows> rowRuns = new ArrayList<>();
+    // A small shard's runs are no larger than its chunks.
+    RunBuilder rowRuns =
+        new RunBuilder(
+            split.getIndex() < TARGET_CHUNK_COUNT
+                ? EncodedShard.MIN_CHUNK_ROW_COUNT
+                : MAX_BLOCK_ROW_COUNT);
     compute.runAll(
         1,
         _ -> {
           long startNanos = System.nanoTime();
           split.parse(batch -> stageBatch(batch, rowRuns));
+          rowRuns.finishRun();
           computeNanos.add(System.nanoTime() - startNanos);
         });
-    rowRunsBySplit.put(split.getIndex(), rowRuns);
+    rowRunsBySplit.put(split.getIndex(), rowRuns.finishedRuns);
     return true;
   }
 
-  private void stageBatch(RowBatch batch, List<StagedRows> rowRuns) {
+  private void stageBatch(RowBatch batch, RunBuilder rowRuns) {
     int rowCount = batch.getRowCount();
     int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
     StagingBuffers buffers = idleBuffers.poll();
@@ -134,7 +165,7 @@ final class ShardStager {
       }
     }
     for (StagedBlock[] blocks : runs) {
-      rowRuns.add(StagedRows.storeBlocks(blocks, store));
+      rowRuns.addBatch(blocks);
     }
     idleBuffers.add(buffers);
   }

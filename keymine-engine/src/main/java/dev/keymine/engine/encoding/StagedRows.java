@@ -1,11 +1,13 @@
 package dev.keymine.engine.encoding;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The blocks of all columns of a run of rows, stored together. One stored block per column would
- * leave a tenth of a spilled shard on the heap, as handles, and would cost a system call each.
+ * The blocks of all columns of a run of rows, stored together, column by column. One stored block
+ * per column would leave many handles on the heap when a shard is spilled. A run spans several of
+ * the parser's batches, since each of its columns costs one random read once it is spilled.
  *
  * @param offsets where each column's section starts in {@code stored}, and where the last ends
  * @param valueBytes by column
@@ -13,34 +15,70 @@ import java.util.List;
 record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Block stored) {
   private static final List<ColumnSummary.Form> FORMS = List.of(ColumnSummary.Form.values());
 
-  /** A section starts with its checksum, its form and the length of its head. */
-  private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
+  /** A section is a checksum and blocks. A block starts with its form and four counts. */
+  private static final int BLOCK_HEADER_BYTES = 1 + 4 * Integer.BYTES;
 
-  static StagedRows storeBlocks(StagedBlock[] blocks, BlockStore store) {
-    int[] offsets = new int[blocks.length + 1];
-    int[] valueBytes = new int[blocks.length];
-    for (int i = 0; i < blocks.length; i++) {
-      offsets[i + 1] =
-          offsets[i] + HEADER_BYTES + blocks[i].head().length + blocks[i].body().length;
-      valueBytes[i] = blocks[i].valueBytes();
+  /** Stores consecutive {@code batches}, each of which has one block for each column. */
+  static StagedRows storeBlocks(List<StagedBlock[]> batches, BlockStore store) {
+    int columnCount = batches.getFirst().length;
+    int[] offsets = new int[columnCount + 1];
+    int[] valueBytes = new int[columnCount];
+    for (int i = 0; i < columnCount; i++) {
+      offsets[i + 1] = offsets[i] + Integer.BYTES;
+      for (StagedBlock[] blocks : batches) {
+        offsets[i + 1] += BLOCK_HEADER_BYTES + blocks[i].head().length + blocks[i].body().length;
+        valueBytes[i] += blocks[i].valueBytes();
+      }
     }
-    ByteBuffer buffer = ByteBuffer.allocate(offsets[blocks.length]);
-    for (StagedBlock block : blocks) {
-      int start = buffer.position();
-      buffer.putInt(0).put((byte) FORMS.indexOf(block.form())).putInt(block.head().length);
-      buffer.put(block.head()).put(block.body());
-      BlockStore.sealSection(buffer.array(), start, buffer.position() - start);
+    ByteBuffer buffer = ByteBuffer.allocate(offsets[columnCount]);
+    for (int i = 0; i < columnCount; i++) {
+      writeSection(batches, i, buffer);
     }
-    return new StagedRows(blocks[0].rowCount(), offsets, valueBytes, store.append(buffer.array()));
+    return new StagedRows(countRows(batches), offsets, valueBytes, store.append(buffer.array()));
   }
 
-  StagedBlock readColumn(int columnIndex, BlockStore store) {
+  static int countRows(List<StagedBlock[]> batches) {
+    int rowCount = 0;
+    for (StagedBlock[] blocks : batches) {
+      rowCount += blocks[0].rowCount();
+    }
+    return rowCount;
+  }
+
+  private static void writeSection(
+      List<StagedBlock[]> batches, int columnIndex, ByteBuffer buffer) {
+    int start = buffer.position();
+    buffer.putInt(0);
+    for (StagedBlock[] blocks : batches) {
+      StagedBlock block = blocks[columnIndex];
+      buffer
+          .put((byte) FORMS.indexOf(block.form()))
+          .putInt(block.rowCount())
+          .putInt(block.valueBytes());
+      buffer
+          .putInt(block.head().length)
+          .putInt(block.body().length)
+          .put(block.head())
+          .put(block.body());
+    }
+    BlockStore.sealSection(buffer.array(), start, buffer.position() - start);
+  }
+
+  List<StagedBlock> readColumn(int columnIndex, BlockStore store) {
     int start = offsets[columnIndex];
     ByteBuffer section = store.readSection(stored, start, offsets[columnIndex + 1] - start);
-    ColumnSummary.Form form = FORMS.get(section.get());
-    byte[] head = new byte[section.getInt()];
-    byte[] body = new byte[section.get(head).remaining()];
-    section.get(body);
-    return new StagedBlock(form, rowCount, valueBytes[columnIndex], head, body);
+    List<StagedBlock> blocks = new ArrayList<>();
+    while (section.hasRemaining()) {
+      StagedBlock block =
+          new StagedBlock(
+              FORMS.get(section.get()),
+              section.getInt(),
+              section.getInt(),
+              new byte[section.getInt()],
+              new byte[section.getInt()]);
+      section.get(block.head()).get(block.body());
+      blocks.add(block);
+    }
+    return blocks;
   }
 }

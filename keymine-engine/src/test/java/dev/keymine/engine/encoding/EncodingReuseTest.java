@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault costs only the work of the faulty worker and the work in flight. */
@@ -168,7 +169,7 @@ class EncodingReuseTest {
 
   /** Workers fail at random requests, also during repairs, and return with outdated files. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  @MethodSource("listSeeds")
   void staysExactUnderASequenceOfFaults(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     TestTable table =
@@ -208,6 +209,10 @@ class EncodingReuseTest {
       }
       assertThat(interruptedRunCount).isPositive();
     }
+  }
+
+  private static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("keymine.seedCount", 12));
   }
 
   /** Each worker's corrupt files are found by one failed attempt for each shard and dictionary. */

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.EncodingProtocol.OwnerReply;
+import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.EncodingProtocol.TemplateIndexes;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.ByteSlice;
@@ -266,5 +272,34 @@ final class WireFormatTest {
             Arrays.asList(new Leaf(random.nextDouble()), null, new Branch(new Leaf(1), null))),
         Set.of(random.nextInt()),
         Optional.ofNullable(random.nextBoolean() ? "note" : null));
+  }
+
+  @Test
+  void restoresARelayedRequestAndItsReply() throws ProtocolException {
+    JobTag tag = new JobTag("run", 0, "user", JobOptions.Priority.NORMAL);
+    PackedLongs indexes = new PackedLongs(2, new byte[] {1, 2, 3});
+    RelayRequest request =
+        new RelayRequest(
+            tag,
+            "worker-1",
+            new GetTemplateBases(
+                tag, List.of(new TemplateIndexes(new ColumnVersion(3, "run"), indexes))));
+    OwnerReply reply = new OwnerReply(List.of(indexes));
+    RequestCodec codec = RequestCodec.forType(RelayRequest.class);
+    FrameEncoder encoder = new FrameEncoder();
+    encoder.addMessage(1, codec.encodeRequest(request));
+    encoder.addMessage(2, codec.encodeReply(reply));
+    ByteBuffer frames = ByteBuffer.allocate(2 * FrameHeader.MAX_PAYLOAD_BYTES);
+    encoder.writeFrames(frames);
+
+    Collector collector = new Collector();
+    new FrameDecoder().readFrames(frames.flip(), collector);
+
+    assertThat(RequestCodec.decodeRequest(collector.messages.get(1L), Set.of(RelayRequest.class)))
+        .usingRecursiveComparison()
+        .isEqualTo(request);
+    assertThat(codec.decodeReply(collector.messages.get(2L)))
+        .usingRecursiveComparison()
+        .isEqualTo(reply);
   }
 }
