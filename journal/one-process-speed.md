@@ -51,8 +51,89 @@ the load average at 25 to 700, and one build varied by 30% between series, so co
 
 Training on all 18 processors took 180 s of CPU, and on 8 about 50 s, for the same time on flights.
 
-## What is left
+## After the first pass
 
 Flights takes 1.85 s where it took 3.06 s in the same series. About 0.4 s is the start of the JVM and the command line, 0.15 s the scan,
 and 1.0 s the search. In a warm JVM the search needs 2.9 s of CPU, so about 1.0 s is the floor without a faster start or less work. The
 compilers still take over a quarter of the samples, and the time of the seed phase varies between two trainings of the cache (0.11 to 0.20 s).
+
+## Second pass: the whole process
+
+The machine was again shared, and one build varied by 25% within a minute. Ratios are medians of alternating pairs, 5 to 15 of each
+(3 on large tables), on the stated number of cores. Differences under 5% are within the noise.
+
+A timeline of flights on 4 cores (`perf record`, by thread) had 0.30 s before the scan began, and then 4.7 s of CPU in compute threads,
+3.9 s in C2, 0.9 s in C1 and 0.5 s in the driver's threads. The same job took 2.8 s cold and under 1 s as the sixth of one JVM.
+
+Two facts from HotSpot's `compilationPolicy.cpp` and from measurement explain most of it:
+
+- A method that reached C2 in training goes to C2 at its first counter notification, after 16,384 loop iterations. C2 spent 65 ms on
+  `WaveAssignment.create`. The usual thresholds do not apply; only the notification frequencies do.
+- Until then it runs at tier 2, whose loop counters all threads share. On 6 cores the wide shuffles take 1.7 s at tier 1 only, and 9.6 s at
+  tier 2 only. So more threads do not help cold code: on 8 cores, 5 compute threads were as fast as 8.
+
+### Kept
+
+| Change, by itself | Cores | Table | Time after / before |
+|---|---|---|---|
+| The options of `profile` without annotations (`OptionGroup`) | 4 | iris | 0.73 (0.43 to 0.31 s) |
+| One loop for each method of the shuffle, no routing for one reducer | 4 | flights | Narrow shuffles 0.59 to 0.51 s |
+| No rank phase for a listing | 4 | flights | 0.09 s less; one build with the previous row, told apart by phase |
+| No record `equals`, pattern `switch` or `Comparator.comparing` in the encoding | 6 | flights | 0.92; encoding 0.14 to 0.12 s |
+| Notifications at 2^13 calls and 2^17 iterations, `Tier0ProfileDelayFactor=1` | 6 | flights | 0.95, and 0.87 of the CPU time |
+| Fewer loop optimizations (five options) | 6 | flights, lineitem 0.1, dense 10,000 | 0.94, 0.90, 1.00 |
+| | 6 | lineitem 1, planted 2 million, dense 1 million, uniprot-60, 30,000 x 91 | 0.95, 1.01, 0.98, 0.97, 0.97 |
+| A small initial young generation, `GCTimeRatio=9` | 6 | flights, with 64 and 160 MB | 0.95 and 0.94 (ratios of medians) |
+| | 4 | planted 2 million, with 64 MB | 0.89, and 3.2 GB resident instead of 4.4 |
+| All JVM options together, with their own training | 6 | flights, lineitem 0.1, dense 10,000, adult | 0.81, 0.84, 0.75, 0.84 (ratios of medians) |
+
+- **Annotations** cost a generated proxy class for each type, and method handles for the fields. The AOT cache holds neither.
+- **Call sites.** The cache links lambdas and string concatenation, but not a record's implicit methods, pattern switches or serializable
+  lambdas. Each took 3 to 10 ms, mostly on the driver's thread. `-Xlog:class+load` shows them as classes from outside the cache.
+- **Higher notification thresholds were a wrong guess.** 2^15 and 2^19 gave 0.80 and 0.91 on 4 cores, and nothing on 8, where the longer stay
+  at tier 2 costs what the compiler saves. 2^17 and 2^21 took 1.16 times as long on 8. The adopted values are neutral there.
+- **Without unrolling, C2 does not vectorize.** We expected that to slow the large and the wide tables, and it did not. Workers keep the defaults.
+- **The young generation** starts at 96 MB, between the measured sizes. `NewSize` also raises the maximum, and 160 MB would leave too little old
+  generation on a machine of 512 MB. The options are left out if the user sets a heap size or a collector.
+
+### Tried without gain
+
+| Option | Result on flights |
+|---|---|
+| `AOTCompileEagerly` and `SkipTier2IfPossible`, with a thread that initializes the classes first | 1.01 on 4 cores, 1.05 on 6, 0.92 on 8 (0.78 on dense 10,000). The search gains what the scan loses behind the compile queue. It needs an experimental option and a class list. |
+| The same, starting after the scan | 1.04 |
+| A concurrent job on 64 or 6,000 rows, to link and compile ahead of the real one | 1.00 to 1.03 |
+| C2 only for the validation package, by a compiler directive | 0.86 on 4 cores, where the thresholds gave 0.80. Large inputs would need another setting. |
+| C1 only | 1.4 to 1.8: scan and narrow shuffles are a third faster, but C1 has no intrinsics for `Long.compress` and `Long.expand` |
+| More compiler threads; one carrier thread; malloc tunables; huge pages | 0.98 to 1.15 |
+| Wide shuffles only; no probes within pivots | 1.07; within the noise |
+
+### 200 columns
+
+The test table has 300,000 rows: 10 independent columns, 15 functions of them, and 175 renamings. It takes 3.6 to 4.6 s on 6 cores, of which
+level 1 is a third and the scan a quarter. Each of k equivalent columns needs its own narrow stream, so level 1 sends 185 streams, 55 million
+rows at about 120 ns of CPU each. A fifth of that is `MergeCache`, and the pilot wave makes the main one hash and gather its rows.
+
+Unpacking and compacting instead of gathering, together with a `MergeCache` that flags before it compacts, changed nothing (level 1 in 1.37,
+1.23, 1.58 s against 1.46, 1.28, 1.52 s). Not tried: check A -> B1..Bk in one stream, and each Bi -> A on its distinct records only.
+
+### The peer
+
+The FDHits port at commit `bbfd3bb0`, with its per-RHS searches spread over the threads and built with `-O3 -march=native -flto`, only counts
+its dependencies. Keymine writes them and the keys to a file. Seconds on 6 cores, alternately:
+
+| Table | Keymine | FDHits | Ratio of medians |
+|---|---|---|---|
+| iris | 0.26, 0.27, 0.30 | 0.02, 0.01, 0.01 | |
+| flights | 1.51, 1.65, 1.56 | 3.17, 3.76, 3.15 | 2.0 |
+| flights-3m | 1.12, 1.03, 0.98 | 5.77, 6.28, 8.15 | 6.1 |
+| lineitem 0.1 | 1.55, 1.08, 1.38 | 15.66, 13.57, 11.54 | 9.8 |
+| dense 10,000 | 1.01, 1.11, 1.25 | 22.97, 26.24, 35.86 | 23.7 |
+
+## What is left
+
+With the hash-join validator, flights takes 0.70 of its time before this pass, and misses the target of a third of the peer's. C2 still takes
+over a second of CPU, and the compute threads spend about half of theirs in code that it has not compiled yet. JDK 25 caches no compiled
+methods; a cache that does would remove both. Creating the JVM takes 0.1 s, mostly to load and link 3,400 cached classes.
+
+On uniprot-60 (1,000 x 60) Keymine is no faster than the peer: 2.6 s on 6 cores, against 2.5 s on 4.

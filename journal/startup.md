@@ -26,7 +26,7 @@ sources that a checkout adds (22 ms).
   gain was within the noise.
 - `-XX:ArchiveRelocationMode=0` made no measurable difference in time. It stays because workers then share the cache's pages.
 - No effect beyond noise: the collector, `-Xms`, `-Xmx`, native reflection accessors, excluding picocli's converters.
-- What is left is mostly picocli's reflection over the annotations: 0.2 of 0.47 s in one traced run.
+- Picocli's reflection over the annotations took 0.2 of 0.47 s in one traced run. [one-process-speed.md](one-process-speed.md) has its removal.
 
 ## Runs of a few seconds
 
