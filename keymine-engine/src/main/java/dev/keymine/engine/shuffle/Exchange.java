@@ -80,11 +80,13 @@ public final class Exchange implements JobRegistry.Resource {
   }
 
   synchronized void add(PushBlock block) {
-    reserve(receivedBytes + block.records().length());
-    // Only the records are kept, because the rest of a message can be larger than they are.
-    BlockId id = new BlockId(block.attemptId(), block.sequence(), block.streamIndex());
-    if (blocks.put(id, block.records()) == null) {
-      receivedBytes += block.records().length();
+    for (PushBlock.Batch batch : block.batches()) {
+      reserve(receivedBytes + batch.records().length());
+      // Only the records are kept, because the rest of a message can be larger than they are.
+      BlockId id = new BlockId(block.attemptId(), batch.sequence(), batch.streamIndex());
+      if (blocks.put(id, batch.records()) == null) {
+        receivedBytes += batch.records().length();
+      }
     }
   }
 

@@ -53,6 +53,41 @@ final class RowSender {
   private final boolean wholeTable;
   private volatile @Nullable String failedReducerId;
 
+  /** A batch of one stream, by reducer. */
+  private record PackedBatch(int sequence, int streamIndex, ByteSlice[] slices) {}
+
+  /** The batches of one lane that are packed or in the network. */
+  private final class SendWindow {
+    final Deque<Map<String, Future<?>>> inFlight = new ArrayDeque<>();
+    final List<PackedBatch> pending = new ArrayList<>();
+    long pendingBytes;
+
+    /** Sends the pending batches once they have {@code batchBytes} together. */
+    void addBatch(int streamIndex, ByteSlice[] slices) {
+      StreamState stream = streams.get(streamIndex);
+      for (int reducer = 0; reducer < slices.length; reducer++) {
+        pendingBytes += slices[reducer].length();
+        stream.recordCounts.addAndGet(
+            reducer, slices[reducer].length() / stream.plan.layout().getByteCount());
+      }
+      pending.add(new PackedBatch(nextSequence.getAndIncrement(), streamIndex, slices));
+      if (pendingBytes >= batchBytes) {
+        sendPending();
+      }
+    }
+
+    void sendPending() {
+      if (pendingBytes > 0) {
+        if (inFlight.size() == windowBatchCount) {
+          awaitBlocks(inFlight.removeFirst());
+        }
+        inFlight.addLast(pushBlocks(pending));
+      }
+      pending.clear();
+      pendingBytes = 0;
+    }
+  }
+
   private final class StreamState {
     final StreamPlan plan;
     final @Nullable SuspectFilter suspectFilter;
@@ -146,7 +181,7 @@ final class RowSender {
 
   private Acknowledgement runLane(int laneIndex) {
     RowSelection selection = new RowSelection(chunks);
-    Deque<Map<String, Future<?>>> inFlight = new ArrayDeque<>();
+    SendWindow window = new SendWindow();
     for (int i = 0; i < streams.size(); i++) {
       // Lanes start on different streams, so that fewer merge caches see each stream.
       int streamIndex =
@@ -158,16 +193,16 @@ final class RowSender {
       RecordBuffer buffer = new RecordBuffer(stream.plan.layout(), request.reducerIds().size());
       RecordMerger merger = RecordMerger.create(stream.plan);
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
-        ByteSlice[] slices = compute.call(() -> packBatch(stream, selection, buffer, merger));
+        long targetBytes = batchBytes - window.pendingBytes;
+        ByteSlice[] slices =
+            compute.call(() -> packBatch(stream, selection, buffer, merger, targetBytes));
         if (slices.length > 0) {
-          if (inFlight.size() == windowBatchCount) {
-            awaitBlocks(inFlight.removeFirst());
-          }
-          inFlight.addLast(pushBlocks(streamIndex, slices));
+          window.addBatch(streamIndex, slices);
         }
       }
     }
-    inFlight.forEach(this::awaitBlocks);
+    window.sendPending();
+    window.inFlight.forEach(this::awaitBlocks);
     return Acknowledgement.INSTANCE;
   }
 
@@ -176,9 +211,10 @@ final class RowSender {
       StreamState stream,
       RowSelection selection,
       RecordBuffer buffer,
-      @Nullable RecordMerger merger) {
+      @Nullable RecordMerger merger,
+      long targetBytes) {
     int scannedRowCount = 0;
-    while (buffer.getSizeBytes() < batchBytes) {
+    while (buffer.getSizeBytes() < targetBytes) {
       if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
         return new ByteSlice[0];
       }
@@ -231,27 +267,18 @@ final class RowSender {
   }
 
   /** Returns the pending reply of each worker that is a first hop. */
-  private Map<String, Future<?>> pushBlocks(int streamIndex, ByteSlice[] slices) {
+  private Map<String, Future<?>> pushBlocks(List<PackedBatch> packed) {
     Map<String, Future<?>> inFlight = new HashMap<>();
     Map<String, RelayBlocks> requestsByRelay = new LinkedHashMap<>();
     SendRows.Relays relays = request.relays();
-    StreamState stream = streams.get(streamIndex);
+    int reducerCount = request.reducerIds().size();
     // A random first reducer keeps the senders from converging on one.
-    int first = ThreadLocalRandom.current().nextInt(slices.length);
-    for (int i = 0; i < slices.length; i++) {
-      int reducer = (first + i) % slices.length;
-      if (slices[reducer].length() > 0) {
+    int first = ThreadLocalRandom.current().nextInt(reducerCount);
+    for (int i = 0; i < reducerCount; i++) {
+      int reducer = (first + i) % reducerCount;
+      PushBlock block = createBlock(packed, reducer);
+      if (!block.batches().isEmpty()) {
         String reducerId = request.reducerIds().get(reducer);
-        stream.recordCounts.addAndGet(
-            reducer, slices[reducer].length() / stream.plan.layout().getByteCount());
-        PushBlock block =
-            new PushBlock(
-                request.tag(),
-                request.exchangeId(),
-                attemptId,
-                nextSequence.getAndIncrement(),
-                streamIndex,
-                slices[reducer]);
         if (relays == null) {
           inFlight.put(reducerId, context.transport().send(reducerId, block));
         } else {
@@ -268,6 +295,16 @@ final class RowSender {
       inFlight.put(entry.getKey(), context.transport().send(entry.getKey(), entry.getValue()));
     }
     return inFlight;
+  }
+
+  private PushBlock createBlock(List<PackedBatch> packed, int reducer) {
+    List<PushBlock.Batch> batches = new ArrayList<>();
+    for (PackedBatch batch : packed) {
+      if (batch.slices[reducer].length() > 0) {
+        batches.add(new PushBlock.Batch(batch.sequence, batch.streamIndex, batch.slices[reducer]));
+      }
+    }
+    return new PushBlock(request.tag(), request.exchangeId(), attemptId, batches);
   }
 
   private void awaitBlocks(Map<String, Future<?>> inFlight) {
