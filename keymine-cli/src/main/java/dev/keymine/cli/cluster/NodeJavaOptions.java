@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * The JVM options that make nodes share a machine, beside those that {@code bin/keymine} sets for a
- * node that has one to itself. The measurements are in journal/startup.md.
+ * node that has one to itself. The measurements are in journal/startup.md and
+ * journal/many-workers.md.
  */
 final class NodeJavaOptions {
   /** Below this, the JVM's own memory matters more than the last percent of speed. */
@@ -21,11 +22,15 @@ final class NodeJavaOptions {
   static List<String> forWorker(ClusterSettings settings) {
     long heapBytes = settings.computeWorkerHeapBytes();
     List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
+    // Loopback is faster than Zstandard, whose library also takes 5 MB of each worker.
+    options.add("-Dkeymine.encoding.compressionWorkerCount=" + Integer.MAX_VALUE);
     if (heapBytes < SMALL_HEAP_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
     }
     if (heapBytes < TINY_HEAP_BYTES) {
       options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-AOTReplayTraining"));
+      // Otherwise the codec's reflection generates and compiles classes for each type of message.
+      options.add("-Djdk.reflect.useNativeAccessorOnly=true");
     }
     return options;
   }
