@@ -7,6 +7,7 @@ import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.shuffle.PushBlock;
 import dev.keymine.engine.shuffle.SendRows;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
@@ -19,8 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -112,6 +115,40 @@ class EngineLimitsTest {
     assertThat(outcome.statistics().counters().get("later_waves")).isPositive();
     assertThat(outcome.statistics().phases())
         .allMatch(phase -> phase.peakMemoryBytes() <= memoryBytes);
+  }
+
+  @Test
+  void sendsShortStreamsInOneBlockForEachLaneAndReducer() throws IOException {
+    RandomTable table = NearMissTable.create(new SplittableRandom(1), 1, "id-");
+    try (FaultyCluster cluster = new FaultyCluster(root, 3, FaultyCluster.Resources.DEFAULT)) {
+      cluster.writeShards(table, 1);
+      Snapshot snapshot = cluster.createSnapshot("snapshot");
+      AtomicInteger laneReducerPairCount = new AtomicInteger();
+      Queue<PushBlock> blocks = new ConcurrentLinkedQueue<>();
+      cluster.network.setInterceptor(message -> {
+        if (message.request() instanceof SendRows send) {
+          // A sender has one lane for each of its two threads.
+          laneReducerPairCount.addAndGet(2 * send.reducerIds().size());
+        } else if (message.request() instanceof PushBlock block) {
+          blocks.add(block);
+        }
+        return cluster.network.deliverMessage(message);
+      });
+
+      JobOutcome outcome =
+          cluster.runJob(
+              FaultyCluster.DRIVER_ID,
+              FaultyCluster.createTag("job", 1),
+              snapshot,
+              0,
+              SearchConfig.DEFAULT);
+
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .isEqualTo(NearMissTable.listExpectedItems(table));
+      assertThat(blocks)
+          .hasSizeLessThanOrEqualTo(laneReducerPairCount.get())
+          .anyMatch(block -> block.batches().size() > 1);
+    }
   }
 
   @Test
