@@ -9,7 +9,7 @@ hosts the driver. `bin/benchmark-workers` at 100 and 300 workers showed what wou
   A shuffle has only about `sqrt(rows / 8192)` reducers, but they rotate, and so do the dictionary owners.
 - At 300 workers the coordinators went through 20 Raft terms in about a minute, and the snapshot took 28 s.
 
-All runs use `planted` and 36 MB heaps, on a 32-core VM that was busy with other work. Every result was exact.
+Until the last section, all runs use `planted` and 36 MB heaps, on a 32-core VM that was busy with other work. Every result was exact.
 Times are noisy; socket counts and RSS are not.
 
 ## Direct against two-hop routing
@@ -68,3 +68,55 @@ These were changed by calculation for 1,000 workers, and their gains were not me
 The driver's worker had 14 to 16 MB of live heap during the encoding at 300 workers. The 10 million rows of the
 1,000-worker table, on 20 workers of this size, ended `complete` at 105 MB; a `--timeout` made that run search level by level.
 The driver and the leader of an encoding still connect to every worker.
+
+## At 1,000 workers
+
+`bin/benchmark-workers --workers 1000` on an otherwise idle 32-core AMD EPYC VM with 125 GB. The first four runs shared one VM
+and the last six another, in this order. The first run on each VM was the slowest of its commit. Every finished job was exact.
+
+| Build | Ready, s | Snapshot, s | Job, s | Encode, seed, search, s | Workers' CPU, s | Leader, cores | Worst RSS, MB |
+|---|---|---|---|---|---|---|---|
+| 2026698 | 32.5 | 15.2 | 171.7 | 94, 57, 19 | 4,867 | 0.48 | 108 |
+| de517ff | 20.0 | 12.8 | Stopped in `seed` after 8 retries | | | | |
+| 2026698 | 18.7 | 11.0 | 135.5 | 69, 48, 18 | 3,973 | 0.45 | 107 |
+| 2026698 | 18.2 | 11.3 | 141.7 | 70, 52, 19 | 4,136 | 0.46 | 107 |
+| 5edbc3c | 38.3 | 14.4 | Stopped in `seed` by the run's 220 s timeout, without a retry | | | | |
+| 5edbc3c and the three changes below | 20.2 | 13.7 | 113.4 | 61, 29, 22 | 3,111 | 0.49 | 104 |
+| 5edbc3c | 21.6 | 13.1 | 165.9 | 79, 59, 27 | 4,686 | 0.47 | 108 |
+| 5edbc3c and the three changes | 17.7 | 12.7 | 105.0 | 58, 26, 20 | 2,972 | 0.48 | 104 |
+| 5edbc3c, TLS, 64 MB heaps | 32.2 | 12.7 | 206.2 | 97, 62, 44 | 6,032 | 0.45 | 145 |
+| 5edbc3c and the three changes, TLS | 31.3 | 11.5 | Stopped in `encode` after `OutOfMemoryError` | | | | |
+
+### The retries at de517ff
+
+All were `MEMORY_EXHAUSTED`. At 40 workers the same error came from the suspects of a narrow shuffle: up to eight rounds of
+validation ran at once, and each reserved 2.1 MB of a 13 MB pool. A retry halves the wave, which does not shrink a round. The
+concurrency now follows the pool. Rounds in a small pool became smaller at the same time, so neither fix was isolated.
+
+### Where the time goes
+
+The machine is CPU-bound. In a profile of 40 workers, C1 took 19% of the samples, the network thread 15%, Zstandard 6% (mostly
+to bind its library), the construction of records by reflection 5%, the collector 4%, and the compute pool only 20%. Every worker
+repeats the JVM's warm-up for 10,000 rows. Three changes followed:
+
+1. Short streams share a block. Each of the 21 streams of the first wave took its own message for every pair of sender and reducer.
+   This change was not timed alone. With the other two, the time spent sending fell from 80 s to between 40 and 46 s.
+2. A local cluster does not compress.
+3. Heaps under 96 MB use the JVM's native reflection, which generates no classes. `jdk.reflect.useNativeAccessorOnly` is an
+   internal property, so a later JDK may ignore it.
+
+JVM options, each alone, on 9 workers and 2 cores, with two hops. These are single runs on a busy machine:
+
+| Option | Workers' CPU, s | Median RSS, MB | Kept |
+|---|---|---|---|
+| None, without compression | 16 | 98 | |
+| Compression | 17 | 104 | No |
+| `-Djdk.reflect.useNativeAccessorOnly=true` | 12 | 96 | Yes |
+| `-XX:CompileThresholdScaling=4` | 20 | 96 | No |
+| `-XX:C1MaxInlineLevel=2` | 17 | 98 | No |
+
+### TLS
+
+With 36 MB heaps, connections closed with `OutOfMemoryError`, and the job stayed in `encode` until it was stopped after more than
+four minutes. The likely cause is the 1,000 `SSLEngine`s of the driver or of the encoding's leader, which no pool accounts for.
+No heap dump confirmed that. Sending their requests through the relay grid would bound the sessions, and was not built.
