@@ -73,9 +73,5 @@ profiled exactly in 159 s, and `explain` named that row, number 4,300,000,001, a
 | The same on 2 workers | 128 MiB each | `result_too_large` after 60 s with levels 0-5 |
 | 60 random rows of 150 columns | 256 MiB | `result_too_large` after 189 s with levels 0-4 |
 
-Without a timeout only memory ends a search, and filling it can take hours. `uniprot-223` has 1,000 rows
-in a few large groups, whose pairs one thread checks against the trie of candidates.
-
-The `OutOfMemoryError` is open. The likely cause is that validation copies large groups, on every thread
-and at every depth of the trie, without a reservation. That run exited at the error by its JVM option, so
-it does not show whether the retry with a smaller wave would have recovered.
+Without a timeout only memory ends a search, and filling it can take hours. The `OutOfMemoryError` had
+[two causes](validation-memory.md), which are fixed.
