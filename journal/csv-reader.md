@@ -58,3 +58,20 @@ merged cells. It is now refused with `--skip-lines`. Rows of delimiters alone, o
 rule separates them from real rows.
 
 Gzip uses Commons Compress, which reports a damaged header of a later member. A test truncates such a member at every byte.
+
+## A cold page cache
+
+On the reference machines, the first 10 s of a 24 s scan ran at 270 MB/s with one core in the kernel, and the rest at 850 MB/s
+with all cores busy. The rate rose once the page cache was full and reused its pages, so the likely cause is the first touch
+of a page in a virtual machine. Reading an uncached 1.7 GB file on a similar one, single runs:
+
+| Method | MB/s | CPU seconds |
+|---|---|---|
+| One thread | 390 | 4.2 |
+| Four threads, 1 MiB each | 1,050 | 4.0 |
+| `O_DIRECT` | 1,830 | 0.2 |
+| Dropping the pages behind the reader | 3,200 | 0.2 |
+
+The last two would move the same cost to the encoding's writes, and direct reads lose a warm cache. So large files are read
+with eight requests in flight. The cold scan of that file on six cores went from 2.5-3.0 s to 1.4-1.9 s, and the warm scan's CPU time
+did not change. On 32 machines, `snapshot create` went from 24.2 to 20.3 s. Parquet files have no such read-ahead.

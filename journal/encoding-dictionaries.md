@@ -11,7 +11,7 @@ A sender counting-sorts a segment of a column by partition, deduplicates each pa
 and sends the distinct values to the owner, which replies with their indexes. Small dictionaries and templates are merged by
 one owner per column, so the leader receives only a summary of each column.
 
-State is created by one request, and its random id is compared again before the commit. A repeated request therefore cannot
+State is created by one request, and assigns codes only once the leader has confirmed its random id. A repeated request therefore cannot
 silently replace a lost partition, which would give one value two codes.
 
 ## Measurements
@@ -55,3 +55,30 @@ workers. That threshold is reasoned, not measured.
 ### Not built
 
 Sending hashes first helps only columns that are nearly unique over the whole table. `planted` has one, of 13 bytes a value.
+
+## Slow workers, barriers and CPU time
+
+### Limits
+
+On 32 machines of 4 cores, 20 million rows each, the phase took 34.6 s and 2,617 CPU seconds, and sent 0.95 GB a node. The
+network needs 5 to 9 s for that, and the disk 12 s for 3 GB in the background. The CPU time spread evenly is 20 s, so the limit
+is CPU, and then its distribution. `vmstat` showed six slow machines busy throughout, the others idle for a third of each round,
+and all idle for up to 2 s while owners saved. The guess that collections dominated was wrong: their pauses were about 2 s.
+
+### Changes
+
+| Change | Gain by itself |
+|---|---|
+| A presized table with the header next to the bytes, reused buffers, 6 bytes of overhead for a sorted value instead of 20, and no deduplication of mostly distinct columns | CPU ns for each value of the table, medians of alternating warm runs in one process: 59.9 to 46.2 with six shards of the 4-billion-row table, and 31.2 to 22.8 with three shards of a 10-million-row one. None on a single worker at a million rows (28.8, 28.2). The parts were not timed apart. |
+| Fewer partitions for workers whose scan was slow | Six processes, one at half speed, third and fourth job: 10.1 and 7.7 s without, 7.6 and 6.6 s with. The machine was busy, and the first design took 7.9 and 7.1 s there, so this is weak evidence. None with three workers, where the slow one compresses what it no longer owns. |
+| The next round starts while owners save; one segment is partitioned at a time | Not timed apart |
+| One request to each owner for all small columns, half as many owners, one inventory | By count, 32 shards of 20 small columns need about 290 requests instead of 900. With 32 processes on six cores, the time was lost in the noise. |
+
+Together, on the same 32 machines: 27.5 s and 1,979 CPU seconds in one run, against 34.6 and 35.1 s. With three worker processes
+at 3.5 million rows each, the first job's CPU time did not change.
+
+### Left
+
+The machines are 56% busy during the phase. For its first 5 s the slow ones encode their direct columns, which cannot move. A
+third round in flight might fill more of their gaps, but a fault would lose it too. Zstandard is now the largest part, about 60 ns
+of the CPU time for a dictionary value. A shared symbol table (FSST) would need no decompression, and was not built.

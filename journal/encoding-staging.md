@@ -45,3 +45,25 @@ scan and encode, and without `-XX:+AlwaysPreTouch` the kernel's first touch of h
   because the handles, about 100 bytes per column and batch, stay on the heap when the blocks are spilled.
 
 Unpacking two or four codes per load took `readCodes` from 1.0-1.2 to 0.5-0.8 ns at 5 and 12 bits, and gained nothing at 22.
+
+## Spilled shards
+
+The dense table at 20 million rows a worker spills about 2 GB, more than the page cache keeps. Its encoding took 117 s, against
+11 s at 6.25 million rows: the disks read 50 MB/s and the CPUs were idle. Each column of each batch of 550 rows was one random
+read, under the file's lock. A stored run now spans a split of up to 8,192 rows, and five reads can be in flight. Three
+encodings that each spill 0.9 GB made 103,000 read calls instead of 835,000. Without spilling, the CPU time is the same within
+the noise (planted 40.2 and 39.7 ns a value, dense 59.6 and 61.4, lineitem 27.1 and 30.2).
+
+## Further attempts on the scan
+
+CPU ns for each value, six threads, medians of 7 to 11 alternating runs in one JVM on a busy machine:
+
+| Change | planted | dense |
+|---|---|---|
+| Long values hashed without masks and compared with `Arrays.equals` (kept) | 42.7 to 44.3 | 92.6 to 76.0 |
+| The parser's offsets in one array instead of two for each column (kept) | 44.3 to 40.8 | 76.0 to 75.4 |
+| Batches of 200 or 3,400 rows instead of 546 | 40.5 to 44.3 or 47.5 | |
+| Splits of 1 MiB instead of 4 | 40.5 to 40.0 | |
+
+No part of the scan is above 15% of it. The largest is the probe of the value tables, at 5 ns; the same loop in C on a cached
+table takes 1.3 ns.
