@@ -33,6 +33,7 @@ record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Bloc
     ByteBuffer buffer = ByteBuffer.allocate(offsets[columnCount]);
     for (int i = 0; i < columnCount; i++) {
       writeSection(batches, i, buffer);
+      BlockStore.sealSection(buffer.array(), offsets[i], offsets[i + 1] - offsets[i]);
     }
     return new StagedRows(countRows(batches), offsets, valueBytes, store.append(buffer.array()));
   }
@@ -47,7 +48,7 @@ record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Bloc
 
   private static void writeSection(
       List<StagedBlock[]> batches, int columnIndex, ByteBuffer buffer) {
-    int start = buffer.position();
+
     buffer.putInt(0);
     for (StagedBlock[] blocks : batches) {
       StagedBlock block = blocks[columnIndex];
@@ -61,7 +62,6 @@ record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Bloc
           .put(block.head())
           .put(block.body());
     }
-    BlockStore.sealSection(buffer.array(), start, buffer.position() - start);
   }
 
   List<StagedBlock> readColumn(int columnIndex, BlockStore store) {
