@@ -129,6 +129,9 @@ its dependencies. Keymine writes them and the keys to a file. Seconds on 6 cores
 | flights-3m | 1.12, 1.03, 0.98 | 5.77, 6.28, 8.15 | 6.1 |
 | lineitem 0.1 | 1.55, 1.08, 1.38 | 15.66, 13.57, 11.54 | 9.8 |
 | dense 10,000 | 1.01, 1.11, 1.25 | 22.97, 26.24, 35.86 | 23.7 |
+| dense 30,000 | 2.14, 2.03, 1.77 | 230.89 | 114 |
+| flight, 1,000 x 109 | 1.10, 1.12, 1.06 | 1.11, 1.04, 0.95 | 0.9 |
+| uniprot-60 | 2.36, 2.46, 2.08 | 1.70, 1.59, 1.75 | 0.7 |
 
 ## What is left
 
@@ -136,4 +139,4 @@ With the hash-join validator, flights takes 0.70 of its time before this pass, a
 over a second of CPU, and the compute threads spend about half of theirs in code that it has not compiled yet. JDK 25 caches no compiled
 methods; a cache that does would remove both. Creating the JVM takes 0.1 s, mostly to load and link 3,400 cached classes.
 
-On uniprot-60 (1,000 x 60) Keymine is no faster than the peer: 2.6 s on 6 cores, against 2.5 s on 4.
+On uniprot-60 (1,000 x 60) Keymine is slower than the peer.
