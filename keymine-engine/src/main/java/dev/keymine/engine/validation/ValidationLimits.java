@@ -23,9 +23,9 @@ public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Metho
 
   /**
    * How rows are checked against the candidates. {@code -Dkeymine.validationMethod=NAME} in the
-   * driver's JVM forces a method. The forced ones are off because each is several times slower on
-   * some table, and at best about as fast as {@link #CHEAPEST}. Turn one on to test or measure it,
-   * or if the cost estimate fails on a table (journal/pair-filtering.md).
+   * driver's JVM forces a method. Forcing is off because it gained at most 0.1 s on eight tables,
+   * and took up to ten times as long. Turn it on to test or measure a method, or if the cost
+   * estimate fails on a table (journal/pair-filtering.md).
    */
   public enum Method {
     /**
