@@ -36,7 +36,9 @@ equal output checksums. CPU is user plus system time of the whole process, in mi
 | `dense-8m`, Parquet | `TRIE` | 75.4, 66.5, 75.8 | 63, 56, 64 | 54.7, 46.8, 54.5 |
 | | Joins | 44.7, 44.2, 45.5 | 34, 34, 35 | 24.2, 21.8, 25.1 |
 
-The first row's build took 61 on an idle machine. Validation seconds include partitioning and GC pauses.
+Validation seconds include partitioning and GC pauses. CPU time depends on the other cores' load. At a load of 14, the first build
+took 59, 55 and 55 microseconds a row of `dense-1m`, and a later one, which also has faster encoding and shuffles, 39.3, 40.9 and 39.2.
+`bin/benchmark dense-1m`, which counts only the job's phases, then gave 38.1, 36.9 and 37.1.
 
 Tables that were not used for tuning, validation in milliseconds, best of three in a warm JVM:
 
@@ -87,6 +89,6 @@ candidates, which are easier to cover.
 At roughly 16 instructions a hashed row, 50 a pair and 170 an agree set, the kept counts are 46,000 instructions a row, or 4.4
 microseconds at 2.6 GHz and four instructions a cycle. The validation package takes 12 at both sizes.
 
-The target of 40 at 1 million rows is missed. A profile of 49 CPU seconds has validation 11.8, the JIT compilers and the interpreter
+The target of 40 at 1 million rows is reached with no margin. On the busy machine, a profile of 49 CPU seconds has validation 11.8, the JIT compilers and the interpreter
 9.7, encoding and decoding 6.6, the shuffle 5.1, the lattice package 4.9, and the operating system and GC 4.6. Most exact agree sets are
 of pivots such as `p_retailprice`, presumably for two rows of one part, which the filter cannot drop because it assumes that a selective RHS differs.

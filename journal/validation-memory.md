@@ -36,5 +36,8 @@ workers, so such a check now gets a 64th.
 The second run took 17 s when chunks shrank to 256 rows before threads were given up, and every pass was a task of its own. With
 ample memory its validation took 1.48 s before and 1.42 s after.
 
+On `random-16m` with 19 columns of 8 values, whose groups have 2 million rows, in a 2 GiB heap on 8 cores: 42 -> 3 full collections,
+3.2 -> 0.7 s of pauses, and 34 -> 10 s in all. These are single runs, and the second includes the [joins](join-validation.md).
+
 Not reserved: the agree sets that a round collects beyond its allowance for each candidate, and a join's fallback trie while a thread
 uses one that is not kept.
