@@ -7,7 +7,9 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.Explanation;
+import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.search.Explainer;
 import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.engine.transport.Routing;
@@ -123,16 +125,7 @@ class FaultMatrixTest {
 
         String snapshotId = "snapshot-" + random.nextInt(100);
         Snapshot snapshot = retryRefusals(_ -> cluster.createSnapshot(snapshotId));
-        JobOutcome outcome =
-            cluster.runJob(
-                DRIVER_ID,
-                FaultyCluster.createTag("job", 1),
-                snapshot,
-                0,
-                NearMissTable.createSearchConfig(
-                    point.needsWideShuffles()
-                        ? SearchConfig.ShuffleMode.WIDE
-                        : SearchConfig.ShuffleMode.CHEAPEST));
+        JobOutcome outcome = runJob(snapshot);
         Explanation explanation =
             retryRefusals(attempt ->
                 Explainer.explain(
@@ -162,6 +155,22 @@ class FaultMatrixTest {
                     && "another city".equals(row.values().get("c2")));
         cluster.assertNothingLeaked(snapshot);
       }
+    }
+
+    private JobOutcome runJob(Snapshot snapshot) {
+      JobTag tag = FaultyCluster.createTag("job", 1);
+      SearchConfig.ShuffleMode mode =
+          point.needsWideShuffles()
+              ? SearchConfig.ShuffleMode.WIDE
+              : SearchConfig.ShuffleMode.CHEAPEST;
+      if (!point.needsRetainedTable()) {
+        return cluster.runJob(DRIVER_ID, tag, snapshot, 0, NearMissTable.createSearchConfig(mode));
+      }
+      SearchConfig config =
+          NearMissTable.createSearchConfig(mode, SearchConfig.DEFAULT.maxWaveBytes());
+      JobOutcome outcome = cluster.runJob(DRIVER_ID, tag, snapshot, JobOptions.DEFAULT, config);
+      assertThat(outcome.statistics().counters()).containsKey("retained_tables");
+      return outcome;
     }
 
     /** A wave that was counted twice would show here, although it cannot change an item. */

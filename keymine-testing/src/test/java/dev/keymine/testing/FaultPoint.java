@@ -26,7 +26,10 @@ import dev.keymine.engine.validation.StoreTask;
 import dev.keymine.engine.validation.ValidateRows;
 import org.jspecify.annotations.Nullable;
 
-/** The named points at which a fault is injected: a request type, in a stage of the work. */
+/**
+ * The named points at which a fault is injected: a request type, in a stage of the work. A point's
+ * ordinal is its random seed in {@link FaultMatrixTest}, so new points are appended.
+ */
 enum FaultPoint {
   SCAN(ScanShard.class, ""),
   OPEN_ENCODING(OpenRun.class, "encode"),
@@ -41,11 +44,9 @@ enum FaultPoint {
   NARROW_CHECK(CheckFingerprints.class, "seed/narrow"),
   SUSPECT_SEND(SendRows.class, "seed/suspects"),
   SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
-  PROBE_SEND(SendRows.class, "search/narrow"),
   WIDE_SEND(SendRows.class, "search/wide"),
   WIDE_BLOCK(PushBlock.class, "search/wide"),
   VALIDATION_TREE(StoreTask.class, "search/wide"),
-  VALIDATION(ValidateRows.class, "search/wide"),
   CLOSE_EXCHANGE(CloseExchange.class, "search"),
   CHECKPOINT(Checkpoint.Save.class, "search"),
   RANK(SendRows.class, "rank"),
@@ -60,7 +61,11 @@ enum FaultPoint {
   WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP),
 
   SAVE_DICTIONARIES(CloseDictionaries.class, "encode"),
-  FINISH_ENCODING(FinishRun.class, "encode");
+  FINISH_ENCODING(FinishRun.class, "encode"),
+  PROBE_SEND(SendRows.class, "search/narrow"),
+  VALIDATION(ValidateRows.class, "search/wide"),
+  RETAIN_SEND(SendRows.class, "seed"),
+  RETAIN_BLOCK(PushBlock.class, "seed");
 
   final Routing routing;
   private final Class<?> requestType;
@@ -94,12 +99,17 @@ enum FaultPoint {
     return requestType.isInstance(request) && stage.startsWith(stagePrefix);
   }
 
+  /** Returns whether this point is in the shuffle of a small table to the driver's worker. */
+  boolean needsRetainedTable() {
+    return this == RETAIN_SEND || this == RETAIN_BLOCK;
+  }
+
   boolean needsWideShuffles() {
     return stagePrefix.endsWith("wide");
   }
 
   /** Returns whether every job passes this point several times. */
   boolean isRepeated() {
-    return stagePrefix.startsWith("search");
+    return stagePrefix.startsWith("search") && this != PROBE_SEND;
   }
 }

@@ -218,7 +218,7 @@ class FaultScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 1", "false, 0"})
+  @CsvSource({"false, 1", "true, 1", "false, 0", "true, 0"})
   void resumesFromTheCheckpointAndFencesTheOldDriver(boolean replayOldRequests, int minPivotCount)
       throws IOException {
     startCluster(Resources.DEFAULT);

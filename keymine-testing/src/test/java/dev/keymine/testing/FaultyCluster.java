@@ -30,8 +30,8 @@ import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,11 +145,15 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   List<Path> listCacheFiles(String workerId) {
-    try (Stream<Path> files = Files.walk(Files.createDirectories(directory.resolve(workerId)))) {
-      return files.filter(Files::isRegularFile).toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return listFiles(directory.resolve(workerId).toFile()).toList();
+  }
+
+  /** Unlike {@link Files#walk}, tolerates the concurrent deletion of a file. */
+  private static Stream<Path> listFiles(File root) {
+    File[] children = root.listFiles();
+    return children == null
+        ? Stream.of(root.toPath()).filter(Files::isRegularFile)
+        : Stream.of(children).flatMap(FaultyCluster::listFiles);
   }
 
   /**
@@ -224,8 +228,14 @@ final class FaultyCluster implements AutoCloseable {
             false,
             JobOptions.Priority.NORMAL,
             workerIds.size());
+    return runJob(driverId, tag, snapshot, options, config);
+  }
+
+  JobOutcome runJob(
+      String driverId, JobTag tag, Snapshot snapshot, JobOptions options, SearchConfig config) {
     JobSpecification specification =
-        new JobSpecification(tag, snapshot, options, timeoutMillis, resources.driverMemoryBytes);
+        new JobSpecification(
+            tag, snapshot, options, options.timeoutMillis(), resources.driverMemoryBytes);
     return JobDriver.runJob(getContext(driverId), specification, createListener(), config);
   }
 

@@ -65,12 +65,16 @@ final class NearMissTable {
    * waves.
    */
   static SearchConfig createSearchConfig(SearchConfig.ShuffleMode mode) {
+    return createSearchConfig(mode, 512);
+  }
+
+  static SearchConfig createSearchConfig(SearchConfig.ShuffleMode mode, long maxWaveBytes) {
     SearchConfig defaults = SearchConfig.DEFAULT;
     return new SearchConfig(
         16,
         defaults.candidateBatchSize(),
         16,
-        512,
+        maxWaveBytes,
         defaults.minHeavyRowCount(),
         defaults.suspectLimit(),
         defaults.minPilotBytes(),

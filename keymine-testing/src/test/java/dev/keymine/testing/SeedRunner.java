@@ -70,6 +70,8 @@ final class SeedRunner {
             }
           } catch (Throwable failure) {
             failures.put(seed, failure);
+            // The assertion reports one failure, and a race may not recur with the same seed.
+            System.err.printf("Seed %d failed: %.2000s%n", seed, failure);
           } finally {
             CORES.release();
           }

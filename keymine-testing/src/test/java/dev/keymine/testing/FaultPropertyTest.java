@@ -1,0 +1,234 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.EngineScenario.chooseElement;
+import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.transport.Routing;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.testing.FaultyNetwork.Message;
+import dev.keymine.testing.reference.Item;
+import dev.keymine.testing.reference.ReferenceProfiler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Injects several faults at random messages of jobs with random tables, options and thresholds. */
+@ChecksThreadLeaks
+class FaultPropertyTest {
+  private static final int FAULTS_PER_JOB = 8;
+  private static final int JOBS_PER_SNAPSHOT = 2;
+
+  @TempDir Path root;
+
+  private final Set<String> counterNames = ConcurrentHashMap.newKeySet();
+
+  private enum Fault {
+    LOST_REQUEST,
+    LOST_REPLY,
+    CONCURRENT_DUPLICATE,
+    EXPIRED_LEASE,
+    /** The worker loses a random subset of its cache files. */
+    RESTART,
+    REPLACED_DRIVER
+  }
+
+  @Test
+  void returnsTheReferenceResultAfterSeveralRandomFaults() {
+    SeedRunner.checkSeeds(80, root, (random, directory) -> new Case(random, directory).checkJobs());
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(counterNames)
+          .contains(
+              "retries",
+              "checkpoints_restored",
+              "encodings_replaced",
+              "backups_won",
+              "retained_tables",
+              "prefetched_waves");
+    }
+  }
+
+  private final class Case {
+    private final SplittableRandom random;
+    private final SplittableRandom restartRandom;
+    private final int workerCount;
+    private final FaultyCluster cluster;
+    private final Map<Integer, Fault> faultsByMessageIndex = new ConcurrentHashMap<>();
+    private final AtomicInteger messageCount = new AtomicInteger();
+    private final AtomicBoolean replacesDriver = new AtomicBoolean();
+
+    // Guarded by this.
+    private CompletableFuture<Void> restarts = CompletableFuture.completedFuture(null);
+    private boolean jobRunning;
+
+    Case(SplittableRandom random, Path directory) {
+      this.random = random;
+      restartRandom = random.split();
+      workerCount = random.nextInt(2, 6);
+      cluster =
+          new FaultyCluster(
+              directory,
+              workerCount,
+              FaultyCluster.Resources.DEFAULT,
+              chooseElement(random, Routing.DIRECT, Routing.DIRECT, Routing.TWO_HOP));
+    }
+
+    void checkJobs() throws IOException {
+      try (cluster) {
+        RandomTable table =
+            random.nextBoolean()
+                ? RandomTable.create(random, random.nextInt(4, 10), random.nextInt(20, 300))
+                : NearMissTable.create(
+                    random, random.nextInt(400), "id-".repeat(chooseElement(random, 1, 3000)));
+        cluster.writeShards(table, random.nextInt(1, 3));
+        Snapshot snapshot = cluster.createSnapshot("snapshot-" + random.nextInt(100));
+        cluster.network.setInterceptor(this::interceptMessage);
+        for (int jobIndex = 0; jobIndex < JOBS_PER_SNAPSHOT; jobIndex++) {
+          checkJob("job-" + jobIndex, table, snapshot);
+        }
+      }
+    }
+
+    private void checkJob(String jobId, RandomTable table, Snapshot snapshot) throws IOException {
+      JobOptions options =
+          new JobOptions(
+              -1,
+              0,
+              List.of(),
+              List.of(),
+              random.nextInt(5) == 0,
+              random.nextInt(3) == 0,
+              JobOptions.Priority.NORMAL,
+              chooseElement(random, 0, workerCount));
+      SearchConfig config =
+          EngineScenario.drawScenario(
+                  random, chooseElement(random, SearchConfig.ShuffleMode.values()), 16)
+              .search();
+      startFaults();
+      JobOutcome outcome = runDrivers(jobId, snapshot, options, config);
+      stopFaults().join();
+
+      String description = "%s%n%s".formatted(options, config);
+      assertThat(outcome.partialReason()).as(description).isNull();
+      assertThat(EngineScenario.listItems(outcome.result()))
+          .as(description)
+          .isEqualTo(
+              ReferenceProfiler.profileTable(
+                      table.rows(), table.listColumns(), options.nullsDistinct())
+                  .stream()
+                  .filter(item -> item.isKey() || !options.keysOnly())
+                  .map(Item::toString)
+                  .toList());
+      for (LhsStatistics statistics : outcome.result().lhsStatistics()) {
+        if (statistics.exact()) {
+          EngineScenario.assertDistinctCount(statistics, outcome.result(), table, description);
+        }
+      }
+      counterNames.addAll(outcome.statistics().counters().keySet());
+    }
+
+    /** Starts a driver with the next epoch whenever the previous one is fenced. */
+    private JobOutcome runDrivers(
+        String jobId, Snapshot snapshot, JobOptions options, SearchConfig config) {
+      for (int epoch = 1; ; epoch++) {
+        try {
+          return cluster.runJob(
+              DRIVER_ID, FaultyCluster.createTag(jobId, epoch), snapshot, options, config);
+        } catch (KeymineException e) {
+          if (e.getCode() != ErrorCode.STALE_EPOCH || epoch > FAULTS_PER_JOB) {
+            throw e;
+          }
+        }
+      }
+    }
+
+    private synchronized void startFaults() {
+      jobRunning = true;
+      int maxInterval = chooseElement(random, 20, 80, 400);
+      int messageIndex = messageCount.get();
+      for (int i = 0; i < FAULTS_PER_JOB; i++) {
+        messageIndex += random.nextInt(1, maxInterval);
+        faultsByMessageIndex.put(messageIndex, chooseElement(random, Fault.values()));
+      }
+    }
+
+    /** Returns the completion of the pending restarts. */
+    private synchronized CompletableFuture<Void> stopFaults() {
+      jobRunning = false;
+      faultsByMessageIndex.clear();
+      return restarts;
+    }
+
+    private Object interceptMessage(Message message) {
+      Fault fault = faultsByMessageIndex.remove(messageCount.incrementAndGet());
+      if (fault != null) {
+        injectFault(fault, message);
+      }
+      if (message.request() instanceof SendRows && replacesDriver.getAndSet(false)) {
+        throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
+      }
+      return cluster.network.deliverMessage(message);
+    }
+
+    private void injectFault(Fault fault, Message message) {
+      switch (fault) {
+        case LOST_REQUEST, LOST_REPLY -> {
+          if (message.isRemote()) {
+            if (fault == Fault.LOST_REPLY) {
+              var _ = cluster.network.deliverMessage(message);
+            }
+            throw FaultyNetwork.createFailure(message);
+          }
+        }
+        case CONCURRENT_DUPLICATE -> {
+          var _ = cluster.network.deliverAfter(message, () -> {});
+        }
+        case EXPIRED_LEASE ->
+            cluster.getContext(message.targetId()).jobs().expireJobs(Duration.ZERO);
+        case RESTART -> scheduleRestart();
+        case REPLACED_DRIVER -> replacesDriver.set(true);
+      }
+    }
+
+    private synchronized void scheduleRestart() {
+      if (jobRunning) {
+        restarts = restarts.thenRunAsync(this::restartWorker, Thread::startVirtualThread);
+      }
+    }
+
+    private void restartWorker() {
+      String workerId = FaultyCluster.getWorkerId(restartRandom.nextInt(1, workerCount));
+      cluster.killWorker(workerId);
+      try {
+        for (Path file : cluster.listCacheFiles(workerId)) {
+          if (restartRandom.nextBoolean()) {
+            Files.deleteIfExists(file);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } finally {
+        cluster.startWorker(workerId);
+      }
+    }
+  }
+}
