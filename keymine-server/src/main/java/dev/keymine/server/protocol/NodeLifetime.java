@@ -21,9 +21,23 @@ public final class NodeLifetime implements AutoCloseable {
     termination.completeExceptionally(failure);
   }
 
-  /** Returns when the node is closed, or throws its fatal error. */
+  /**
+   * Returns when the node is closed, or throws its fatal error. An {@link Error} that ends any
+   * thread of the process is fatal, because a node that still sends heartbeats would hang its jobs.
+   */
   public void awaitTermination() {
-    Futures.await(termination.copy());
+    Thread.UncaughtExceptionHandler previous = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+      if (failure instanceof Error) {
+        reportFailure(failure);
+      }
+      System.getLogger(NodeLifetime.class.getName()).log(Level.ERROR, "A thread failed", failure);
+    });
+    try {
+      Futures.await(termination.copy());
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(previous);
+    }
   }
 
   @Override
