@@ -23,6 +23,8 @@ wave streams=1 records=200000000 reducers=32 wait_ms=0 reduce_ms=23683 reducer_m
 | Triple the witness budget with each round, and do not slice a wave of few groups | The four pivots with the fewest values, 52 -> 24 s, together with the hash joins of validation. Rounds that hit the budget 48 -> 32 |
 | Send a small table once to the driver's worker | 100,000 x 20 on 32 workers: search 0.7 -> 0.2 s, job 1.24 -> 0.63 s |
 
+At full size, the seed and search phases of planted went from 121 to 74 s, with these changes and the fixed heap size together.
+
 The next pivot is prefetched only if it already has more than 16 candidates, because otherwise it usually takes narrow shuffles. With
 a 3 MiB pool, the senders' buffers of two waves did not fit, so small pools keep sequential waves.
 

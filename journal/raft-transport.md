@@ -49,3 +49,10 @@ is 400-700 ms.
 It was 0.4 to 0.7 s, with which the failover times above were measured. On a loaded machine, a stall of 1.2 s in both followers
 deposed a healthy leader in a test, and stalls of up to 4.5 s left a history run without a lasting leader. It is now 1 to 2 s. That
 covers the first case and not the second, and makes each failover about a second longer.
+
+A longer fixed timeout would slow every failover. The timeout now doubles at each stall or slow reply that a member observes, up to 8
+to 16 s; a crash or a partition causes neither. At first the 0.5 to 0.7 s of a new process's first request doubled it at every
+start, so delays under a second are ignored.
+
+Open: with 1,000 workers over TLS, a leader of two cores lost its term during the first snapshot, in both of two runs, before its
+timeout had grown. We suspect the 1,000 concurrent handshakes in cold code.

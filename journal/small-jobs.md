@@ -47,3 +47,17 @@ The worker was back after 1 s, yet the nightly job took 18.6 s instead of 7.2 s,
 preempted at once, and then waited 10 s for a retry. A grace period of 5 s did not help it (21.1 s): a driver reported `held`
 until it had encoded the table again, long after the worker's return. On a large table the leader would also have moved it to
 another host after 15 s. Ending the hold at the worker's return gave 12.7 s, and a p95 of 12.1 s.
+
+## The delay of the nightly job
+
+On 32 machines the 50 jobs delayed the nightly job by 25%. A profile on 32 worker processes put only 20% of their CPU time in the
+compute pool, where the shares apply. Messages took 35%, the JIT 31% and garbage collection 9%.
+
+| Finding | Change | Gain by itself |
+|---|---|---|
+| Every shuffle of a small table involved all 32 shard holders | The table is sent once to the driver's worker | See overlapping-waves.md |
+| A worker gave its pre-touched heap back after each full collection, and faulted it in again during pauses of 200-500 ms | `-XX:-UseAdaptiveSizePolicy` | Two workers: the nightly job beside the 50 jobs 27.3, 22.5 -> 20.0, 17.3 s |
+| An account that submitted one task at a time lost its used time, and overflow threads spent no credit | Both are charged, and saved credit is 1 s a thread | Not timed |
+| A burst opened four connections for each pair of workers; handshakes took 3-6% of its CPU time | Small jobs share a connection, which stays open | Not timed |
+
+Together they took the delay to 3%, and p95 from 22-23 s to 9-16 s.
