@@ -83,3 +83,39 @@ intervals without an acknowledged write did.
 **One slow election is unexplained.** With seed 13, the leader and a follower lost power just after two others had rejoined from their
 own power loss. The remaining three were ready and connected, but had no leader for 9.1 s. An untested guess is that idle connections to
 the earlier processes were still pooled, and that each failed one vote request.
+
+## Both checks on `24c954b`
+
+Each check ran once, with unchanged limits. The run on one machine took 8 min 10 s with the build, on 32 cores at a load average of 6 to 10.
+
+| | One machine, seed 1 | Separate machines, seed 21 |
+|---|---|---|
+| Jobs | 992 | 2,373 |
+| Complete / partial by `max_lhs` / partial by timeout / cancelled / failed | 564 / 159 / 141 / 128 / 0 | 1,546 / 400 / 250 / 177 / 0 |
+| Jobs hit by a fault / held / with several drivers | 385 / 170 / 58 | 185 / 101 / 32 |
+| Results read / snapshots | 2,239 / 165 | 5,016 / 312 |
+| Faults | 200 | 36 |
+| Partitions, two-way / one-way | 42 / 36 | 8 / 7 |
+| Kills / pauses | 30 / 18 | 0 / 4 |
+| Power losses, of one node / of all | 19 / 4 | 7 / 2 |
+| Empty disks / old disks / elections with a lost disk | 16 / 17 / 4 | |
+| Corrupt caches / changed source files | 10 / 4 | |
+| Slow disks / replaced machines | | 6 / 2 |
+| Violations | none | none |
+
+The checker caught all four mutants: `skip-shard` with `TRUE_ITEMS`, and the others with `DURABLE`.
+
+**Failover after repeated faults was slower (not fixed).** The checker allows 90 s, so this is no violation. Each column is one run, on
+different machines.
+
+| Longest time to the first acknowledged write | Seed 13 | Seed 21 |
+|---|---|---|
+| Partition that leaves a majority | 4.4 s | 7.8 s, which includes 1.7 s of the next partition |
+| Pause of all coordinators for 6 s | 8.2 s | 10.9 s |
+| Power loss of a follower and the leader | 9.2 s | 20.0 s |
+| Power loss of all nodes | 10.9 s | 15.8 s |
+
+The 20.0 s have two parts. Three connected coordinators elected no leader for 11 s. Then two of them lost power as planned, and the
+first write took another 9 s. The probable cause of the first part is the adaptive election timeout. The logs show that the pause of all
+coordinators, which ended 12 s earlier, had raised the minimum timeouts of those three to 2, 4 and 8 s, and an election needed all three
+votes. No experiment has confirmed this. Timeouts also rose during partitions and just after restarts.
