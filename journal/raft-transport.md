@@ -54,5 +54,19 @@ A longer fixed timeout would slow every failover. The timeout now doubles at eac
 to 16 s; a crash or a partition causes neither. At first the 0.5 to 0.7 s of a new process's first request doubled it at every
 start, so delays under a second are ignored.
 
+A backoff after failed or short terms was rejected by reasoning: repeated crashes would trigger it too. Ratis 3.3.1 fixes its timeouts
+at construction, so `RatisTimeouts` replaces two private fields by reflection; a version without them fails at startup. Ratis also
+used our step-down wait of 1.5 s as the JVM pause after which a leader resigns, and the two are now separate.
+
+Three coordinator processes were each stopped with `SIGSTOP` for 1 to 4.5 s and resumed for 0.3 to 1.5 s, independently, for 90 s,
+while a client of each kept writing. Three seeds, with the builds from before and after this round of changes side by side:
+
+| Timeout | Leaders elected, the first included | Acknowledged writes | Longest time without one |
+|---|---|---|---|
+| Fixed | 5, 7, 5 | 11, 22, 12 | 41.6, 26.1, 46.5 s |
+| Adaptive | 2, 2, 2 | 51, 74, 52 | 13.6, 6.9, 16.8 s |
+
+The cost is a slower failover when a crash follows a stall within a minute; history-test.md has a probable case.
+
 Open: with 1,000 workers over TLS, a leader of two cores lost its term during the first snapshot, in both of two runs, before its
 timeout had grown. We suspect the 1,000 concurrent handshakes in cold code.

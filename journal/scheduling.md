@@ -64,3 +64,21 @@ arrays and Ratis's log and retry caches. The disk growth is the open log segment
 The log lines that followed a result's commit were often missing. The commit removes the assignment, the worker
 interrupts the driver, and that cancels the delivery request before its reply. The result is safe, since it is already committed, but
 nothing that must happen may follow the commit in that handler.
+
+Two of 905 jobs in a history run ended with `driver_lost`. Their logs were gone, so the cause is inferred from the code: every death
+or restart of a driver's host counted towards the limit of five, even while the driver was held. In another run's log, all 31
+counted withdrawals were lost hosts. Lost hosts now have their own limit of 20, which still stops a job that brings down each of its
+hosts, and a held driver's host does not count.
+
+## The coordinator's heap
+
+The leader's live heap grew by 4 MB for every 2,000 deleted jobs. The class histogram showed Raft log entries: they stay on the heap
+until their whole 2 MB segment is purged, and nearly half of them only repeated a commit index. Both were changed together.
+
+| Leader's heap | At the start | 2,000 jobs | 4,000 | 6,000 |
+|---|---|---|---|---|
+| Before | 18.3 MB | 29.7 | 33.8 | 38.1 |
+| Segments of 256 KB, no commit-index entries | 18.4 MB | 28.5 | 29.4 | 29.3 |
+
+About half of the remainder is Ratis's retry cache, which held 8,370 replies after minutes of idle time: it removes expired entries only
+when it is used. Commands are never retried under the same id, so a shorter expiry should free most of that. It has not been tried.

@@ -61,3 +61,18 @@ compute pool, where the shares apply. Messages took 35%, the JIT 31% and garbage
 | A burst opened four connections for each pair of workers; handshakes took 3-6% of its CPU time | Small jobs share a connection, which stays open | Not timed |
 
 Together they took the delay to 3%, and p95 from 22-23 s to 9-16 s.
+
+The heap was a surprise: we believed that `-XX:-UseAdaptiveSizePolicyFootprintGoal` kept it from shrinking, until the GC log showed
+2,274 MB falling to 1,188 MB. Two workers of two cores, `planted` at 8 million rows, four consecutive jobs on one cluster a row:
+
+| Option | Pauses of one worker | Nightly job alone | Beside the 50 jobs |
+|---|---|---|---|
+| As before | 15.6 s | 17.0, 16.4 s | 27.3, 22.5 s |
+| `-Xms` equal to the maximum | 6.1 s | 18.0, 16.7 s | 20.3, 15.3 s |
+| `-XX:-UseAdaptiveSizePolicy` | 4.6 s | 16.0, 12.8 s | 20.0, 17.3 s |
+
+The last needs no heap size in the launcher. Placing drivers by the workers' load was considered and not built.
+
+An idle job spends about 50 ms outside the driver's phases, so its three Raft commits were left alone. The coordinator now builds
+its command codecs at startup. With the smaller Raft log, that took a new cluster's first job on two workers from 0.41 and 0.40 s to
+0.34 s (one run).

@@ -64,3 +64,11 @@ kernel included:
 TLS adds roughly 0.7 ns a byte, or 8% of one core at 110 MB/s each way. A message costs 40-110 microseconds whatever its
 size, so slices should be 100 KB or more. In the profile of the first row, waking idle cores is the largest item (about a
 quarter), ahead of the kernel's copies (8%).
+
+`planted` at 16 million rows on four workers of one core, on loopback: three alternating pairs of new clusters, with three jobs each.
+The cost of TLS is visible only in the network threads, at 2% of a warm job's CPU time.
+
+| | First job | Later jobs, mean (range) | Their CPU time | Of that, network threads |
+|---|---|---|---|---|
+| Plain | 44.7-59.3 s | 42.9 s (41.2-45.6) | 137 s (127-145) | 7.3 s |
+| TLS | 51.0-57.2 s | 42.1 s (40.0-44.8) | 142 s (133-149) | 10.2 s |
