@@ -61,3 +61,24 @@ enumeration and the validation that counted add up to 725 s. We suspect garbage 
 group without reserving memory for them. That is not confirmed. None of these three results has an independent check.
 
 At 1 million rows we find 463,300 keys, where the design's prototype had 463,319. HPIValid finds 463,300 in the same file.
+
+## The nightly job of the first release
+
+Each row is one run of `planted` on the same kind of machine.
+
+| Workers | Rows | Snapshot | Encode | Seed | Search | Total | Shuffled | Busiest worker / mean |
+|---|---|---|---|---|---|---|---|---|
+| 32 | 640 million | 20 s | 28 s | 18 s | 18 s | 84 s | 144 GB | 1.04 |
+| 200 | 4 billion | 29 s | 52 s | 35 s | 39 s | **156 s** | 999 GB | 1.07 |
+
+Four other runs on 32 workers took 90 to 114 s; in the slowest, one host withheld 39% of its VM's CPU time. At 200 workers the
+network needs about 45 s at 110 MB/s a node, and the scan about 20 s. Workers use about a third of their cores after the scan, and
+otherwise wait for the network or for the slowest worker.
+
+In these runs on 32 workers, a worker with the only copy of its shard and the leader were killed within 3 s, and restarted at once.
+The same machines took 90, 97 and 104 s without faults. Each row is one run, and includes the worker's 1 to 2 s of downtime.
+
+| Killed | Total | Against the mean | Against the fastest |
+|---|---|---|---|
+| A worker, 20 s into the encoding; it scans its shard again | 117 s | +21% | +30% |
+| The driver's worker, in the seed phase | 100 s | +3% | +11% |

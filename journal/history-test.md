@@ -48,8 +48,18 @@ that only adds entries brought run 3 past index 12,000.
 
 Eleven virtual machines on a tunnelled network, with TLS and default settings: five coordinators with one core, and five workers and
 the clients with two. Processor speeds vary between machines by up to a factor of 2. Each run has the same 36 faults in about eight
-minutes; `docs/history-test.md` lists them. The replacements come first, so that the new machines take part in all other faults. The
+minutes; the next table lists them. The replacements come first, so that the new machines take part in all other faults. The
 last power loss of all nodes hits while six disks are slow, when many writes are in flight.
+
+| Fault | Count | Of these, on the leader |
+|---|---|---|
+| Two-way partition | 8 | 4 |
+| One-way partition | 7 | 5 |
+| Pause | 4 | 3 |
+| Power loss of one machine, which drops unsynced writes | 7 | 2 |
+| Power loss of all ten nodes | 2 | 2 |
+| Disk limited to 20 or 30 operations a second | 6 | 1 |
+| Machine destroyed and replaced: a coordinator and a worker | 2 | 0 |
 
 | Seed | Build | Jobs | Jobs hit by a fault / held / with several drivers | Results read | Violations |
 |---|---|---|---|---|---|

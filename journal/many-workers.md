@@ -120,3 +120,10 @@ JVM options, each alone, on 9 workers and 2 cores, with two hops. These are sing
 With 36 MB heaps, connections closed with `OutOfMemoryError`, and the job stayed in `encode` until it was stopped after more than
 four minutes. The likely cause is the 1,000 `SSLEngine`s of the driver or of the encoding's leader, which no pool accounts for.
 No heap dump confirmed that. Sending their requests through the relay grid would bound the sessions, and was not built.
+
+With 64 MB heaps at 5edbc3c, a worker's peak RSS had a median of 124 MB, and its sockets a median of 109 and a maximum of 1,035.
+
+## On separate machines
+
+On 50 machines of 2 cores, with TLS and 64 MB heaps, 1,000 workers profiled 10 million rows exactly in 505 s. During the snapshot the
+leader used up to 1.3 cores and lost its term; the client's retry succeeded.

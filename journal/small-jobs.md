@@ -76,3 +76,21 @@ The last needs no heap size in the launcher. Placing drivers by the workers' loa
 An idle job spends about 50 ms outside the driver's phases, so its three Raft commits were left alone. The coordinator now builds
 its command codecs at startup. With the smaller Raft log, that took a new cluster's first job on two workers from 0.41 and 0.40 s to
 0.34 s (one run).
+
+## The runs of the first release
+
+`bin/analyst-benchmark` on separate machines, beside `planted` at 20 million rows a worker.
+The rows are single runs, in their order, and every result was correct.
+
+| Workers | Scenario | p50 | p95 | Worst | Nightly job |
+|---|---|---|---|---|---|
+| 32 | `mixed --nightly-only` | | | | 104 s |
+| 32 | `mixed --delay 40` | 6.0 s | 15.6 s | 17.0 s | 103 s |
+| 32 | `mixed --nightly-only` | | | | 97 s |
+| 32 | `mixed --delay 10` | 4.4 s | 9.1 s | 11.5 s | 99 s |
+| 32 | `mixed --nightly-only` | | | | 90 s |
+| 32 | `mixed --delay 55` | 3.0 s | 13.7 s | 14.6 s | 98 s |
+| 32 | `mixed --delay 40`, with a worker killed and restarted at the peak | 5.1 s | 11.3 s | 12.4 s | 110 s |
+| 200 | `mixed --delay 50`, as the cluster's second job | 5.9 s | 13.9 s | 17.8 s | 138 s |
+
+The 50 jobs delay the nightly job by 3% between the means, and by at most 9% between consecutive runs.

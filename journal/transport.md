@@ -72,3 +72,10 @@ The cost of TLS is visible only in the network threads, at 2% of a warm job's CP
 |---|---|---|---|---|
 | Plain | 44.7-59.3 s | 42.9 s (41.2-45.6) | 137 s (127-145) | 7.3 s |
 | TLS | 51.0-57.2 s | 42.1 s (40.0-44.8) | 142 s (133-149) | 10.2 s |
+
+The same at 32 million rows, on eight workers of an otherwise idle 32-core VM, in the order of the runs:
+
+| | First job | Second job |
+|---|---|---|
+| Without TLS | 37.9, 17.4, 17.5 s | 19.4, 18.6, 17.0 s |
+| `--tls-on-loopback` | 21.5, 18.3, 17.5 s | 17.9, 15.9, 15.4 s |

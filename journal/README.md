@@ -1,0 +1,36 @@
+# Journal
+
+One file for each design decision: the problem, every option that was tried with its measurements, and the choice. Figures here
+describe the build that they name; [Performance](../docs/performance.md) has the current ones.
+
+| Area | Entry | Subject |
+|---|---|---|
+| Input | [csv-reader](csv-reader.md) | CSV reader |
+| | [parquet-reader](parquet-reader.md) | Parquet reader |
+| Encoding | [encoding-staging](encoding-staging.md) | Staging and digit templates |
+| | [encoding-dictionaries](encoding-dictionaries.md) | Partitioned dictionaries |
+| | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |
+| Search | [search-order](search-order.md) | Search order, and narrow against wide shuffles |
+| | [enumeration](enumeration.md) | Enumerating candidates on bitmaps |
+| | [pair-filtering](pair-filtering.md) | Filtering row pairs |
+| | [join-validation](join-validation.md) | Hash joins instead of the prefix trie |
+| | [validation-memory](validation-memory.md) | Bounding the memory of the search |
+| | [overlapping-waves](overlapping-waves.md) | Overlapping waves, stragglers and checkpoints |
+| | [engine-limits](engine-limits.md) | The engine under faults, skew and small heaps |
+| | [one-process-speed](one-process-speed.md) | Correlated columns and the cold JIT |
+| Results | [result-file](result-file.md) | The result file and the result checksum |
+| | [result-listing](result-listing.md) | Listing millions of items in canonical order |
+| | [result-ranking](result-ranking.md) | Ranking dependencies for the summary |
+| | [result-diff](result-diff.md) | Comparing two results |
+| Cluster | [transport](transport.md) | Transport between nodes |
+| | [raft-transport](raft-transport.md) | Ratis over the node transport |
+| | [rejoin-guard](rejoin-guard.md) | Rejoining with an empty or old disk |
+| | [scheduling](scheduling.md) | Scheduling drivers and detecting failures |
+| | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
+| | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
+| | [many-workers](many-workers.md) | A thousand workers |
+| Clients | [api-client](api-client.md) | The HTTP API and its client |
+| | [startup](startup.md) | Startup time and JVM options |
+| Testing | [planted-table](planted-table.md) | The planted table |
+| | [history-test](history-test.md) | Checking the promises on real processes |
+| | [baseline](baseline.md) | The baseline, and the first runs on separate machines |
