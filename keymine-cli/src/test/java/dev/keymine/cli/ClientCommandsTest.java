@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,12 @@ class ClientCommandsTest {
       assertThat(partial.error())
           .contains("Held: no reachable copy of only", "Partial result (timeout)");
       assertThat(partial.exitStatus()).isEqualTo(ExitStatus.PARTIAL);
+      String uncheckedId = partial.output().strip();
+      for (String condition : List.of("change", "lost")) {
+        CommandResult diff = run("job", "diff", uncheckedId, uncheckedId, "--fail-on", condition);
+        assertThat(diff.output()).startsWith("Inconclusive: the later result has no checked level");
+        assertThat(diff.exitStatus()).isEqualTo(ExitStatus.PARTIAL);
+      }
       run("job", "cancel", cancelled).assertSuccess();
       run("job", "wait", cancelled).assertFailure(1, "cancelled");
       run("snapshot", "delete", "held").assertSuccess();
@@ -87,6 +94,73 @@ class ClientCommandsTest {
     } finally {
       fixture.cluster().startNodes();
     }
+  }
+
+  @Test
+  void aRerunAfterACorrectionAnswersForTheNewFiles() throws IOException {
+    Shipments.writeShard(directory.resolve("data/worker-0/rerun/0.csv"), Shipments.FIRST_SHARD);
+    Path file =
+        Shipments.writeShard(
+            directory.resolve("data/worker-1/rerun/1.csv"), Shipments.VIOLATING_SHARD);
+    Object[] create = {
+      "snapshot", "create", "rerun", "--path", "rerun", "--request-id", "rerun", "--json"
+    };
+    Object[] submit = {"job", "submit", "rerun", "--request-id", "rerun", "--wait"};
+    String oldSnapshotId = run(create).parseOutput().getString("id");
+    String oldJobId = run(submit).assertSuccess().strip();
+    assertThat(run(create).parseOutput()).containsEntry("id", oldSnapshotId);
+
+    Shipments.writeShard(file, Shipments.SECOND_SHARD);
+    run(create).assertFailure(2, "worker-1:rerun/1.csv has changed");
+    run("snapshot", "delete", "rerun").assertSuccess();
+    String newSnapshotId = run(create).parseOutput().getString("id");
+    String newJobId = run(submit).assertSuccess().strip();
+    assertThat(run("job", "result", newJobId, "--format", "canonical").assertSuccess())
+        .isEqualTo(Shipments.CANONICAL);
+    assertThat(run("job", "status", newJobId).assertSuccess())
+        .containsPattern("snapshot_id +" + newSnapshotId);
+    assertThat(
+            run("job", "submit", "rerun", "--request-id", "rerun", "--snapshot-id", oldSnapshotId)
+                .assertSuccess()
+                .strip())
+        .isEqualTo(oldJobId);
+    run("job", "delete", oldJobId).assertSuccess();
+    assertThat(run(submit).assertSuccess().strip()).isEqualTo(newJobId);
+
+    run("job", "submit", "rerun", "--snapshot-id", oldSnapshotId).assertFailure(2, "re-created");
+    run("explain", "--snapshot", "rerun", "--snapshot-id", oldSnapshotId, "--lhs", "id")
+        .assertFailure(2, "re-created");
+    run("explain", "--snapshot", "rerun", "--snapshot-id", newSnapshotId, "--lhs", "id", "--check")
+        .assertSuccess();
+  }
+
+  @Test
+  void refusesASnapshotWhileADeclaredWorkerIsMissing() {
+    run("cluster", "set-size", 3).assertSuccess();
+    try {
+      run("snapshot", "create", "subset", "--path", "before")
+          .assertFailure(2, "3 workers, but 2 are registered");
+    } finally {
+      run("cluster", "set-size", 2).assertSuccess();
+    }
+    run("snapshot", "create", "subset", "--path", "before").assertSuccess();
+  }
+
+  @Test
+  void aNightWithoutRowsPassesNoCheck() throws IOException {
+    Shipments.writeShard(directory.resolve("data/worker-0/empty/0.csv"), Shipments.HEADER);
+    run("snapshot", "create", "empty", "--path", "empty", "--expect-shards", 1, "--header")
+        .assertSuccess();
+    String emptyId = run("job", "submit", "empty", "--wait").assertSuccess().strip();
+    String acceptedId = run("job", "submit", "after", "--wait").assertSuccess().strip();
+    run("job", "diff", acceptedId, acceptedId, "--fail-on", "lost").assertSuccess();
+    for (String baselineId : List.of(acceptedId, emptyId)) {
+      CommandResult diff = run("job", "diff", baselineId, emptyId, "--fail-on", "lost");
+      assertThat(diff.output()).startsWith("Inconclusive: the later table has 0 rows");
+      assertThat(diff.exitStatus()).isEqualTo(ExitStatus.PARTIAL);
+    }
+    assertThat(run("explain", "--snapshot", "empty", "--lhs", "id", "--check").exitStatus())
+        .isEqualTo(ExitStatus.PARTIAL);
   }
 
   @Test

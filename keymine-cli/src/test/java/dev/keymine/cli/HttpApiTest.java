@@ -224,6 +224,9 @@ class HttpApiTest {
     sendExpecting(204, admin, "DELETE", "/api/v1/users/ben", "");
     sendExpecting(204, admin, "PUT", "/api/v1/workers/worker-1/drain", "");
     sendExpecting(204, admin, "DELETE", "/api/v1/workers/worker-1/drain", "");
+    sendExpecting(403, ana, "PUT", "/api/v1/cluster/size", "{'worker_count': 3}");
+    sendExpecting(400, admin, "PUT", "/api/v1/cluster/size", "{}");
+    sendExpecting(204, admin, "PUT", "/api/v1/cluster/size", "{'worker_count': 3}");
     sendExpecting(409, admin, "DELETE", "/api/v1/workers/worker-1", "");
     fixture.killNode("worker-1");
     Instant deadline = Instant.now().plusSeconds(30);

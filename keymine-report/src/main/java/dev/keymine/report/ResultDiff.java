@@ -2,7 +2,9 @@ package dev.keymine.report;
 
 import dev.keymine.lattice.ItemCounter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The difference between two results, with columns matched by name.
@@ -17,6 +19,8 @@ import java.util.stream.Stream;
  * @param undecidedBefore items of the first result that the second cannot decide: it is partial, or
  *     differs in its columns, {@code --keys-only} or {@code --nulls}
  * @param undecidedAfter items of the second result that the first cannot decide
+ * @param inconclusiveReason why the absence of a change proves nothing, or null
+ * @param levelLimit the highest level that both results checked, or null if both are complete
  */
 public record ResultDiff(
     List<String> removedColumns,
@@ -27,7 +31,9 @@ public record ResultDiff(
     Change noLongerMinimal,
     Change newlyMinimal,
     Change undecidedBefore,
-    Change undecidedAfter) {
+    Change undecidedAfter,
+    @Nullable String inconclusiveReason,
+    @Nullable Integer levelLimit) {
 
   /**
    * The items of one category.
@@ -57,7 +63,27 @@ public record ResultDiff(
         forward.describeChange(Verdict.IMPLIED, beforeNames),
         backward.describeChange(Verdict.IMPLIED, afterNames),
         forward.describeChange(Verdict.UNDECIDED, beforeNames),
-        backward.describeChange(Verdict.UNDECIDED, afterNames));
+        backward.describeChange(Verdict.UNDECIDED, afterNames),
+        findInconclusiveReason(after, "later")
+            .or(() -> findInconclusiveReason(before, "earlier"))
+            .orElse(null),
+        Stream.of(before, after)
+            .filter(result -> !result.isComplete())
+            .map(ResultReader::getCheckedLevel)
+            .min(Integer::compare)
+            .orElse(null));
+  }
+
+  private static Optional<String> findInconclusiveReason(ResultReader result, String adjective) {
+    if (result.getCheckedLevel() < 0) {
+      return Optional.of("the %s result has no checked level".formatted(adjective));
+    }
+    long rowCount = result.getHeader().rowCount();
+    return rowCount < 2
+        ? Optional.of(
+            "the %s table has %s, so every key and dependency holds on it"
+                .formatted(adjective, Phrases.formatCount(rowCount, "row", "rows")))
+        : Optional.empty();
   }
 
   public boolean hasLostItems() {
@@ -73,7 +99,7 @@ public record ResultDiff(
 
   /** Returns the lines that {@code job diff} prints. */
   public String formatText() {
-    StringBuilder text = new StringBuilder(hasChanges() ? "" : "No change was found. ");
+    StringBuilder text = new StringBuilder(formatVerdict());
     text.append(Phrases.formatCount(unchangedCount, "item is", "items are"))
         .append(" minimal in both results.\n");
     if (!removedColumns.isEmpty()) {
@@ -89,6 +115,22 @@ public record ResultDiff(
     appendChange(text, "Undecided (held before, not checked now)", undecidedBefore);
     appendChange(text, "Undecided (hold now, not checked before)", undecidedAfter);
     return text.toString();
+  }
+
+  private String formatVerdict() {
+    if (inconclusiveReason != null) {
+      return "Inconclusive: " + inconclusiveReason + ". ";
+    }
+    if (hasChanges()) {
+      return "";
+    }
+    if (undecidedBefore.hasItems() || undecidedAfter.hasItems()) {
+      return "Inconclusive: some items were checked by only one result. ";
+    }
+    return levelLimit == null
+        ? "No change was found. "
+        : "No change was found up to level %d; higher levels were not compared. "
+            .formatted(levelLimit);
   }
 
   private static void appendChange(StringBuilder text, String title, Change change) {

@@ -63,6 +63,22 @@ class ResultDiffTest {
   }
 
   @Test
+  void claimsNoChangeOnlyForWhatWasChecked() {
+    TestTable table = TestTable.parse("id kind", "1 x", "2 x", "3 y");
+    ResultReader complete = ResultReader.of(table.computeResult());
+    ResultReader constantsOnly = ResultReader.of(table.computeResult(0, false, true));
+    ResultReader oneRow = ResultReader.of(TestTable.parse("id kind", "1 x").computeResult());
+    assertThat(ResultDiff.compare(complete, complete, 0).formatText())
+        .startsWith("No change was found. ");
+    assertThat(ResultDiff.compare(constantsOnly, constantsOnly, 0).formatText())
+        .startsWith("No change was found up to level 0;");
+    assertThat(ResultDiff.compare(complete, constantsOnly, 0).formatText())
+        .startsWith("Inconclusive");
+    assertThat(ResultDiff.compare(complete, oneRow, 0).inconclusiveReason())
+        .startsWith("the later table has 1 row");
+  }
+
+  @Test
   void findsNoChangeInWideResultOfSeveralBlocks() {
     ResultReader reader = ResultReader.of(TestResults.generateResult(new Random(3), 200, 30_000));
     ResultDiff diff = ResultDiff.compare(reader, reader, 0);

@@ -9,5 +9,18 @@ public interface DataRoot {
   Path resolveFile(String path);
 
   /** Returns the sorted paths of the data files that a glob, file or directory name matches. */
-  List<String> listFiles(String pattern);
+  default List<String> listFiles(String pattern) {
+    return expandPattern(pattern).paths();
+  }
+
+  /** Like {@link #listFiles}, and also reports where the pattern found nothing. */
+  Expansion expandPattern(String pattern);
+
+  /**
+   * The sorted matches of a pattern.
+   *
+   * @param unmatchedDirectories those that a wildcard or a recursion entered, and that have no
+   *     match below them, like the mount point of a missing disk
+   */
+  record Expansion(List<String> paths, List<String> unmatchedDirectories) {}
 }

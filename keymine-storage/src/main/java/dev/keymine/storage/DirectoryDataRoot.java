@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
 
 /** The files of the local file system, optionally confined to one directory. */
 public final class DirectoryDataRoot implements DataRoot {
@@ -41,7 +40,7 @@ public final class DirectoryDataRoot implements DataRoot {
   }
 
   @Override
-  public List<String> listFiles(String pattern) {
+  public Expansion expandPattern(String pattern) {
     return new GlobExpander(this::resolvePath).expandPattern(parsePath(pattern));
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.regex.PatternSyntaxException;
@@ -36,20 +37,57 @@ final class GlobExpander {
    */
   private final Set<String> visits = new HashSet<>();
 
+  /** The real path of each directory that a wildcard or a recursion selected. */
+  private final Map<Path, Path> enteredDirectories = new TreeMap<>();
+
   /** {@code resolver} returns the real path, or throws if the path may not be read. */
   GlobExpander(UnaryOperator<Path> resolver) {
     this.resolver = resolver;
   }
 
-  List<String> expandPattern(Path pattern) {
+  DataRoot.Expansion expandPattern(Path pattern) {
     List<String> segments = new ArrayList<>();
     pattern.forEach(segment -> segments.add(segment.toString()));
     expandSegments(Objects.requireNonNullElse(pattern.getRoot(), Path.of("")), segments);
-    return List.copyOf(new TreeSet<>(files.values()));
+    return new DataRoot.Expansion(
+        List.copyOf(new TreeSet<>(files.values())), listUnmatchedDirectories());
+  }
+
+  private List<String> listUnmatchedDirectories() {
+    // Both the listed and the real path count, since a link may give a directory a second name.
+    Set<Path> ancestors = new HashSet<>();
+    files.forEach((realPath, path) -> {
+      addAncestors(realPath, ancestors);
+      addAncestors(Path.of(path), ancestors);
+    });
+    return enteredDirectories.entrySet().stream()
+        .filter(
+            entry -> !ancestors.contains(entry.getKey()) && !ancestors.contains(entry.getValue()))
+        .map(entry -> entry.getKey().toString())
+        .toList();
+  }
+
+  private static void addAncestors(Path file, Set<Path> ancestors) {
+    Path parent = file.getParent();
+    while (parent != null && ancestors.add(parent)) {
+      parent = parent.getParent();
+    }
+  }
+
+  /** Expands a directory entry that a wildcard or a recursion selected. */
+  private void expandEntry(Path path, List<String> segments) {
+    Path realPath = resolver.apply(path);
+    if (Files.isDirectory(realPath)) {
+      enteredDirectories.put(path, realPath);
+    }
+    expandResolvedPath(path, realPath, segments);
   }
 
   private void expandSegments(Path path, List<String> segments) {
-    Path realPath = resolver.apply(path);
+    expandResolvedPath(path, resolver.apply(path), segments);
+  }
+
+  private void expandResolvedPath(Path path, Path realPath, List<String> segments) {
     if (!Files.isDirectory(realPath)) {
       // A dangling link is listed, so that opening it fails.
       if (segments.isEmpty() && Files.exists(realPath, LinkOption.NOFOLLOW_LINKS)) {
@@ -68,7 +106,7 @@ final class GlobExpander {
       }
       for (String name : listNames(realPath, "*")) {
         if (segments.isEmpty() || Files.isDirectory(realPath.resolve(name))) {
-          expandSegments(path.resolve(name), segments);
+          expandEntry(path.resolve(name), segments);
         }
       }
     } else if (!hasWildcard(segment) || Files.exists(realPath.resolve(segment))) {
@@ -79,7 +117,7 @@ final class GlobExpander {
           "'**' must be a whole path segment, as in **/*.csv: " + segment);
     } else {
       for (String name : listNames(realPath, segment)) {
-        expandSegments(path.resolve(name), rest);
+        expandEntry(path.resolve(name), rest);
       }
     }
   }

@@ -5,6 +5,7 @@ import dev.keymine.cli.client.ApiClient;
 import dev.keymine.cli.client.ApiRequest;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
+import dev.keymine.cli.client.RemoteSnapshots;
 import dev.keymine.cli.option.OptionChecks;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -71,6 +72,24 @@ public final class WorkerCommands {
       return client.send(ApiRequest.create("GET", "workers")).getObjects("workers").stream()
           .anyMatch(worker ->
               worker.getString("id").equals(workerId) && worker.getLong("driver_count") > 0);
+    }
+  }
+
+  /** {@code cluster set-size}. */
+  @Command(
+      name = "set-size",
+      description =
+          "Declare the number of workers, which a snapshot without --expect-shards requires.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine cluster set-size 200")
+  public static final class SetSize extends ClientCommand {
+    @Parameters(paramLabel = "N", description = "How many workers hold the tables' shards.")
+    int workerCount;
+
+    @Override
+    protected int execute(ApiClient client) {
+      new RemoteSnapshots(client).setClusterSize(workerCount);
+      return ExitStatus.SUCCESS;
     }
   }
 

@@ -16,9 +16,19 @@ public record RemoteJobs(ApiClient client) {
   private static final int POLL_MILLIS = 500;
 
   public JsonObject submitJob(String snapshotName, JobOptions options, @Nullable String requestId) {
+    return submitJob(snapshotName, null, options, requestId);
+  }
+
+  /** Queues a job, unless {@code snapshotId} is given and the snapshot has another id. */
+  public JsonObject submitJob(
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      @Nullable String requestId) {
     JsonObject body =
         new JsonObject()
             .set("snapshot", snapshotName)
+            .set("snapshot_id", snapshotId)
             .set("options", JobJson.encodeOptions(options));
     return client.send(ApiRequest.create("POST", "jobs").withBody(body, requestId));
   }

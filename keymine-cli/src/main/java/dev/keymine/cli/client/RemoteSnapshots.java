@@ -14,6 +14,13 @@ public record RemoteSnapshots(ApiClient client) {
     return client.send(ApiRequest.create("POST", "snapshots").withBody(body, requestId));
   }
 
+  /** Declares how many workers a snapshot without a shard count requires. */
+  public void setClusterSize(int workerCount) {
+    client.send(
+        ApiRequest.create("PUT", "cluster", "size")
+            .withBody(new JsonObject().set("worker_count", workerCount)));
+  }
+
   public JsonObject getSnapshot(String name) {
     return client.send(ApiRequest.create("GET", "snapshots", name));
   }

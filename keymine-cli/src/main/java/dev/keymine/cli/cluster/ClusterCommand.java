@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
       ClusterCommand.Status.class,
       ClusterCommand.Stop.class,
       WorkerCommands.ListWorkers.class,
+      WorkerCommands.SetSize.class,
       WorkerCommands.DrainWorker.class,
       WorkerCommands.RemoveWorker.class
     })

@@ -3,6 +3,7 @@ package dev.keymine.cli.cluster;
 import dev.keymine.cli.client.ApiClient;
 import dev.keymine.cli.client.ApiRequest;
 import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.client.RemoteSnapshots;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
@@ -244,6 +245,7 @@ public final class LocalCluster {
     }
     ApiClient client =
         new ApiClient(ClientConfig.load(getClientConfigFile(), null), START_TIMEOUT, _ -> {});
+    new RemoteSnapshots(client).setClusterSize(getSettings().workerCount());
     Map<String, String> liveAddresses = Map.of();
     for (String workerId : getWorkerIds()) {
       NodeProcess node = getNode(workerId);

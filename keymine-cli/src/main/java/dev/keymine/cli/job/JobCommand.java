@@ -17,6 +17,7 @@ import dev.keymine.cli.terminal.JobText;
 import dev.keymine.server.coordinator.JobState;
 import dev.keymine.server.json.JsonObject;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,12 +61,19 @@ public final class JobCommand {
     @Parameters(paramLabel = "SNAPSHOT", description = "The name of the snapshot.")
     String snapshotName = "";
 
+    @Option(
+        names = "--snapshot-id",
+        paramLabel = "ID",
+        description = "Refuse a snapshot with another id, such as a re-created one.")
+    @Nullable String snapshotId;
+
     @Mixin final JobOptionsMixin jobOptions = new JobOptionsMixin();
 
     @Option(
         names = "--request-id",
         paramLabel = "ID",
-        description = "A repeated ID returns the same job, or is refused if the options differ.")
+        description =
+            "A repeated ID returns the same job, unless the snapshot was re-created. Other options are refused.")
     @Nullable String requestId;
 
     @Option(names = "--wait", description = "Then wait, as 'job wait' does.")
@@ -74,7 +82,8 @@ public final class JobCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       JsonObject job =
-          new RemoteJobs(client).submitJob(snapshotName, jobOptions.toJobOptions(), requestId);
+          new RemoteJobs(client)
+              .submitJob(snapshotName, snapshotId, jobOptions.toJobOptions(), requestId);
       getEnvironment().printLine(job.getString("id"));
       return waitRequested
           ? waitForJob(client, job, clientOptions, getEnvironment())
@@ -161,7 +170,15 @@ public final class JobCommand {
           ApiRequest.create("GET", "jobs", afterId, "diff")
               .withParameter("before", beforeId)
               .withParameter("limit", options.getLimit());
-      return options.printDiff(client.send(request), getEnvironment());
+      JsonObject diff = client.send(request);
+      RemoteJobs jobs = new RemoteJobs(client);
+      boolean truncated =
+          diff.hasValue("level_limit")
+              && Stream.of(beforeId, afterId)
+                  .map(jobs::getJob)
+                  .anyMatch(
+                      job -> job.hasValue("reason") && !job.getString("reason").equals("max_lhs"));
+      return options.printDiff(diff, truncated, getEnvironment());
     }
   }
 

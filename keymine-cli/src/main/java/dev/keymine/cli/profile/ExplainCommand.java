@@ -48,6 +48,12 @@ public final class ExplainCommand extends BaseCommand {
   private @Nullable String snapshotName;
 
   @Option(
+      names = "--snapshot-id",
+      paramLabel = "ID",
+      description = "Refuse a snapshot with another id, such as one re-created since a job ran.")
+  private @Nullable String snapshotId;
+
+  @Option(
       names = "--lhs",
       paramLabel = "A,B",
       description =
@@ -72,7 +78,9 @@ public final class ExplainCommand extends BaseCommand {
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
 
-  @Option(names = "--check", description = "Exit with status 4 if it does not hold.")
+  @Option(
+      names = "--check",
+      description = "Exit with status 4 if it does not hold, or 3 on fewer than two rows.")
   private boolean check;
 
   @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
@@ -87,6 +95,8 @@ public final class ExplainCommand extends BaseCommand {
     OptionChecks.require(
         duplicates ? lhsLists.isEmpty() && rhs == null : !lhsLists.isEmpty(),
         "Give either --lhs A,B [--rhs C] or --duplicates");
+    OptionChecks.require(
+        snapshotId == null || snapshotName != null, "--snapshot-id needs --snapshot NAME");
     List<String> lhs = ColumnLists.parseLists(lhsLists);
     CheckedItem item;
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
@@ -97,6 +107,11 @@ public final class ExplainCommand extends BaseCommand {
     getEnvironment()
         .printLine(
             json ? explanation.format() : ExplanationText.format(explanation, item.lhs(), rhs));
+    if (check && explanation.getLong("row_count") < 2) {
+      getEnvironment()
+          .printMessage("Inconclusive: every key and dependency holds on fewer than two rows");
+      return ExitStatus.PARTIAL;
+    }
     return check && !explanation.getBoolean("holds") ? ExitStatus.DIFFERENT : ExitStatus.SUCCESS;
   }
 
@@ -123,7 +138,12 @@ public final class ExplainCommand extends BaseCommand {
                     .map(column -> column.getString("name"))
                     .toList()
             : givenLhs;
-    JsonObject body = new JsonObject().set("lhs", lhs).set("rhs", rhs).set("nulls", nulls);
+    JsonObject body =
+        new JsonObject()
+            .set("lhs", lhs)
+            .set("rhs", rhs)
+            .set("nulls", nulls)
+            .set("snapshot_id", snapshotId);
     return new CheckedItem(
         lhs, client.send(ApiRequest.create("POST", "snapshots", name, "explain").withBody(body)));
   }

@@ -121,6 +121,7 @@ public final class ProfileCommand extends BaseCommand {
           new JobView(
               /* id= */ "local",
               getTableName(),
+              /* snapshotId= */ "local",
               System.getProperty("user.name"),
               options,
               outcome.partialReason() == null ? JobState.COMPLETE : JobState.PARTIAL,

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 public final class DiffOptions {
   public static final String EXIT_STATUS_HELP =
       "Exit status: 0 no difference, 4 a difference (see --fail-on), 3 none found but some items"
-          + " could not be decided, as with a partial result.";
+          + " could not be decided, as with a partial result or a table without rows.";
 
   private enum FailureCondition {
     CHANGE,
@@ -40,8 +40,17 @@ public final class DiffOptions {
 
   /** Prints {@code diff} and returns the exit status for it. */
   public int printDiff(JsonObject diff, ProcessEnvironment environment) throws IOException {
+    return printDiff(diff, /* truncated= */ false, environment);
+  }
+
+  /** {@code truncated} if a job stopped before it had checked the levels that it was asked to. */
+  public int printDiff(JsonObject diff, boolean truncated, ProcessEnvironment environment)
+      throws IOException {
     environment.printLine(json ? diff.format() : diff.getString("text").stripTrailing());
-    boolean undecidedBefore = hasItems(diff.getObject("undecided_before"));
+    boolean undecidedBefore =
+        truncated
+            || diff.hasValue("inconclusive_reason")
+            || hasItems(diff.getObject("undecided_before"));
     return switch (failureCondition) {
       case CHANGE ->
           getExitStatus(

@@ -75,7 +75,8 @@ public final class SnapshotCommand {
     @Option(
         names = "--expect-shards",
         paramLabel = "N",
-        description = "Refuse any other number of shards, and allow workers without files.")
+        description =
+            "Refuse any other number of shards. Without it, every worker of the declared cluster size needs a match.")
     @Nullable Integer expectedShardCount;
 
     @Option(
@@ -96,7 +97,7 @@ public final class SnapshotCommand {
     @Option(
         names = "--request-id",
         paramLabel = "ID",
-        description = "A repeated ID succeeds if the snapshot already exists.")
+        description = "A repeated ID succeeds if the snapshot exists and its files are unchanged.")
     @Nullable String requestId;
 
     @Option(names = "--json", description = "Print the snapshot as one JSON object.")
@@ -124,12 +125,13 @@ public final class SnapshotCommand {
       } else {
         getEnvironment()
             .printMessage(
-                "Created snapshot %s (rows: %s, columns: %s, shards: %s)"
+                "Created snapshot %s (rows: %s, columns: %s, shards: %s, id: %s)"
                     .formatted(
                         name,
                         TextTable.formatCount(snapshot.getLong("row_count")),
                         snapshot.getList("columns").size(),
-                        snapshot.getLong("shard_count")));
+                        snapshot.getLong("shard_count"),
+                        snapshot.getString("id")));
       }
       return ExitStatus.SUCCESS;
     }
@@ -158,7 +160,15 @@ public final class SnapshotCommand {
       footer = "  keymine snapshot list --json | jq -r '.snapshots[].name'")
   static final class ListSnapshots extends ListCommand {
     ListSnapshots() {
-      super("snapshots", "name", "owner", "row_count", "shard_count", "size_bytes", "created_at");
+      super(
+          "snapshots",
+          "name",
+          "id",
+          "owner",
+          "row_count",
+          "shard_count",
+          "size_bytes",
+          "created_at");
     }
   }
 
@@ -181,7 +191,7 @@ public final class SnapshotCommand {
     private static String formatSnapshot(JsonObject snapshot) {
       List<List<String>> fields = new ArrayList<>();
       for (String field :
-          List.of("name", "owner", "readers", "created_at", "row_count", "size_bytes")) {
+          List.of("name", "id", "owner", "readers", "created_at", "row_count", "size_bytes")) {
         fields.add(List.of(field, TextTable.formatValue(snapshot.get(field))));
       }
       if (snapshot.hasValue("csv_dialect")) {

@@ -20,6 +20,7 @@ public final class JobText {
         List.of(
             "id",
             "snapshot",
+            "snapshot_id",
             "owner",
             "state",
             "reason",

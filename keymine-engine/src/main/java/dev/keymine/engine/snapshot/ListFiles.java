@@ -10,22 +10,32 @@ import java.util.Map;
 
 /** Lists the files that {@code patterns} match under a worker's data root, each file once. */
 public record ListFiles(List<String> patterns) implements Request<ListFiles.Result> {
-  /** The files in pattern order, and the patterns that matched nothing. */
-  public record Result(List<String> paths, List<String> unmatchedPatterns) {}
+  /** Bounds the reply. One unmatched directory is enough for a refusal. */
+  private static final int MAX_DIRECTORY_COUNT = 10;
+
+  /** The files in pattern order, and the patterns and directories without a match. */
+  public record Result(
+      List<String> paths, List<String> unmatchedPatterns, List<String> unmatchedDirectories) {}
 
   public Result listUnder(DataRoot dataRoot) {
     Map<Path, String> paths = new LinkedHashMap<>();
     List<String> unmatchedPatterns = new ArrayList<>();
+    List<String> unmatchedDirectories = new ArrayList<>();
     for (String pattern : patterns) {
-      List<String> matches = dataRoot.listFiles(pattern);
+      DataRoot.Expansion expansion = dataRoot.expandPattern(pattern);
+      List<String> matches = expansion.paths();
       if (matches.isEmpty()) {
         unmatchedPatterns.add(pattern);
+      } else {
+        expansion.unmatchedDirectories().stream()
+            .limit(MAX_DIRECTORY_COUNT)
+            .forEach(unmatchedDirectories::add);
       }
       for (String path : matches) {
         paths.putIfAbsent(dataRoot.resolveFile(path), path);
       }
       SnapshotFiles.checkFileCount(paths.size());
     }
-    return new Result(List.copyOf(paths.values()), unmatchedPatterns);
+    return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
   }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creates snapshots. A snapshot is never silently a subset of the table, or a part of it twice. */
 public final class SnapshotBuilder {
@@ -31,12 +32,42 @@ public final class SnapshotBuilder {
   private SnapshotBuilder() {}
 
   /**
-   * Lists the files, decides their schema and scans each of them. Blocks; an interrupt cancels.
+   * Like {@link #build}, but refuses patterns unless a shard count or the cluster's size states
+   * what the whole table is.
    *
    * @param workerIds every registered worker, live or not
+   * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared
+   */
+  public static Snapshot buildOnCluster(
+      Transport transport,
+      List<String> workerIds,
+      int declaredWorkerCount,
+      JobTag tag,
+      SnapshotDefinition definition) {
+    boolean tableStated = !definition.shards().isEmpty() || definition.expectedShardCount() > 0;
+    return buildSnapshot(
+        transport,
+        workerIds,
+        tag,
+        definition,
+        tableStated ? null : new TableCoverage(declaredWorkerCount, definition.equalFiles()));
+  }
+
+  /**
+   * Lists the files, which are the whole table, decides their schema and scans each of them.
+   * Blocks; an interrupt cancels.
    */
   public static Snapshot build(
       Transport transport, List<String> workerIds, JobTag tag, SnapshotDefinition definition) {
+    return buildSnapshot(transport, workerIds, tag, definition, null);
+  }
+
+  private static Snapshot buildSnapshot(
+      Transport transport,
+      List<String> workerIds,
+      JobTag tag,
+      SnapshotDefinition definition,
+      @Nullable TableCoverage coverage) {
     if (workerIds.isEmpty()) {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "No worker is registered");
     }
@@ -45,7 +76,7 @@ public final class SnapshotBuilder {
     Map<String, List<String>> pathsByWorker =
         hasManifest
             ? SnapshotFiles.checkManifest(calls, definition)
-            : SnapshotFiles.listPatterns(calls, definition);
+            : SnapshotFiles.listPatterns(calls, definition, coverage);
     TableSchema schema = inferSchema(calls, pathsByWorker, definition.inputOptions());
     List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
     List<Shard> shards =
@@ -53,6 +84,9 @@ public final class SnapshotBuilder {
             ? ShardGrouping.groupByManifest(files, definition)
             : ShardGrouping.groupByContent(files, definition.equalFiles());
     SnapshotFiles.checkShardCount(definition, shards.size());
+    if (coverage != null) {
+      coverage.checkShards(shards);
+    }
     return new Snapshot(createSnapshotId(), definition.name(), schema, shards);
   }
 

@@ -5,53 +5,60 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Determines the files of a snapshot. Results map each worker that has files to their paths. */
 final class SnapshotFiles {
-  private static final int MAX_LISTED_WORKER_COUNT = 5;
 
   private SnapshotFiles() {}
 
-  static Map<String, List<String>> listPatterns(WorkerCalls calls, SnapshotDefinition definition) {
-    List<String> workerIds = calls.workerIds();
+  /** Returns the listing of every worker, also of those without files. */
+  static Map<String, ListFiles.Result> listWorkers(
+      WorkerCalls calls, SnapshotDefinition definition) {
     ListFiles request = new ListFiles(definition.patterns());
-    List<ListFiles.Result> listings =
-        WorkerCalls.mapWorkers(workerIds, workerId -> calls.call(workerId, request));
+    Iterator<ListFiles.Result> results =
+        WorkerCalls.mapWorkers(calls.workerIds(), workerId -> calls.call(workerId, request))
+            .iterator();
+    Map<String, ListFiles.Result> listings = new LinkedHashMap<>();
+    for (String workerId : calls.workerIds()) {
+      listings.put(workerId, results.next());
+    }
+    return listings;
+  }
+
+  static Map<String, List<String>> groupPaths(Map<String, ListFiles.Result> listings) {
     Map<String, List<String>> pathsByWorker = new LinkedHashMap<>();
+    listings.forEach((workerId, listing) -> {
+      if (!listing.paths().isEmpty()) {
+        pathsByWorker.put(workerId, listing.paths());
+      }
+    });
+    return pathsByWorker;
+  }
+
+  /** With a {@code coverage}, also refuses files that may be only a part of the table. */
+  static Map<String, List<String>> listPatterns(
+      WorkerCalls calls, SnapshotDefinition definition, @Nullable TableCoverage coverage) {
+    Map<String, ListFiles.Result> listings = listWorkers(calls, definition);
     List<String> unmatchedPatterns = new ArrayList<>(definition.patterns());
-    List<String> emptyWorkerIds = new ArrayList<>();
     long fileCount = 0;
-    for (int i = 0; i < workerIds.size(); i++) {
-      ListFiles.Result listing = listings.get(i);
+    for (ListFiles.Result listing : listings.values()) {
       unmatchedPatterns.retainAll(listing.unmatchedPatterns());
       fileCount += listing.paths().size();
-      if (listing.paths().isEmpty()) {
-        emptyWorkerIds.add(workerIds.get(i));
-      } else {
-        pathsByWorker.put(workerIds.get(i), listing.paths());
-      }
     }
     if (!unmatchedPatterns.isEmpty()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "No data file matches " + String.join(", ", unmatchedPatterns));
     }
-    if (!emptyWorkerIds.isEmpty() && definition.expectedShardCount() < 0) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT,
-          "No data file matches %s on %d of %d workers (%s%s); check that their disks are mounted, or pass --expect-shards or --manifest"
-              .formatted(
-                  String.join(", ", definition.patterns()),
-                  emptyWorkerIds.size(),
-                  workerIds.size(),
-                  String.join(
-                      ", ", emptyWorkerIds.stream().limit(MAX_LISTED_WORKER_COUNT).toList()),
-                  emptyWorkerIds.size() > MAX_LISTED_WORKER_COUNT ? ", ..." : ""));
+    if (coverage != null) {
+      coverage.checkListings(listings);
     }
     checkFileCount(fileCount);
     // Merging replicas can only lower the count, so some mismatches are known before the scan.
@@ -59,7 +66,7 @@ final class SnapshotFiles {
         || definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT) {
       checkShardCount(definition, fileCount);
     }
-    return pathsByWorker;
+    return groupPaths(listings);
   }
 
   static Map<String, List<String>> checkManifest(WorkerCalls calls, SnapshotDefinition definition) {

@@ -5,14 +5,21 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.storage.Checksum;
+import dev.keymine.storage.InputErrors;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.TableSchema;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The worker side of {@link SnapshotBuilder}, and row look-ups. */
 public final class SnapshotOperators {
+  private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
+
   private final WorkerContext context;
 
   public SnapshotOperators(WorkerContext context) {
@@ -22,6 +29,7 @@ public final class SnapshotOperators {
   public void registerHandlers(RequestRouter router) {
     router.register(ListFiles.class, request -> request.listUnder(context.dataRoot()));
     router.register(CheckFiles.class, this::checkFiles);
+    router.register(ComputeChecksum.class, this::computeChecksum);
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
   }
@@ -37,6 +45,23 @@ public final class SnapshotOperators {
       }
     }
     return Acknowledgement.INSTANCE;
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  private ComputeChecksum.Result computeChecksum(ComputeChecksum request) {
+    Path file = context.dataRoot().resolveFile(request.path());
+    Checksum checksum = new Checksum();
+    byte[] buffer = new byte[CHECKSUM_BUFFER_BYTES];
+    try (InputStream input = Files.newInputStream(file)) {
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        checksum.addBytes(buffer, 0, length);
+        // File reads do not unmount a virtual thread, and heartbeats share its carriers.
+        Thread.yield();
+      }
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file, e);
+    }
+    return new ComputeChecksum.Result(checksum.formatValue());
   }
 
   private InferSchema.Result inferSchema(InferSchema request) {

@@ -26,8 +26,11 @@ import dev.keymine.storage.ShardReader;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Snapshot;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,6 +39,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,13 +66,13 @@ class SnapshotBuilderTest {
     addWorker("a.csv", "");
     addWorker("a.csv", "id;city\n1;Oslo\n2;Bern\n", "_SUCCESS", "");
     addWorker("a.csv", "city;id\nRome;3\n");
-    Snapshot snapshot = buildSnapshot(-1, EqualFiles.REFUSE);
+    Snapshot snapshot = buildSnapshot(3, EqualFiles.REFUSE);
     assertThat(snapshot.schema().csvDialect()).isEqualTo(new CsvDialect(";", true, 0, ""));
     assertThat(snapshot.shards())
         .extracting(Shard::id)
         .containsExactly("w0:a.csv", "w1:a.csv", "w2:a.csv");
     assertThat(snapshot.shards()).extracting(Shard::rowCount).containsExactly(0L, 2L, 1L);
-    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).id()).isNotEqualTo(snapshot.id());
+    assertThat(buildSnapshot(3, EqualFiles.REFUSE).id()).isNotEqualTo(snapshot.id());
   }
 
   @Test
@@ -95,6 +99,105 @@ class SnapshotBuilderTest {
         () -> buildSnapshot(2, EqualFiles.REFUSE), ErrorCode.INVALID_INPUT, "Found 1 shards");
     assertThat(scanCount).hasValue(0);
     assertThat(buildSnapshot(1, EqualFiles.REFUSE).countRows()).isEqualTo(1);
+  }
+
+  @Test
+  void patternsNeedShardCountOrEveryDeclaredWorker() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n");
+    assertRefused(
+        () -> buildOnCluster(0, -1, EqualFiles.REFUSE, "*"),
+        ErrorCode.INVALID_INPUT,
+        "not declared",
+        "set-size",
+        "--expect-shards");
+    assertRefused(
+        () -> buildOnCluster(2, -1, EqualFiles.REFUSE, "*"),
+        ErrorCode.INVALID_INPUT,
+        "2 workers, but 1 are registered");
+    assertThat(scanCount).hasValue(0);
+    assertThat(buildOnCluster(0, 1, EqualFiles.REFUSE, "*").countRows()).isEqualTo(1);
+    addWorker("b.csv", HEADER + "2,Bern\n");
+    assertThat(buildOnCluster(2, -1, EqualFiles.REFUSE, "*").countRows()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesOneEmptyDiskOfTwo() throws IOException {
+    addWorker("disk1/t/a.csv", HEADER + "1,Oslo\n", "disk2/t/b.csv", HEADER + "2,Oslo\n");
+    addWorker("disk1/t/c.csv", HEADER + "3,Oslo\n");
+    Files.createDirectory(directory.resolve("w1/disk2"));
+    List<String[]> patternLists =
+        Stream.of("disk1/t disk2/t", "disk*/t/*.csv", "{disk1,disk2}/t", "**/*.csv", ".")
+            .map(patterns -> patterns.split(" "))
+            .toList();
+    for (String[] patterns : patternLists) {
+      assertRefused(
+          () -> buildOnCluster(2, -1, EqualFiles.REFUSE, patterns),
+          ErrorCode.INVALID_INPUT,
+          "disk2",
+          "(w1)");
+    }
+    Files.writeString(
+        Files.createDirectory(directory.resolve("w1/disk2/t")).resolve("d.csv"),
+        HEADER + "4,Oslo\n");
+    for (String[] patterns : patternLists) {
+      assertThat(buildOnCluster(2, -1, EqualFiles.REFUSE, patterns).countRows()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void divergedReplicaDoesNotBecomeShard() throws IOException {
+    addWorker("primary/a.csv", HEADER + "1,Oslo\n", "replica/b.csv", HEADER + "2,Bern\n");
+    addWorker("replica/a.csv", HEADER + "1,Oslo\n3,Rome\n", "primary/b.csv", HEADER + "2,Bern\n");
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.REPLICAS),
+        ErrorCode.INVALID_INPUT,
+        "w0:primary/a.csv",
+        "replica count of 1");
+    assertRefused(
+        () -> buildSnapshot(2, EqualFiles.REPLICAS), ErrorCode.INVALID_INPUT, "Found 3 shards");
+    Files.writeString(directory.resolve("w1/primary/b.csv"), HEADER + "2,Bern\n4,Rome\n");
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.REFUSE),
+        ErrorCode.INVALID_INPUT,
+        "w0:replica/b.csv",
+        "w1:primary/b.csv",
+        "diverged replica");
+    assertThat(buildSnapshot(-1, EqualFiles.DISTINCT).shards()).hasSize(4);
+    Files.writeString(directory.resolve("w1/replica/a.csv"), HEADER + "1,Oslo\n");
+    Files.writeString(directory.resolve("w1/primary/b.csv"), HEADER + "2,Bern\n");
+    assertThat(buildSnapshot(-1, EqualFiles.REPLICAS).countRows()).isEqualTo(2);
+  }
+
+  @Test
+  void equalNamesInDifferentPartitionsAreShards() throws IOException {
+    addWorker("day=1/a.csv", HEADER + "1,Oslo\n", "day=2/a.csv", HEADER + "2,Bern\n");
+    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).shards()).hasSize(2);
+  }
+
+  @Test
+  void verificationFindsChangedAddedAndRemovedFilesWithoutScan() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n", "b.csv", HEADER + "2,Bern\n");
+    try (OutputStream output =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("w0/c.csv.gz")))) {
+      output.write((HEADER + "3,Rome\n").getBytes(StandardCharsets.UTF_8));
+    }
+    Snapshot snapshot = buildPatterns("*");
+    SnapshotDefinition definition =
+        SnapshotDefinition.ofPatterns("table", List.of("*"), InputOptions.DEFAULT);
+    Runnable verification =
+        () -> SnapshotVerifier.verifyFiles(transport, workerIds, definition, snapshot);
+    verification.run();
+
+    Path file = directory.resolve("w0/b.csv");
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.writeString(file, HEADER + "1,Bern\n"), modificationTime);
+    assertRefused(verification::run, ErrorCode.CONFLICT, "w0:b.csv has changed");
+    Files.delete(file);
+    assertRefused(verification::run, ErrorCode.CONFLICT, "w0:b.csv was removed");
+    Files.writeString(file, HEADER + "2,Bern\n");
+    addWorker("d.csv", HEADER);
+    assertRefused(verification::run, ErrorCode.CONFLICT, "w1:d.csv was added");
+    assertThat(scanCount).hasValue(3);
   }
 
   @Test
@@ -205,13 +308,19 @@ class SnapshotBuilderTest {
   }
 
   private Snapshot buildSnapshot(int expectedShardCount, EqualFiles equalFiles) {
-    return SnapshotBuilder.build(
+    return buildOnCluster(workerIds.size(), expectedShardCount, equalFiles, "*");
+  }
+
+  private Snapshot buildOnCluster(
+      int declaredWorkerCount, int expectedShardCount, EqualFiles equalFiles, String... patterns) {
+    return SnapshotBuilder.buildOnCluster(
         transport,
         workerIds,
+        declaredWorkerCount,
         TAG,
         new SnapshotDefinition(
             "table",
-            List.of("*"),
+            List.of(patterns),
             List.of(),
             expectedShardCount,
             equalFiles,
@@ -249,7 +358,9 @@ class SnapshotBuilderTest {
     String workerId = "w" + workerIds.size();
     Path rootDirectory = Files.createDirectory(directory.resolve(workerId));
     for (int i = 0; i < namesAndContents.length; i += 2) {
-      Files.writeString(rootDirectory.resolve(namesAndContents[i]), namesAndContents[i + 1]);
+      Path file = rootDirectory.resolve(namesAndContents[i]);
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, namesAndContents[i + 1]);
     }
     DataRoot root = DirectoryDataRoot.createConfined(rootDirectory);
     EngineConfig config =

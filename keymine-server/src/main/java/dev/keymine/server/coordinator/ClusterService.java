@@ -34,7 +34,8 @@ public interface ClusterService {
 
   /**
    * Scans the shards and stores the manifest, which can take minutes. A repeated {@code requestId}
-   * joins the scan in progress or returns the stored snapshot.
+   * joins the scan in progress or returns the stored snapshot, unless its files have changed, which
+   * is a {@code CONFLICT}.
    *
    * @param readers who may read row values, beside the caller and admins; {@code *} is every user
    */
@@ -51,10 +52,23 @@ public interface ClusterService {
 
   /**
    * Queues a job. A {@code requestId} that the caller has used before returns the same job, or
-   * throws {@code CONFLICT} if the snapshot or the options differ.
+   * throws {@code CONFLICT} if the snapshot's name or the options differ. On a re-created snapshot
+   * it queues a new job.
+   *
+   * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
    */
   JobView submitJob(
-      User caller, String snapshotName, JobOptions options, @Nullable String requestId);
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      @Nullable String requestId);
+
+  /** Queues a job on the snapshot that has the name now. */
+  default JobView submitJob(
+      User caller, String snapshotName, JobOptions options, @Nullable String requestId) {
+    return submitJob(caller, snapshotName, null, options, requestId);
+  }
 
   JobView getJob(String jobId);
 
@@ -79,13 +93,26 @@ public interface ClusterService {
   /**
    * Checks a key ({@code rhs} is null) or a dependency on all rows. The witness rows have no values
    * unless the caller may read the snapshot.
+   *
+   * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
    */
   Explanation explain(
       User caller,
       String snapshotName,
+      @Nullable String snapshotId,
       List<String> lhs,
       @Nullable String rhs,
       boolean nullsDistinct);
+
+  /** Checks an item on the snapshot that has the name now. */
+  default Explanation explain(
+      User caller,
+      String snapshotName,
+      List<String> lhs,
+      @Nullable String rhs,
+      boolean nullsDistinct) {
+    return explain(caller, snapshotName, null, lhs, rhs, nullsDistinct);
+  }
 
   /** Returns the registered workers in id order. */
   List<WorkerView> listWorkers();
@@ -95,6 +122,12 @@ public interface ClusterService {
 
   /** Unregisters a stopped worker, or throws {@code CONFLICT} if it is alive. Admins only. */
   void removeWorker(User caller, String workerId);
+
+  /** Declares how many workers a snapshot without a shard count requires. Admins only. */
+  void setClusterSize(User caller, int workerCount);
+
+  /** Returns the declared number of workers, or 0 if none is declared. */
+  int getClusterSize();
 
   List<CoordinatorView> listCoordinators();
 

@@ -2,6 +2,7 @@ package dev.keymine.server.coordinator;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobOptions;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.raft.FileReference;
 import dev.keymine.server.raft.ReplicatedState;
@@ -26,7 +27,8 @@ final class ClusterState implements ReplicatedState {
       List<WorkerRecord> workers,
       List<UserRecord> users,
       List<SnapshotRecord> snapshots,
-      List<JobRecord> jobs) {}
+      List<JobRecord> jobs,
+      int declaredWorkerCount) {}
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -39,6 +41,7 @@ final class ClusterState implements ReplicatedState {
   private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
   private JobTable jobs = new JobTable();
   private long version;
+  private int declaredWorkerCount;
 
   /** Creates the empty state. {@code changeListener} runs after each command and must not block. */
   ClusterState(Runnable changeListener) {
@@ -62,7 +65,8 @@ final class ClusterState implements ReplicatedState {
               listWorkers(),
               List.copyOf(usersByTokenHash.values()),
               List.copyOf(snapshots.values()),
-              jobs.listJobs());
+              jobs.listJobs(),
+              declaredWorkerCount);
     }
     StateCodec.writeValue(image, output);
   }
@@ -72,6 +76,7 @@ final class ClusterState implements ReplicatedState {
     Image image = StateCodec.readValue(input, Image.class);
     synchronized (this) {
       version = image.version();
+      declaredWorkerCount = image.declaredWorkerCount();
       workers.clear();
       image.workers().forEach(this::putWorker);
       usersByTokenHash.clear();
@@ -123,6 +128,11 @@ final class ClusterState implements ReplicatedState {
     return List.copyOf(workers.values());
   }
 
+  /** Returns how many workers the cluster should have, or 0 if that was never declared. */
+  synchronized int getDeclaredWorkerCount() {
+    return declaredWorkerCount;
+  }
+
   synchronized @Nullable WorkerRegistration findRegistration(String workerId) {
     WorkerRecord worker = workers.get(workerId);
     return worker == null ? null : worker.registration();
@@ -147,6 +157,31 @@ final class ClusterState implements ReplicatedState {
       throw new KeymineException(ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not exist");
     }
     return snapshot.view();
+  }
+
+  /** Throws {@code NOT_FOUND} unless the snapshot has {@code expectedId}, if that is given. */
+  SnapshotView getSnapshot(String name, @Nullable String expectedId) {
+    SnapshotView view = getSnapshot(name);
+    if (expectedId != null && !view.snapshot().id().equals(expectedId)) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND,
+          "Snapshot '%s' no longer has the id %s: it was deleted and re-created, and may have other rows"
+              .formatted(name, expectedId));
+    }
+    return view;
+  }
+
+  /** Returns the job that an earlier request created on the snapshot that this request selects. */
+  synchronized @Nullable JobRecord findRepeatedJob(
+      String owner,
+      @Nullable String requestId,
+      String snapshotName,
+      @Nullable String expectedId,
+      JobOptions options) {
+    SnapshotRecord current = snapshots.get(snapshotName);
+    String snapshotId =
+        expectedId == null && current != null ? current.view().snapshot().id() : expectedId;
+    return jobs.findRepeatedRequest(owner, requestId, snapshotName, snapshotId, options);
   }
 
   /** Returns the snapshot of a job, which a final job may have outlived. */
@@ -188,6 +223,7 @@ final class ClusterState implements ReplicatedState {
           putWorker(new WorkerRecord(getWorker(workerId).registration(), draining));
       case Command.RemoveWorker(var workerId) ->
           workers.remove(getWorker(workerId).registration().getWorkerId());
+      case Command.SetClusterSize(var workerCount) -> declaredWorkerCount = workerCount;
       case Command.AddUser(var user) -> addUser(user);
       case Command.RevokeUser(var userName) -> revokeUser(userName);
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);

@@ -20,6 +20,8 @@ sealed interface Command {
 
   record RemoveWorker(String workerId) implements Command {}
 
+  record SetClusterSize(int workerCount) implements Command {}
+
   record AddUser(UserRecord user) implements Command {}
 
   record RevokeUser(String userName) implements Command {}

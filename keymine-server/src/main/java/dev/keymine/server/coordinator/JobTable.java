@@ -6,9 +6,11 @@ import dev.keymine.engine.job.JobOptions;
 import dev.keymine.server.protocol.DriverId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,8 @@ final class JobTable {
   private final LinkedHashMap<String, JobRecord> jobs = new LinkedHashMap<>();
   private final Map<String, JobRecord> activeJobs = new LinkedHashMap<>();
 
-  private final Map<List<String>, String> jobIdsByRequest = new HashMap<>();
+  // By owner and request id: one job for each snapshot id, in submit order.
+  private final Map<List<String>, Set<String>> jobIdsByRequest = new HashMap<>();
   private final Map<String, TreeSet<String>> reusableJobIdsByResultKey = new HashMap<>();
 
   JobRecord getJob(String jobId) {
@@ -52,22 +55,39 @@ final class JobTable {
     return job != null && job.execution().epoch() == driver.epoch() ? job : null;
   }
 
-  /** Returns the job that an earlier request created, or throws if its arguments differed. */
+  /**
+   * Returns the job that an earlier request created on the same snapshot, or throws if its
+   * arguments differed. A job on a deleted snapshot never answers for a newer one of the same name.
+   *
+   * @param snapshotId null if no snapshot has the name any more, which selects the latest job
+   */
   @Nullable JobRecord findRepeatedRequest(
-      String owner, @Nullable String requestId, String snapshotName, JobOptions options) {
-    String jobId = requestId == null ? null : jobIdsByRequest.get(List.of(owner, requestId));
-    if (jobId == null) {
+      String owner,
+      @Nullable String requestId,
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options) {
+    if (requestId == null) {
       return null;
     }
-    JobRecord job = getJob(jobId);
-    if (!job.submission().snapshotName().equals(snapshotName)
-        || !job.submission().options().equals(options)) {
+    JobRecord repeated = null;
+    for (String jobId : jobIdsByRequest.getOrDefault(List.of(owner, requestId), Set.of())) {
+      JobRecord job = getJob(jobId);
+      if (snapshotId == null
+          || job.submission().snapshotId().equals(snapshotId)
+          || !job.submission().snapshotName().equals(snapshotName)) {
+        repeated = job;
+      }
+    }
+    if (repeated != null
+        && (!repeated.submission().snapshotName().equals(snapshotName)
+            || !repeated.submission().options().equals(options))) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "Request id '%s' belongs to job %s, which has another snapshot or other options"
-              .formatted(requestId, jobId));
+              .formatted(requestId, repeated.getId()));
     }
-    return job;
+    return repeated;
   }
 
   List<JobRecord> listJobs() {
@@ -87,6 +107,7 @@ final class JobTable {
                 submission.owner(),
                 submission.requestId(),
                 submission.snapshotName(),
+                submission.snapshotId(),
                 submission.options());
     if (existing != null) {
       return existing.getId();
@@ -169,7 +190,12 @@ final class JobTable {
     JobSubmission submission = job.submission();
     jobs.remove(jobId);
     if (submission.requestId() != null) {
-      jobIdsByRequest.remove(List.of(submission.owner(), submission.requestId()));
+      jobIdsByRequest.computeIfPresent(
+          List.of(submission.owner(), submission.requestId()),
+          (_, jobIds) -> {
+            jobIds.remove(jobId);
+            return jobIds.isEmpty() ? null : jobIds;
+          });
     }
     TreeSet<String> equalJobIds = reusableJobIdsByResultKey.get(submission.resultKey());
     if (equalJobIds != null && equalJobIds.remove(jobId) && equalJobIds.isEmpty()) {
@@ -189,7 +215,10 @@ final class JobTable {
     jobs.put(jobId, job);
     JobSubmission submission = job.submission();
     if (submission.requestId() != null) {
-      jobIdsByRequest.put(List.of(submission.owner(), submission.requestId()), jobId);
+      jobIdsByRequest
+          .computeIfAbsent(
+              List.of(submission.owner(), submission.requestId()), _ -> new LinkedHashSet<>())
+          .add(jobId);
     }
     if (!job.state().isFinal()) {
       activeJobs.put(jobId, job);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of a job. Times are milliseconds since the epoch, or 0 if not yet reached.
  *
+ * @param snapshotId never reused, unlike the name in {@code snapshot}
  * @param reason of a partial job, {@code JobOutcome.partialReason}; of a failed job, the lower-case
  *     {@code ErrorCode}
  * @param message why the job failed
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record JobView(
     String id,
     String snapshot,
+    String snapshotId,
     String owner,
     JobOptions options,
     JobState state,

@@ -30,6 +30,7 @@ record JobViews(ClusterState state, WorkerDirectory directory, Scheduler schedul
     return new JobView(
         job.getId(),
         submission.snapshotName(),
+        submission.snapshotId(),
         submission.owner(),
         submission.options(),
         shownState,

@@ -129,15 +129,18 @@ final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public JobView submitJob(
-      User caller, String snapshotName, JobOptions options, @Nullable String requestId) {
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      @Nullable String requestId) {
     Identifiers.checkRequestId(requestId);
     Permissions.checkPriority(caller, options.priority());
     long submitTimeMillis = System.currentTimeMillis();
     LeaderTerm term = awaitCurrentState();
     // Before the snapshot is looked up: it may have been deleted since the first request.
     JobRecord repeated =
-        state.readJobs(
-            jobs -> jobs.findRepeatedRequest(caller.name(), requestId, snapshotName, options));
+        state.findRepeatedJob(caller.name(), requestId, snapshotName, snapshotId, options);
     if (repeated != null) {
       return term.jobViews().createView(repeated);
     }
@@ -146,7 +149,7 @@ final class ReplicatedClusterService implements ClusterService {
             Identifiers.generateId(),
             caller.name(),
             requestId,
-            state.getSnapshot(snapshotName).snapshot(),
+            state.getSnapshot(snapshotName, snapshotId).snapshot(),
             options,
             submitTimeMillis);
     String jobId = term.log().submitCommand(new Command.SubmitJob(submission));
@@ -220,11 +223,13 @@ final class ReplicatedClusterService implements ClusterService {
   public Explanation explain(
       User caller,
       String snapshotName,
+      @Nullable String snapshotId,
       List<String> lhs,
       @Nullable String rhs,
       boolean nullsDistinct) {
     SnapshotOperations snapshots = awaitCurrentState().snapshots();
-    return snapshots.explain(caller, state.getSnapshot(snapshotName), lhs, rhs, nullsDistinct);
+    return snapshots.explain(
+        caller, state.getSnapshot(snapshotName, snapshotId), lhs, rhs, nullsDistinct);
   }
 
   @Override
@@ -266,6 +271,18 @@ final class ReplicatedClusterService implements ClusterService {
     term.workerRequests().checkStopped(workerId);
     term.log().submitCommand(new Command.RemoveWorker(workerId));
     LOGGER.log(Level.INFO, "worker=%s removed by %s".formatted(workerId, caller.name()));
+  }
+
+  @Override
+  public void setClusterSize(User caller, int workerCount) {
+    submitAsAdmin(caller, new Command.SetClusterSize(workerCount));
+    LOGGER.log(Level.INFO, "workerCount=%d declared by %s".formatted(workerCount, caller.name()));
+  }
+
+  @Override
+  public int getClusterSize() {
+    awaitCurrentState();
+    return state.getDeclaredWorkerCount();
   }
 
   @Override

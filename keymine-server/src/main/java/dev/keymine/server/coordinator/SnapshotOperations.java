@@ -8,6 +8,7 @@ import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
+import dev.keymine.engine.snapshot.SnapshotVerifier;
 import dev.keymine.engine.transport.Transport;
 import dev.keymine.server.protocol.ExplainItem;
 import dev.keymine.server.protocol.WorkerRegistration;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +32,9 @@ final class SnapshotOperations {
 
   private record Creation(String requestDigest, Future<SnapshotView> outcome) {}
 
+  /** {@code joinedScan} if an earlier request started the scan. */
+  private record Attempt(Future<SnapshotView> outcome, boolean joinedScan) {}
+
   private final ClusterState state;
   private final TermLog log;
   private final Transport transport;
@@ -42,8 +45,8 @@ final class SnapshotOperations {
       new UserConcurrencyLimit("explain requests", 16);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  // Guarded by this.
-  private final Map<String, Creation> creationsByName = new HashMap<>();
+  // Guarded by this. Scans are keyed by name, and verifications by name and snapshot id.
+  private final Map<String, Creation> creationsByKey = new HashMap<>();
 
   SnapshotOperations(
       ClusterState state, TermLog log, Transport transport, WorkerDirectory directory) {
@@ -71,7 +74,12 @@ final class SnapshotOperations {
             readers);
     String requestDigest = Identifiers.computeDigest(StateCodec.encodeValue(request));
     try {
-      return joinCreation(caller, definition, readers, requestDigest).get();
+      Attempt attempt = joinCreation(caller, definition, readers, requestDigest);
+      SnapshotView view = attempt.outcome().get();
+      // A file may have been replaced between its scan and this request.
+      return attempt.joinedScan()
+          ? joinCreation(caller, definition, readers, requestDigest).outcome().get()
+          : view;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw KeymineException.from(e);
@@ -115,38 +123,57 @@ final class SnapshotOperations {
     executor.shutdownNow();
   }
 
-  private synchronized Future<SnapshotView> joinCreation(
+  /** Joins or starts the scan of a new snapshot, or the verification of the stored one. */
+  private synchronized Attempt joinCreation(
       User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
     String name = definition.name();
     SnapshotView existing = state.findCreatedSnapshot(name, requestDigest);
-    if (existing != null) {
-      return CompletableFuture.completedFuture(existing);
-    }
     if (executor.isShutdown()) {
       throw createLeadershipLoss();
     }
-    Creation creation = creationsByName.get(name);
-    if (creation == null) {
-      Callable<SnapshotView> task =
-          () -> {
-            try {
-              return creationLimit.runLimited(
-                  caller, () -> buildSnapshot(caller, definition, readers, requestDigest));
-            } finally {
-              removeCreation(name);
-            }
-          };
-      creation = new Creation(requestDigest, executor.submit(task));
-      creationsByName.put(name, creation);
-    } else if (!creation.requestDigest().equals(requestDigest)) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT, "Another request is creating snapshot '" + name + "'");
+    String key = existing == null ? name : name + "/" + existing.snapshot().id();
+    Creation creation = creationsByKey.get(key);
+    if (creation != null) {
+      if (!creation.requestDigest().equals(requestDigest)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT, "Another request is creating snapshot '" + name + "'");
+      }
+      return new Attempt(creation.outcome(), /* joinedScan= */ existing == null);
     }
-    return creation.outcome();
+    Callable<SnapshotView> task =
+        () -> {
+          try {
+            return creationLimit.runLimited(
+                caller,
+                () ->
+                    existing == null
+                        ? buildSnapshot(caller, definition, readers, requestDigest)
+                        : verifySnapshot(definition, existing));
+          } finally {
+            removeCreation(key);
+          }
+        };
+    creation = new Creation(requestDigest, executor.submit(task));
+    creationsByKey.put(key, creation);
+    return new Attempt(creation.outcome(), /* joinedScan= */ false);
   }
 
-  private synchronized void removeCreation(String name) {
-    creationsByName.remove(name);
+  private synchronized void removeCreation(String key) {
+    creationsByKey.remove(key);
+  }
+
+  private SnapshotView verifySnapshot(SnapshotDefinition definition, SnapshotView view) {
+    List<WorkerRegistration> workers = listRegistrations();
+    SnapshotVerifier.verifyFiles(
+        new HostLimitedTransport(transport, workers),
+        workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+        definition,
+        view.snapshot());
+    return view;
+  }
+
+  private List<WorkerRegistration> listRegistrations() {
+    return state.listWorkers().stream().map(WorkerRecord::registration).toList();
   }
 
   private SnapshotView buildSnapshot(
@@ -160,12 +187,12 @@ final class SnapshotOperations {
             Permissions.allowsHighPriority(caller)
                 ? JobOptions.Priority.HIGH
                 : JobOptions.Priority.NORMAL);
-    List<WorkerRegistration> workers =
-        state.listWorkers().stream().map(WorkerRecord::registration).toList();
+    List<WorkerRegistration> workers = listRegistrations();
     Snapshot snapshot =
-        SnapshotBuilder.build(
+        SnapshotBuilder.buildOnCluster(
             new HostLimitedTransport(transport, workers),
             workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+            state.getDeclaredWorkerCount(),
             tag,
             definition);
     SnapshotView view =

@@ -1,5 +1,7 @@
 package dev.keymine.server.http;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.coordinator.ClusterService;
 import dev.keymine.server.coordinator.User;
 import dev.keymine.server.json.ClusterJson;
@@ -15,6 +17,8 @@ record AdministrationRoutes(ClusterService service) {
         Route.create("DELETE", "/workers/{id}", this::removeWorker),
         Route.create("PUT", "/workers/{id}/drain", exchange -> setDraining(exchange, true)),
         Route.create("DELETE", "/workers/{id}/drain", exchange -> setDraining(exchange, false)),
+        Route.create("GET", "/cluster/size", this::getClusterSize),
+        Route.create("PUT", "/cluster/size", this::setClusterSize),
         Route.create("GET", "/coordinators", this::listCoordinators),
         Route.create("GET", "/user", this::getCaller),
         Route.create("GET", "/users", this::listUsers),
@@ -33,6 +37,20 @@ record AdministrationRoutes(ClusterService service) {
 
   private void setDraining(Exchange exchange, boolean draining) {
     service.setWorkerDraining(exchange.getCaller(), exchange.pathVariable(), draining);
+    exchange.sendNoContent();
+  }
+
+  private void getClusterSize(Exchange exchange) throws IOException {
+    int workerCount = service.getClusterSize();
+    exchange.sendJson(new JsonObject().set("worker_count", workerCount > 0 ? workerCount : null));
+  }
+
+  private void setClusterSize(Exchange exchange) throws IOException {
+    int workerCount = exchange.readBody().allowOnly("worker_count").getInt("worker_count", 1, 0);
+    if (workerCount == 0) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "'worker_count' is required");
+    }
+    service.setClusterSize(exchange.getCaller(), workerCount);
     exchange.sendNoContent();
   }
 

@@ -35,11 +35,13 @@ record JobRoutes(ClusterService service) {
   }
 
   private void submitJob(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readBody().allowOnly("snapshot", "options", "request_id");
+    JsonObject body =
+        exchange.readBody().allowOnly("snapshot", "snapshot_id", "options", "request_id");
     JobView job =
         service.submitJob(
             exchange.getCaller(),
             body.getString("snapshot"),
+            body.findString("snapshot_id"),
             JobJson.decodeOptions(body.getObject("options")),
             body.findString("request_id"));
     exchange.sendJson(JobJson.encodeJob(job));

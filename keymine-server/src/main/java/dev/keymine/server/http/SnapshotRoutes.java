@@ -54,7 +54,7 @@ record SnapshotRoutes(ClusterService service) {
   }
 
   private void explainItem(Exchange exchange) throws IOException {
-    JsonObject body = exchange.readBody().allowOnly("lhs", "rhs", "nulls");
+    JsonObject body = exchange.readBody().allowOnly("lhs", "rhs", "nulls", "snapshot_id");
     if (!body.hasValue("lhs")) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "'lhs' must be an array of strings");
     }
@@ -62,6 +62,7 @@ record SnapshotRoutes(ClusterService service) {
         service.explain(
             exchange.getCaller(),
             exchange.pathVariable(),
+            body.findString("snapshot_id"),
             body.getStrings("lhs"),
             body.findString("rhs"),
             NullSemantics.isDistinct(body));

@@ -21,6 +21,7 @@ public final class JobJson {
     return new JsonObject()
         .set("id", job.id())
         .set("snapshot", job.snapshot())
+        .set("snapshot_id", job.snapshotId())
         .set("state", job.state())
         .set("reason", job.reason())
         .set("message", job.message())

@@ -90,6 +90,7 @@ paths:
                 lhs: {$ref: "#/components/schemas/Names"}
                 rhs: {type: [string, "null"]}
                 nulls: {enum: [equal, distinct], default: equal}
+                snapshot_id: {$ref: "#/components/schemas/ExpectedSnapshotId"}
       responses:
         "200":
           description: The outcome
@@ -125,6 +126,7 @@ paths:
               required: [snapshot]
               properties:
                 snapshot: {type: string}
+                snapshot_id: {$ref: "#/components/schemas/ExpectedSnapshotId"}
                 options: {$ref: "#/components/schemas/JobOptions"}
                 request_id: {$ref: "#/components/schemas/RequestId"}
       responses:
@@ -266,6 +268,22 @@ paths:
       responses:
         "204": {description: Not draining}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/size:
+    get:
+      summary: The declared number of workers, or null
+      responses:
+        "200":
+          description: The size
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterSize"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Declare how many workers a snapshot without expect_shards requires (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ClusterSize"}}}
+      responses:
+        "204": {description: Declared}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/coordinators:
     get:
       summary: List the coordinators
@@ -383,6 +401,15 @@ components:
         leader: {type: boolean}
         ready: {type: boolean}
         leader_url: {type: [string, "null"]}
+    ClusterSize:
+      type: object
+      additionalProperties: false
+      required: [worker_count]
+      properties:
+        worker_count: {type: [integer, "null"], minimum: 1}
+    ExpectedSnapshotId:
+      type: [string, "null"]
+      description: Answer 404 if the snapshot of that name has another id, because it was re-created
     ShardLocation:
       type: object
       additionalProperties: false
@@ -478,11 +505,12 @@ components:
     Job:
       type: object
       additionalProperties: false
-      required: [id, snapshot, state, reason, levels_checked, unreachable_shards, key_count,
+      required: [id, snapshot, snapshot_id, state, reason, levels_checked, unreachable_shards, key_count,
                  dependency_count, result_checksum, stats, owner, options, progress]
       properties:
         id: {type: string}
         snapshot: {type: string}
+        snapshot_id: {type: string, description: "Never reused, unlike the name"}
         state: {$ref: "#/components/schemas/JobState"}
         reason:
           type: [string, "null"]
@@ -614,6 +642,10 @@ components:
         newly_minimal: {$ref: "#/components/schemas/Change"}
         undecided_before: {$ref: "#/components/schemas/Change"}
         undecided_after: {$ref: "#/components/schemas/Change"}
+        inconclusive_reason:
+          type: [string, "null"]
+          description: Set if a result has no checked level or fewer than two rows; no change then proves nothing
+        level_limit: {type: [integer, "null"], description: The highest level that both checked; null if both are complete}
         has_changes: {type: boolean}
         has_lost_items: {type: boolean}
         text: {type: string, description: What `job diff` prints}

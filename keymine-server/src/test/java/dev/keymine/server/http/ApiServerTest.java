@@ -69,6 +69,7 @@ class ApiServerTest {
         new JobView(
             "1",
             "table",
+            "table-id",
             "admin",
             JobOptions.DEFAULT,
             JobState.COMPLETE,

@@ -80,6 +80,7 @@ final class RecordingClient {
           case DELETE_JOB -> new String[] {"DELETE", "jobs/" + subject};
           case GET_RESULT -> new String[] {"GET", "jobs/" + subject + "/result?format=canonical"};
           case UNDRAIN_WORKER -> new String[] {"DELETE", "workers/" + subject + "/drain"};
+          case SET_CLUSTER_SIZE -> new String[] {"PUT", "cluster/size"};
           case LIST_JOBS -> new String[] {"GET", "jobs?limit=100000"};
           default -> throw new IllegalArgumentException(operation + " is not a request");
         };
@@ -88,7 +89,7 @@ final class RecordingClient {
         endpoints.sendRequest(
             route[0],
             endpoints.getUrls().get(coordinatorIndex) + "/api/v1/" + route[1],
-            route[0].equals("POST") ? request : new JsonObject(),
+            Set.of("POST", "PUT").contains(route[0]) ? request : new JsonObject(),
             operation == Operation.CREATE_SNAPSHOT ? SCAN_TIMEOUT : REQUEST_TIMEOUT);
     Event event =
         new Event(

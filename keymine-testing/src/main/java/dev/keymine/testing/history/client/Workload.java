@@ -61,6 +61,11 @@ public final class Workload implements AutoCloseable {
     waitForTask(
         "The first snapshots",
         startTask(() -> {
+          createClient("setup")
+              .execute(
+                  Operation.SET_CLUSTER_SIZE,
+                  "",
+                  new JsonObject().set("worker_count", catalog.getWorkerIds().size()));
           for (int index = 0; index < catalog.getTableCount(); index++) {
             snapshotClient.createSnapshot();
           }

@@ -19,6 +19,7 @@ public enum Operation {
   UNDRAIN_WORKER,
   /** No subject. */
   LIST_JOBS,
+  SET_CLUSTER_SIZE,
   /** The kind of fault. It was in effect on the request's nodes for the whole interval. */
   INJECT_FAULT,
   /** A description of a node that exited by itself, or of a wait that timed out. */

@@ -1,0 +1,78 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.Snapshot;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks that a definition still selects the files of a stored snapshot, with the same bytes. */
+public final class SnapshotVerifier {
+  private static final int MAX_CONCURRENT_READS_PER_WORKER = 4;
+
+  private SnapshotVerifier() {}
+
+  /**
+   * Throws {@code CONFLICT} if a file was added, removed or changed. Reads every file, because a
+   * rewrite can keep the size and the modification time.
+   */
+  public static void verifyFiles(
+      Transport transport,
+      List<String> workerIds,
+      SnapshotDefinition definition,
+      Snapshot snapshot) {
+    Map<ShardLocation, String> checksums = new LinkedHashMap<>();
+    for (Shard shard : snapshot.shards()) {
+      shard.locations().forEach(location -> checksums.put(location, shard.checksum()));
+    }
+    WorkerCalls calls = new WorkerCalls(transport, workerIds);
+    Map<String, List<String>> pathsByWorker =
+        definition.shards().isEmpty()
+            ? SnapshotFiles.groupPaths(SnapshotFiles.listWorkers(calls, definition))
+            : SnapshotFiles.checkManifest(calls, definition);
+    Set<ShardLocation> missingLocations = new LinkedHashSet<>(checksums.keySet());
+    pathsByWorker.forEach((workerId, paths) -> {
+      for (String path : paths) {
+        ShardLocation location = new ShardLocation(workerId, path);
+        if (!missingLocations.remove(location)) {
+          throw createConflict(snapshot, location, "was added");
+        }
+      }
+    });
+    if (!missingLocations.isEmpty()) {
+      throw createConflict(snapshot, missingLocations.iterator().next(), "was removed");
+    }
+    var _ =
+        WorkerCalls.mapWorkers(
+            pathsByWorker.keySet(),
+            workerId ->
+                Futures.mapConcurrently(
+                    Objects.requireNonNull(pathsByWorker.get(workerId)),
+                    MAX_CONCURRENT_READS_PER_WORKER,
+                    path -> {
+                      ShardLocation location = new ShardLocation(workerId, path);
+                      String checksum = calls.call(workerId, new ComputeChecksum(path)).checksum();
+                      if (!checksum.equals(checksums.get(location))) {
+                        throw createConflict(snapshot, location, "has changed");
+                      }
+                      return checksum;
+                    }));
+  }
+
+  private static KeymineException createConflict(
+      Snapshot snapshot, ShardLocation location, String change) {
+    return new KeymineException(
+        ErrorCode.CONFLICT,
+        "Snapshot '%s' already exists, but %s:%s %s since it was created; run 'keymine snapshot delete %s' and create it again"
+            .formatted(
+                snapshot.name(), location.workerId(), location.path(), change, snapshot.name()));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The evidence that patterns select the whole table once, for a definition that states no shard
+ * count.
+ *
+ * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared
+ */
+record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
+  private static final int MAX_LISTED_GAP_COUNT = 5;
+
+  /** Requires every declared worker, and a file wherever a pattern could match one. */
+  void checkListings(Map<String, ListFiles.Result> listings) {
+    if (declaredWorkerCount == 0) {
+      throw createRefusal(
+          "The cluster's size is not declared, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
+    }
+    if (listings.size() != declaredWorkerCount) {
+      throw createRefusal(
+          "The cluster's declared size is %d workers, but %d are registered. Start the missing ones, or run 'keymine cluster set-size N'"
+              .formatted(declaredWorkerCount, listings.size()));
+    }
+    List<String> gaps = new ArrayList<>();
+    listings.forEach((workerId, listing) -> {
+      listing
+          .unmatchedPatterns()
+          .forEach(pattern -> gaps.add("%s (%s)".formatted(pattern, workerId)));
+      listing
+          .unmatchedDirectories()
+          .forEach(directory -> gaps.add("under %s/ (%s)".formatted(directory, workerId)));
+    });
+    if (!gaps.isEmpty()) {
+      throw createRefusal(
+          "No data file matches %s%s. Check that the disks are mounted"
+              .formatted(
+                  String.join(", ", gaps.stream().limit(MAX_LISTED_GAP_COUNT).toList()),
+                  gaps.size() > MAX_LISTED_GAP_COUNT ? ", ..." : ""));
+    }
+  }
+
+  /** Refuses shards that may be diverged replicas of one shard. */
+  void checkShards(List<Shard> shards) {
+    List<Shard> populatedShards = shards.stream().filter(shard -> shard.rowCount() > 0).toList();
+    if (equalFiles == EqualFiles.REPLICAS) {
+      checkReplicaCounts(populatedShards);
+    } else if (equalFiles == EqualFiles.REFUSE) {
+      checkFileNames(populatedShards);
+    }
+  }
+
+  /** A diverged replica leaves two shards with fewer copies than the others. */
+  private static void checkReplicaCounts(List<Shard> shards) {
+    int expectedCount =
+        Math.max(2, shards.stream().mapToInt(shard -> shard.locations().size()).max().orElse(0));
+    for (Shard shard : shards) {
+      if (shard.locations().size() < expectedCount) {
+        throw createRefusal(
+            "%s has a replica count of %d, not %d, so it may be a replica that differs from the others. Restore the replicas"
+                .formatted(formatShard(shard), shard.locations().size(), expectedCount));
+      }
+    }
+  }
+
+  private static void checkFileNames(List<Shard> shards) {
+    Map<List<String>, Shard> shardsByName = new HashMap<>();
+    for (Shard shard : shards) {
+      Shard other =
+          shardsByName.putIfAbsent(getPartitionedName(shard.locations().getFirst().path()), shard);
+      if (other != null) {
+        throw createRefusal(
+            "%s and %s have the same name and differ, so one may be a diverged replica of the other. If they are distinct shards, pass --equal-files distinct"
+                .formatted(formatShard(other), formatShard(shard)));
+      }
+    }
+  }
+
+  /** Returns the file's name after its {@code name=value} directories, which tell shards apart. */
+  private static List<String> getPartitionedName(String path) {
+    String[] segments = path.split("/", -1);
+    List<String> name =
+        new ArrayList<>(Arrays.stream(segments).filter(segment -> segment.contains("=")).toList());
+    name.add(segments[segments.length - 1]);
+    return name;
+  }
+
+  private static String formatShard(Shard shard) {
+    ShardLocation location = shard.locations().getFirst();
+    return "%s:%s (%d rows)".formatted(location.workerId(), location.path(), shard.rowCount());
+  }
+
+  private static KeymineException createRefusal(String reason) {
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT,
+        reason + ", or state the whole table with --expect-shards or --manifest");
+  }
+}
