@@ -60,7 +60,8 @@ public final class SnapshotVerifier {
                     path -> {
                       ShardLocation location = new ShardLocation(workerId, path);
                       String checksum = calls.call(workerId, new ComputeChecksum(path)).checksum();
-                      if (!checksum.equals(checksums.get(location))) {
+                      // A shard's checksum may have a suffix that depends only on its path.
+                      if (!Objects.requireNonNull(checksums.get(location)).startsWith(checksum)) {
                         throw createConflict(snapshot, location, "has changed");
                       }
                       return checksum;

@@ -171,7 +171,13 @@ class SnapshotBuilderTest {
   @Test
   void equalNamesInDifferentPartitionsAreShards() throws IOException {
     addWorker("day=1/a.csv", HEADER + "1,Oslo\n", "day=2/a.csv", HEADER + "2,Bern\n");
-    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).shards()).hasSize(2);
+    Snapshot snapshot = buildSnapshot(-1, EqualFiles.REFUSE);
+    assertThat(snapshot.shards()).hasSize(2);
+    SnapshotVerifier.verifyFiles(
+        transport,
+        workerIds,
+        SnapshotDefinition.ofPatterns("table", List.of("*"), InputOptions.DEFAULT),
+        snapshot);
   }
 
   @Test

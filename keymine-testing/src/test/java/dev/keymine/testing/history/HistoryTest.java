@@ -46,6 +46,7 @@ class HistoryTest {
             "faults: power_loss of all nodes",
             "faults: election with an old disk",
             "jobs: complete",
+            "snapshots re-created",
             "jobs seen held");
   }
 

@@ -79,6 +79,8 @@ public final class HistoryChecker {
     SnapshotChecker snapshotChecker = new SnapshotChecker(catalog, violations);
     eventsBySnapshot.forEach((name, snapshotEvents) ->
         snapshotChecker.checkSnapshot(SnapshotName.parse(name), snapshotEvents));
+    new RecreationChecker(catalog, violations)
+        .checkEvents(events.stream().filter(HistoryChecker::isRecreation).toList());
     jobs.forEach(new JobChecker(catalog, faults, auditStartMicros, violations)::checkJob);
     streamEvents(Operation.LIST_JOBS)
         .filter(event -> event.status() == Event.OK)
@@ -101,6 +103,9 @@ public final class HistoryChecker {
               : "events with a known outcome");
       if (event.operation() == Operation.GET_RESULT && event.status() == Event.OK) {
         increment.accept("results read");
+      }
+      if (isRecreation(event) && event.request().hasValue("snapshot_id") && !event.isRetryable()) {
+        increment.accept("snapshots re-created");
       }
     }
     counts.put("snapshots", (long) groupBySubject(Operation.CREATE_SNAPSHOT).size());
@@ -195,14 +200,21 @@ public final class HistoryChecker {
               && event.operation() != Operation.UNDRAIN_WORKER;
       case Event.CONFLICT ->
           event.operation() == Operation.DELETE_SNAPSHOT
+              || (event.operation() == Operation.CREATE_SNAPSHOT && isRecreation(event))
               || event.operation() == Operation.SUBMIT_JOB;
       default -> event.isRetryable();
     };
   }
 
+  private static boolean isRecreation(Event event) {
+    return event.actor().equals(Event.RECREATION_ACTOR);
+  }
+
+  /** Omits the events of {@link RecreationChecker}, whose names denote several objects. */
   private Stream<Event> streamEvents(Operation... operations) {
     List<Operation> selected = List.of(operations);
-    return events.stream().filter(event -> selected.contains(event.operation()));
+    return events.stream()
+        .filter(event -> selected.contains(event.operation()) && !isRecreation(event));
   }
 
   private Map<String, List<Event>> groupBySubject(Operation... operations) {

@@ -83,6 +83,9 @@ public final class Workload implements AutoCloseable {
         snapshotLock.unlock();
       }
     });
+    startClient(
+        new RecreationClient(createClient(Event.RECREATION_ACTOR), catalog, snapshotLock, runId)
+            ::runStep);
     // Keeps a commit in flight at every fault, and makes the coordinators compact their logs.
     RecordingClient logClient = createClient("log");
     startClient(() -> {

@@ -19,6 +19,9 @@ public record Event(
     int status,
     JsonObject request,
     JsonObject response) {
+  /** The actor that reuses snapshot names and request ids. */
+  public static final String RECREATION_ACTOR = "recreation";
+
   public static final int NO_RESPONSE = 0;
   public static final int OK = 200;
   public static final int NO_CONTENT = 204;

@@ -162,6 +162,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void findsAJobOfADeletedSnapshotThatAnswersForTheNewOne() {
+    addRecreation("first", "first");
+    addRecreation("second", "second");
+    assertThat(auditJob(createStatus("complete"))).isEmpty();
+    addRecreation("third", "second");
+    assertThat(listBrokenPromises()).containsExactly(Promise.WHOLE_SNAPSHOT);
+  }
+
+  @Test
   void findsAnInternalError() {
     addRequest(Operation.GET_JOB, 500, EMPTY);
     assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.DOCUMENTED_ERRORS);
@@ -170,6 +179,29 @@ class HistoryCheckerTest {
   @Test
   void findsAJobThatNeverEnds() {
     assertThat(auditJob(createStatus("running"))).containsExactly(Promise.RECOVERY);
+  }
+
+  private void addRecreation(String snapshotId, String jobSnapshotId) {
+    events.add(
+        new Event(
+            Operation.CREATE_SNAPSHOT,
+            Event.RECREATION_ACTOR,
+            "name",
+            0,
+            0,
+            Event.OK,
+            new JsonObject().set("path", CATALOG.getGlob(0, true)),
+            new JsonObject().set("id", snapshotId).set("row_count", TABLE.getRowCount())));
+    events.add(
+        new Event(
+            Operation.SUBMIT_JOB,
+            Event.RECREATION_ACTOR,
+            "name",
+            0,
+            0,
+            Event.OK,
+            EMPTY,
+            createStatus("queued").set("snapshot_id", jobSnapshotId)));
   }
 
   private JsonObject createStatus(String state) {
