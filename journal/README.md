@@ -26,6 +26,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [raft-transport](raft-transport.md) | Ratis over the node transport |
 | | [rejoin-guard](rejoin-guard.md) | Rejoining with an empty or old disk |
 | | [scheduling](scheduling.md) | Scheduling drivers and detecting failures |
+| | [snapshot-identity](snapshot-identity.md) | Answering for the right, whole snapshot |
 | | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
 | | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
 | | [many-workers](many-workers.md) | A thousand workers |
