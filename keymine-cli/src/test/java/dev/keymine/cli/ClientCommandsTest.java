@@ -3,6 +3,7 @@ package dev.keymine.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -161,6 +162,26 @@ class ClientCommandsTest {
     }
     assertThat(run("explain", "--snapshot", "empty", "--lhs", "id", "--check").exitStatus())
         .isEqualTo(ExitStatus.PARTIAL);
+  }
+
+  @Test
+  void readsSnapshotWithInputOptions() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      Files.writeString(
+          directory.resolve("data/worker-%d/export-%d.tsv".formatted(i, i)),
+          "id\tcafé\n--\t----\n%d\t\"a\\\tb\n(1 row)\n".formatted(i),
+          StandardCharsets.ISO_8859_1);
+    }
+    String arguments =
+        "snapshot create export --path export-*.tsv --expect-shards 2 --quote none"
+            + " --escape backslash --skip-footer 1 --encoding latin1 --layout-rows skip";
+    run((Object[]) arguments.split(" ")).assertSuccess();
+    assertThat(run("snapshot", "show", "export", "--json").parseOutput().getObject("csv_dialect"))
+        .containsEntry("quote", "none")
+        .containsEntry("encoding", "ISO-8859-1");
+    String jobId = run("job", "submit", "export", "--wait").assertSuccess().strip();
+    assertThat(run("job", "result", jobId, "--format", "canonical").assertSuccess())
+        .isEqualTo("FD ->1\nUCC 0\n");
   }
 
   @Test

@@ -29,6 +29,11 @@ public interface ShardReader extends AutoCloseable {
   /** Returns the checksum of the bytes that the splits parse, once all splits have been read. */
   String getChecksum();
 
+  /** Returns the evidence of the text's character set, once all splits have been parsed. */
+  default TextEvidence getTextEvidence() {
+    return TextEvidence.NONE;
+  }
+
   @Override
   void close();
 }

@@ -41,14 +41,11 @@ public final class ShardReaders {
     if (!isParquet(file)) {
       return CsvSchemaInference.inferSchema(file, options);
     }
-    if (options.delimiter() != null
-        || Boolean.FALSE.equals(options.header())
-        || options.skipLineCount() > 0
-        || options.nullValue() != null) {
+    if (options.hasCsvOptions()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           file
-              + " is Parquet; --delimiter, --no-header, --skip-lines and --null-value apply only to CSV");
+              + " is Parquet; --delimiter, --no-header, --skip-lines, --skip-footer, --null-value, --quote, --escape, --encoding and --layout-rows apply only to CSV");
     }
     return ParquetSchemas.readSchema(file);
   }

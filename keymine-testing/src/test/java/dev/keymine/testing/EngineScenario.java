@@ -13,6 +13,9 @@ import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.FormatOptions;
 import dev.keymine.report.ResultFormat;
 import dev.keymine.report.ResultReader;
+import dev.keymine.storage.CsvDialect.Escape;
+import dev.keymine.storage.CsvDialect.LayoutRows;
+import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Snapshot;
 import java.io.ByteArrayOutputStream;
@@ -37,7 +40,8 @@ record EngineScenario(
     boolean persistCache,
     SearchConfig search) {
   static final long MEMORY_BYTES = 256L << 20;
-  private static final InputOptions CSV_OPTIONS = new InputOptions(",", true, 0, null);
+  static final InputOptions CSV_OPTIONS =
+      new InputOptions(",", true, 0, null, Quote.DOUBLE, Escape.NONE, 0, null, LayoutRows.KEEP);
 
   /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
   static EngineScenario drawScenario(SplittableRandom random, ShuffleMode mode, long scale) {

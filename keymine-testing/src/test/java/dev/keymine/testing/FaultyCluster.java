@@ -26,7 +26,6 @@ import dev.keymine.engine.worker.MemoryPool;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.engine.worker.WorkerEngine;
 import dev.keymine.storage.DirectoryDataRoot;
-import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -197,7 +196,7 @@ final class FaultyCluster implements AutoCloseable {
             getContext(DRIVER_ID).transport(),
             workerIds,
             createTag("snapshot", 1),
-            SnapshotDefinition.ofManifest("table", shards, new InputOptions(",", true, 0, null)));
+            SnapshotDefinition.ofManifest("table", shards, EngineScenario.CSV_OPTIONS));
     return new Snapshot(id, snapshot.name(), snapshot.schema(), snapshot.shards());
   }
 

@@ -2,6 +2,9 @@ package dev.keymine.cli.option;
 
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.server.json.JsonObject;
+import dev.keymine.storage.CsvDialect.Escape;
+import dev.keymine.storage.CsvDialect.LayoutRows;
+import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
 
 /** How CSV files are read. What is not given is decided from the files. */
@@ -30,6 +33,36 @@ public final class InputOptionsMixin extends OptionGroup {
           "TEXT",
           String.class,
           "The unquoted CSV text that means NULL. Default: the empty field.");
+  private final OptionValue<Quote> quote =
+      declareOption(
+          "--quote",
+          "auto|double|none",
+          Quote.class,
+          "Whether CSV fields may be in double quotes. Default: auto, which is double, but refuses a file that has more rows with none.");
+  private final OptionValue<Escape> escape =
+      declareOption(
+          "--escape",
+          "none|backslash",
+          Escape.class,
+          "The CSV escape character: backslash for Spark, and with --quote none for PostgreSQL's and MySQL's text formats. Default: none.");
+  private final OptionValue<Integer> skipFooterLineCount =
+      declareOption(
+          "--skip-footer",
+          "N",
+          Integer.class,
+          "The number of lines to omit at the end of each CSV file. Default: 0.");
+  private final OptionValue<String> encoding =
+      declareOption(
+          "--encoding",
+          "NAME",
+          String.class,
+          "The character set of CSV files, such as windows-1252. Default: UTF-8.");
+  private final OptionValue<LayoutRows> layoutRows =
+      declareOption(
+          "--layout-rows",
+          "auto|skip|keep",
+          LayoutRows.class,
+          "Whether repeated headers, rows of dashes and empty rows are omitted. Default: auto, which omits empty rows at the end and refuses ambiguous files.");
 
   /** Tells the user of lines above the header that were skipped without {@code --skip-lines}. */
   public void reportSkippedLines(int skippedLineCount, JobReporter reporter) {
@@ -50,6 +83,11 @@ public final class InputOptionsMixin extends OptionGroup {
         delimiter.find(),
         header.find(),
         OptionChecks.getAtLeast("--skip-lines", skipLineCount.find(), 0, -1),
-        nullValue.find());
+        nullValue.find(),
+        quote.getOrDefault(Quote.AUTO),
+        escape.getOrDefault(Escape.NONE),
+        OptionChecks.getAtLeast("--skip-footer", skipFooterLineCount.find(), 0, 0),
+        encoding.find(),
+        layoutRows.getOrDefault(LayoutRows.AUTO));
   }
 }

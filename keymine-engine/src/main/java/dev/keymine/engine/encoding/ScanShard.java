@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.TextEvidence;
 
 /**
  * Parses one shard file, and keeps its staged columns on the worker for the first job. Malformed
@@ -12,6 +13,10 @@ import dev.keymine.storage.TableSchema;
  */
 public record ScanShard(JobTag tag, String path, TableSchema schema)
     implements Request<ScanShard.Result> {
-  /** The manifest entry of the file. */
-  public record Result(long sizeBytes, String checksum, long rowCount) {}
+  /** The manifest entry of the file, and the evidence of its character set. */
+  public record Result(long sizeBytes, String checksum, long rowCount, TextEvidence textEvidence) {
+    public Result(long sizeBytes, String checksum, long rowCount) {
+      this(sizeBytes, checksum, rowCount, TextEvidence.NONE);
+    }
+  }
 }

@@ -103,7 +103,8 @@ final class ShardStager {
       rowCount += rows.rowCount();
     }
     return new StagedShard(
-        new ScanShard.Result(reader.getSizeBytes(), reader.getChecksum(), rowCount),
+        new ScanShard.Result(
+            reader.getSizeBytes(), reader.getChecksum(), rowCount, reader.getTextEvidence()),
         columns,
         groupIntoChunks(rowRuns, rowCount),
         store,

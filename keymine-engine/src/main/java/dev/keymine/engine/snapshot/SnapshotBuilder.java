@@ -79,6 +79,7 @@ public final class SnapshotBuilder {
             : SnapshotFiles.listPatterns(calls, definition, coverage);
     TableSchema schema = inferSchema(calls, pathsByWorker, definition.inputOptions());
     List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
+    CharacterSetCheck.checkAgreement(files);
     List<Shard> shards =
         hasManifest
             ? ShardGrouping.groupByManifest(files, definition)

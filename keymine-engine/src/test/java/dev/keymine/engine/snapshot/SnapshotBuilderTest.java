@@ -67,7 +67,13 @@ class SnapshotBuilderTest {
     addWorker("a.csv", "id;city\n1;Oslo\n2;Bern\n", "_SUCCESS", "");
     addWorker("a.csv", "city;id\nRome;3\n");
     Snapshot snapshot = buildSnapshot(3, EqualFiles.REFUSE);
-    assertThat(snapshot.schema().csvDialect()).isEqualTo(new CsvDialect(";", true, 0, ""));
+    assertThat(snapshot.schema().csvDialect())
+        .extracting(
+            CsvDialect::delimiter,
+            CsvDialect::header,
+            CsvDialect::skipLineCount,
+            CsvDialect::nullValue)
+        .containsExactly(";", true, 0, "");
     assertThat(snapshot.shards())
         .extracting(Shard::id)
         .containsExactly("w0:a.csv", "w1:a.csv", "w2:a.csv");

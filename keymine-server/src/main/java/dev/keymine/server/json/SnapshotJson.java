@@ -5,6 +5,9 @@ import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.server.coordinator.SnapshotView;
 import dev.keymine.storage.CsvDialect;
+import dev.keymine.storage.CsvDialect.Escape;
+import dev.keymine.storage.CsvDialect.LayoutRows;
+import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
@@ -60,7 +63,12 @@ public final class SnapshotJson {
         .set("delimiter", input.delimiter())
         .set("header", input.header())
         .set("skip_lines", input.skipLineCount() >= 0 ? input.skipLineCount() : null)
-        .set("null_value", input.nullValue());
+        .set("null_value", input.nullValue())
+        .set("quote", input.quote())
+        .set("escape", input.escape())
+        .set("skip_footer", input.skipFooterLineCount())
+        .set("encoding", input.encoding())
+        .set("layout_rows", input.layoutRows());
   }
 
   public static SnapshotDefinition decodeDefinition(JsonObject request) {
@@ -75,6 +83,11 @@ public final class SnapshotJson {
         "header",
         "skip_lines",
         "null_value",
+        "quote",
+        "escape",
+        "skip_footer",
+        "encoding",
+        "layout_rows",
         "readers",
         "request_id");
     return new SnapshotDefinition(
@@ -89,7 +102,12 @@ public final class SnapshotJson {
             request.findString("delimiter"),
             request.hasValue("header") ? request.getBoolean("header") : null,
             request.getInt("skip_lines", 0, -1),
-            request.findString("null_value")));
+            request.findString("null_value"),
+            request.getEnum("quote", Quote.AUTO),
+            request.getEnum("escape", Escape.NONE),
+            request.getInt("skip_footer", 0, 0),
+            request.findString("encoding"),
+            request.getEnum("layout_rows", LayoutRows.AUTO)));
   }
 
   /** Decodes the field {@code shards}. A shard without an id is named after its first location. */
@@ -145,6 +163,11 @@ public final class SnapshotJson {
         .set("delimiter", dialect.delimiter())
         .set("header", dialect.header())
         .set("skip_lines", dialect.skipLineCount())
-        .set("null_value", dialect.nullValue());
+        .set("null_value", dialect.nullValue())
+        .set("quote", dialect.quote())
+        .set("escape", dialect.escape())
+        .set("skip_footer", dialect.skipFooterLineCount())
+        .set("encoding", dialect.encoding())
+        .set("layout_rows", dialect.layoutRows());
   }
 }

@@ -441,6 +441,14 @@ components:
         header: {type: [boolean, "null"]}
         skip_lines: {type: [integer, "null"], minimum: 0}
         null_value: {type: [string, "null"]}
+        quote: {enum: [auto, double, none, null], default: auto}
+        escape: {enum: [none, backslash, null], default: none}
+        skip_footer: {type: [integer, "null"], minimum: 0, default: 0}
+        encoding: {type: [string, "null"], description: "A character set, such as windows-1252"}
+        layout_rows:
+          enum: [auto, skip, keep, null]
+          default: auto
+          description: Whether repeated headers, rows of dashes and empty rows are omitted
         readers:
           $ref: "#/components/schemas/Names"
           description: Who may read row values, beside the owner and admins; * is every user
@@ -476,6 +484,11 @@ components:
             header: {type: boolean}
             skip_lines: {type: integer}
             null_value: {type: string}
+            quote: {enum: [auto, double, none]}
+            escape: {enum: [none, backslash]}
+            skip_footer: {type: integer}
+            encoding: {type: [string, "null"]}
+            layout_rows: {enum: [auto, skip, keep]}
         shards:
           type: array
           description: Absent from lists

@@ -1,16 +1,21 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.Checksum;
 import dev.keymine.storage.InputErrors;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 
 /**
- * Reads a file, and computes the checksum of the bytes read. An I/O error is an unchecked {@code
- * SHARD_UNAVAILABLE}, which distinguishes it from the {@code IOException} of a decoder above this
- * stream.
+ * Reads a file, and computes the checksum of the bytes read. An I/O error, or a file that has
+ * changed when its end is reached, is an unchecked {@code SHARD_UNAVAILABLE}, which distinguishes
+ * it from the {@code IOException} of a decoder above this stream.
  */
 final class ChecksumInputStream extends InputStream {
   /** Small enough that the native copy, the heap copy and the hash share the L2 cache. */
@@ -22,6 +27,7 @@ final class ChecksumInputStream extends InputStream {
   private static final int MIN_READ_AHEAD_RATIO = 16;
 
   private final Path file;
+  private final BasicFileAttributes initialAttributes;
   private final InputStream input;
   private final Checksum checksum = new Checksum();
 
@@ -29,10 +35,11 @@ final class ChecksumInputStream extends InputStream {
   ChecksumInputStream(Path file, int readAheadBytes) {
     this.file = file;
     try {
+      initialAttributes = Files.readAttributes(file, BasicFileAttributes.class);
       int blockBytes = readAheadBytes / READ_AHEAD_BLOCK_COUNT;
       input =
           blockBytes >= MAX_READ_BYTES
-                  && file.toFile().length() / MIN_READ_AHEAD_RATIO >= readAheadBytes
+                  && initialAttributes.size() / MIN_READ_AHEAD_RATIO >= readAheadBytes
               ? new ReadAheadInputStream(
                   file, READ_AHEAD_BLOCK_COUNT, Integer.highestOneBit(blockBytes))
               : new FileInputStream(file.toFile());
@@ -53,11 +60,34 @@ final class ChecksumInputStream extends InputStream {
       int count = input.read(buffer, offset, Math.min(length, MAX_READ_BYTES));
       if (count > 0) {
         checksum.addBytes(buffer, offset, count);
+      } else if (count < 0) {
+        checkUnchanged();
+        if (checksum.getSizeBytes() != initialAttributes.size()) {
+          throw createChangedError(file);
+        }
       }
       return count;
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);
     }
+  }
+
+  /** Throws {@code SHARD_UNAVAILABLE} if the file was written or replaced since it was opened. */
+  void checkUnchanged() {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      if (attributes.size() != initialAttributes.size()
+          || !attributes.lastModifiedTime().equals(initialAttributes.lastModifiedTime())
+          || !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())) {
+        throw createChangedError(file);
+      }
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file, e);
+    }
+  }
+
+  static KeymineException createChangedError(Path file) {
+    return new KeymineException(ErrorCode.SHARD_UNAVAILABLE, file + " changed while it was read");
   }
 
   Checksum getChecksum() {

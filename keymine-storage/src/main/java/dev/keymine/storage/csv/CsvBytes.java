@@ -1,6 +1,7 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.TextEvidence;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,6 +9,7 @@ import java.nio.ByteOrder;
 /** Byte searches on CSV text, eight bytes at a time. Buffers end in {@link #PADDING_BYTES}. */
 final class CsvBytes {
   static final byte QUOTE = '"';
+  static final byte BACKSLASH = '\\';
   static final int BLOCK_BYTES = Long.SIZE;
   static final int PADDING_BYTES = BLOCK_BYTES + ColumnValues.PADDING_BYTES;
 
@@ -17,6 +19,7 @@ final class CsvBytes {
   static final long LOW_BITS = 0x7f * ONES;
   static final long HIGH_BITS = ~LOW_BITS;
   static final long QUOTES = QUOTE * ONES;
+  static final long BACKSLASHES = BACKSLASH * ONES;
 
   private CsvBytes() {}
 
@@ -42,6 +45,41 @@ final class CsvBytes {
       }
     }
     return count;
+  }
+
+  static boolean hasLineBreak(byte[] data, int start, int end) {
+    for (int i = start; i < end; i += Long.BYTES) {
+      long matches = matchBytes(data, i, '\n' * ONES) | matchBytes(data, i, '\r' * ONES);
+      if (matches != 0) {
+        return i + (Long.numberOfTrailingZeros(matches) >>> 3) < end;
+      }
+    }
+    return false;
+  }
+
+  /** Classifies the bytes above ASCII in {@code data[0..end)}, which ends with a line break. */
+  static TextEvidence collectTextEvidence(byte[] data, int end) {
+    boolean hasUtf8 = false;
+    boolean hasNonUtf8 = false;
+    for (int i = 0; i < end; ) {
+      long highBits = (long) WORD.get(data, i) & HIGH_BITS;
+      if (highBits == 0) {
+        i += Long.BYTES;
+        continue;
+      }
+      i += Long.numberOfTrailingZeros(highBits) >>> 3;
+      if (i < end) {
+        int lead = data[i] & 0xff;
+        int sequenceEnd = i + Integer.numberOfLeadingZeros(~lead << 24);
+        do {
+          i++;
+        } while (i < sequenceEnd && (data[i] & 0xc0) == 0x80);
+        boolean valid = lead >= 0xc2 && lead <= 0xf4 && i == sequenceEnd;
+        hasUtf8 |= valid;
+        hasNonUtf8 |= !valid;
+      }
+    }
+    return new TextEvidence(hasUtf8, hasNonUtf8);
   }
 
   /** Returns whether the range holds only spaces and tabs. */
@@ -84,7 +122,11 @@ final class CsvBytes {
 
   /** Returns zero if the word has no quote. Otherwise the lowest set bit is in its first quote. */
   private static long matchQuotes(byte[] data, int offset) {
-    long difference = (long) WORD.get(data, offset) ^ QUOTES;
+    return matchBytes(data, offset, QUOTES);
+  }
+
+  private static long matchBytes(byte[] data, int offset, long repeatedByte) {
+    long difference = (long) WORD.get(data, offset) ^ repeatedByte;
     return (difference - ONES) & ~difference & HIGH_BITS;
   }
 }

@@ -14,7 +14,7 @@ final class CsvChunker implements AutoCloseable {
   private static final int SKIP_BUFFER_BYTES = 4096;
 
   private final TextInput input;
-  private final byte delimiter;
+  private final CsvSyntax syntax;
 
   /** Text that has been read but belongs to the next chunk. */
   private byte[] remainder = new byte[0];
@@ -34,9 +34,9 @@ final class CsvChunker implements AutoCloseable {
     }
   }
 
-  CsvChunker(TextInput input, byte delimiter) {
+  CsvChunker(TextInput input, CsvSyntax syntax) {
     this.input = input;
-    this.delimiter = delimiter;
+    this.syntax = syntax;
   }
 
   static byte[] allocateBuffer(int capacity) {
@@ -90,7 +90,7 @@ final class CsvChunker implements AutoCloseable {
         }
         return end == 0 ? null : new Chunk(data, end);
       }
-      int boundary = RecordBoundary.findLast(data, end, delimiter);
+      int boundary = syntax.findLastBoundary(data, end);
       if (boundary > 0) {
         unread(new Chunk(data, end), boundary);
         return new Chunk(data, boundary);

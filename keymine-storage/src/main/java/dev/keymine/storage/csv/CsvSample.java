@@ -1,6 +1,7 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
 import java.nio.file.Path;
@@ -18,8 +19,12 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
   private static final int MAX_ROW_COUNT = 64;
   private static final int MAX_BYTES = 1 << 20;
 
-  /** A record, with the number of physical lines above it. */
-  record Row(List<String> fields, int lineIndex, boolean afterBlankLine) {
+  /**
+   * A record, with the number of physical lines above it.
+   *
+   * @param fieldCount exceeds the size of {@code fields} if it is above the limit on columns
+   */
+  record Row(List<String> fields, int fieldCount, int lineIndex, boolean afterBlankLine) {
     int countValues() {
       int count = 0;
       for (String field : fields) {
@@ -29,16 +34,20 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
     }
   }
 
-  static CsvSample readSample(Path file, byte delimiter, int skipLineCount) {
+  static CsvSample readSample(Path file, byte delimiter, InputOptions options) {
+    int skipLineCount = Math.max(0, options.skipLineCount());
+    CsvSyntax syntax = CsvSyntax.of(delimiter, options.quote(), options.escape());
     List<Row> rows = new ArrayList<>();
     int lineIndex = skipLineCount;
-    try (CsvChunker chunker = new CsvChunker(new TextInput(file, 0), delimiter)) {
+    try (CsvChunker chunker =
+        new CsvChunker(
+            new TextInput(file, options.encoding(), options.skipFooterLineCount(), 0), syntax)) {
       chunker.skipLines(skipLineCount);
       byte[] buffer = CsvChunker.allocateBuffer(BUFFER_BYTES);
       boolean afterBlankLine = false;
       int sampledBytes = 0;
       for (Chunk chunk; (chunk = chunker.readChunk(buffer)) != null; ) {
-        RecordScanner scanner = new RecordScanner(chunk.data(), chunk.end(), delimiter);
+        RecordScanner scanner = new RecordScanner(chunk, syntax);
         int chunkLineIndex = lineIndex;
         while (scanner.hasRecord()) {
           int start = scanner.getOffset();
@@ -50,7 +59,7 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
                 delimiter, rows, e.createLocatedError(file, chunk.data(), chunkLineIndex));
           }
           if (!fields.isEmpty()) {
-            rows.add(new Row(fields, lineIndex, afterBlankLine));
+            rows.add(new Row(fields, scanner.getFieldCount(), lineIndex, afterBlankLine));
             sampledBytes += scanner.getOffset() - start;
           }
           if (rows.size() == MAX_ROW_COUNT || sampledBytes > MAX_BYTES) {

@@ -21,24 +21,16 @@ import org.jspecify.annotations.Nullable;
  * plausible it refuses the file and names the option that selects one.
  */
 public final class CsvSchemaInference {
-  private static final byte[] CANDIDATE_DELIMITERS = {',', ';', '\t', '|'};
-  private static final int MAX_TITLE_ROW_COUNT = 10;
-
-  /** Ratings above every count of sampled rows. */
-  private static final int REGULAR_BELOW_TITLE = 1000;
-
-  private static final int REGULAR = 1001;
-
   private CsvSchemaInference() {}
 
   /** Returns null if the file has only blank lines. */
   public static @Nullable TableSchema inferSchema(Path file, InputOptions options) {
     int skipLineCount = Math.max(0, options.skipLineCount());
+    OtherFormats.checkFormat(file, options);
     CsvSample sample =
         options.delimiter() == null
-            ? chooseDelimiter(file, skipLineCount)
-            : CsvSample.readSample(
-                file, Delimiters.parseDelimiter(options.delimiter()), skipLineCount);
+            ? DelimiterInference.chooseDelimiter(file, options)
+            : CsvSample.readSample(file, Delimiters.parseDelimiter(options.delimiter()), options);
     if (sample.rows().isEmpty()) {
       if (sample.error() != null) {
         throw sample.error();
@@ -48,12 +40,18 @@ public final class CsvSchemaInference {
     checkText(file, sample.rows().getFirst());
     boolean header = !Boolean.FALSE.equals(options.header());
     if (header && options.skipLineCount() < 0) {
-      int titleRowCount = countTitleRows(file, sample);
+      int titleRowCount = TitleRows.countTitleRows(file, sample);
       sample = sample.dropRows(titleRowCount);
       skipLineCount = titleRowCount == 0 ? 0 : sample.rows().getFirst().lineIndex();
     }
     Row first = sample.rows().getFirst();
-    InputErrors.checkColumnCount(file, first.fields().size());
+    InputErrors.checkColumnCount(file, first.fieldCount());
+    if (header && options.encoding() == null) {
+      checkHeaderEncoding(file, first);
+    }
+    if (options.delimiter() == null && first.fieldCount() == 1) {
+      DelimiterInference.checkSingleColumn(file, sample);
+    }
     if (options.header() == null && HeaderEvidence.collectEvidence(sample).suggestsData()) {
       throw InputErrors.createInvalidInput(
           file,
@@ -66,10 +64,42 @@ public final class CsvSchemaInference {
             header ? first.fields() : Collections.nCopies(first.fields().size(), ""))) {
       columns.add(new TableColumn(name, "text", null));
     }
-    String delimiter = String.valueOf((char) sample.delimiter());
-    String nullValue = Objects.requireNonNullElse(options.nullValue(), "");
+    return new TableSchema(
+        columns, createDialect(sample.delimiter(), header, skipLineCount, options));
+  }
+
+  private static CsvDialect createDialect(
+      byte delimiterByte, boolean header, int skipLineCount, InputOptions options) {
+    String delimiter = String.valueOf((char) delimiterByte);
+    boolean escaped = options.escape() == CsvDialect.Escape.BACKSLASH;
+    if (escaped && delimiterByte == CsvBytes.BACKSLASH) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "--delimiter cannot be a backslash with --escape backslash");
+    }
+    // Where every backslash is an escape, the text \N is written \\N.
+    String defaultNullValue = escaped && options.quote() == CsvDialect.Quote.NONE ? "\\N" : "";
+    String nullValue = Objects.requireNonNullElse(options.nullValue(), defaultNullValue);
     checkNullValue(nullValue, delimiter);
-    return new TableSchema(columns, new CsvDialect(delimiter, header, skipLineCount, nullValue));
+    return new CsvDialect(
+        delimiter,
+        header,
+        skipLineCount,
+        nullValue,
+        options.quote(),
+        options.escape(),
+        options.skipFooterLineCount(),
+        options.encoding() == null ? null : TextInput.parseEncoding(options.encoding()).name(),
+        options.layoutRows(),
+        /* refusesNullMarker= */ options.nullValue() == null && nullValue.isEmpty());
+  }
+
+  private static void checkHeaderEncoding(Path file, Row header) {
+    if (String.join("", header.fields()).indexOf('\uFFFD') >= 0) {
+      throw InputErrors.createInvalidInput(
+          file,
+          "line %d: the header is not UTF-8; pass --encoding with its character set, such as windows-1252"
+              .formatted(header.lineIndex() + 1));
+    }
   }
 
   private static void checkText(Path file, Row row) {
@@ -77,7 +107,7 @@ public final class CsvSchemaInference {
       if (field.indexOf('\0') >= 0) {
         throw InputErrors.createInvalidInput(
             file,
-            "line %d has a NUL byte; expected Parquet, or plain or gzip CSV (UTF-16 needs a byte order mark)"
+            "line %d has a NUL byte; expected Parquet, or CSV, plain or compressed with gzip, zstd, bzip2, xz or zip (UTF-16 needs a byte order mark or --encoding)"
                 .formatted(row.lineIndex() + 1));
       }
     }
@@ -94,118 +124,5 @@ public final class CsvSchemaInference {
               + nullValue
               + "'");
     }
-  }
-
-  private static CsvSample chooseDelimiter(Path file, int skipLineCount) {
-    CsvSample best = CsvSample.readSample(file, CANDIDATE_DELIMITERS[0], skipLineCount);
-    int bestRating = scoreSample(best);
-    CsvSample rival = null;
-    for (int i = 1; i < CANDIDATE_DELIMITERS.length; i++) {
-      CsvSample sample = CsvSample.readSample(file, CANDIDATE_DELIMITERS[i], skipLineCount);
-      int rating = scoreSample(sample);
-      if (rating > bestRating) {
-        best = sample;
-        bestRating = rating;
-        rival = null;
-      } else if (rating == bestRating && rating >= REGULAR_BELOW_TITLE) {
-        rival = sample;
-      }
-    }
-    if (rival != null) {
-      throw InputErrors.createInvalidInput(
-          file,
-          "both %s and %s could be the delimiter; pass --delimiter"
-              .formatted(
-                  Delimiters.formatDelimiter(best.delimiter()),
-                  Delimiters.formatDelimiter(rival.delimiter())));
-    }
-    return best;
-  }
-
-  /** Rates how well a delimiter divides the records; 0 if it does not divide them. */
-  private static int scoreSample(CsvSample sample) {
-    int fieldCount = sample.findUsualFieldCount();
-    if (fieldCount < 2) {
-      // A delimiter in the header alone still wins over none, so that the short rows are reported.
-      return fieldCount == 1 && sample.rows().getFirst().fields().size() > 1 ? 1 : 0;
-    }
-    int regularRowCount = sample.countRows(fieldCount);
-    if (sample.error() == null && regularRowCount == sample.rows().size()) {
-      return REGULAR;
-    }
-    CsvSample body = sample.dropRows(findHeaderCandidate(sample));
-    return sample.error() == null
-            && body.countRows(fieldCount) == body.rows().size()
-            && !HeaderEvidence.collectEvidence(body).suggestsData()
-        ? REGULAR_BELOW_TITLE
-        : regularRowCount;
-  }
-
-  /** Returns the index of the first full-width row with two values, or 0 if it is not near. */
-  private static int findHeaderCandidate(CsvSample sample) {
-    int fieldCount = sample.findUsualFieldCount();
-    for (int i = 0; i < Math.min(sample.rows().size(), MAX_TITLE_ROW_COUNT + 1); i++) {
-      Row row = sample.rows().get(i);
-      if (row.fields().size() == fieldCount && row.countValues() >= 2) {
-        return i;
-      }
-    }
-    return 0;
-  }
-
-  /** Returns the number of rows above the header, if they cannot be part of the table. */
-  private static int countTitleRows(Path file, CsvSample sample) {
-    int headerIndex = findHeaderCandidate(sample);
-    if (headerIndex == 0) {
-      if (hasSecondHeader(sample)) {
-        throw createAmbiguousTitleError(file, sample, 1);
-      }
-      return 0;
-    }
-    Row header = sample.rows().get(headerIndex);
-    HeaderEvidence evidence = HeaderEvidence.collectEvidence(sample.dropRows(headerIndex));
-    if (evidence.suggestsData()) {
-      return 0;
-    }
-    boolean sparse = true;
-    for (Row row : sample.rows().subList(0, headerIndex)) {
-      sparse &= row.countValues() <= Math.max(1, header.fields().size() / 2);
-    }
-    Row first = sample.rows().getFirst();
-    boolean separated =
-        header.afterBlankLine() || sample.rows().get(headerIndex - 1).countValues() == 0;
-    boolean declaresDelimiter = headerIndex == 1 && first.fields().getFirst().equals("sep=");
-    if (declaresDelimiter
-        || (evidence.suggestsHeader() && (sparse || separated))
-        || (sparse && header.afterBlankLine())) {
-      return headerIndex;
-    }
-    if (first.fields().size() != header.fields().size()) {
-      // The parser reports the first row whose field count differs, and names the options.
-      return 0;
-    }
-    throw createAmbiguousTitleError(file, sample, headerIndex);
-  }
-
-  /** Returns whether names follow a first row that has gaps, as merged spreadsheet cells leave. */
-  private static boolean hasSecondHeader(CsvSample sample) {
-    if (sample.rows().size() < 2) {
-      return false;
-    }
-    Row first = sample.rows().getFirst();
-    Row second = sample.rows().get(1);
-    return (first.countValues() < first.fields().size() || second.afterBlankLine())
-        && second.countValues() == first.fields().size()
-        && HeaderEvidence.collectEvidence(sample.dropRows(1)).suggestsHeader();
-  }
-
-  private static KeymineException createAmbiguousTitleError(
-      Path file, CsvSample sample, int headerIndex) {
-    Row first = sample.rows().getFirst();
-    Row header = sample.rows().get(headerIndex);
-    return InputErrors.createInvalidInput(
-        file,
-        "line %d could be a title or the header; pass --skip-lines %d if line %d is the header, or else --skip-lines 0"
-            .formatted(first.lineIndex() + 1, header.lineIndex(), header.lineIndex() + 1));
   }
 }

@@ -6,8 +6,7 @@ final class QuotedField {
 
   /**
    * Unquotes the field whose opening quote is at {@code start}; its value then starts at {@code
-   * start + 1}. The number of line breaks in the buffer does not change. The text ends with a line
-   * break at {@code end - 1}.
+   * start + 1}. The text ends with a line break at {@code end - 1}.
    *
    * @return the value's length in the high half, and the offset of the following delimiter or line
    *     break in the low half
@@ -21,23 +20,28 @@ final class QuotedField {
       System.arraycopy(data, segmentStart, data, valueEnd, quote - segmentStart);
       valueEnd += quote - segmentStart;
     }
-    for (int i = valueEnd; i < quote; i++) {
-      data[i] = CsvBytes.QUOTE;
-    }
     byte next = data[quote + 1];
     if (next != delimiter && !CsvBytes.isLineBreak(next)) {
-      throw new MalformedRecordException(
-          start,
-          "a quoted field is unclosed, or has text after its closing quote;"
-              + " a quote inside a quoted field must be doubled");
+      throw createTrailingTextError(start);
     }
     return (long) (valueEnd - start - 1) << 32 | (quote + 1);
+  }
+
+  static MalformedRecordException createUnclosedError(int fieldStart) {
+    return new MalformedRecordException(
+        fieldStart, "a quoted field is unclosed; if quotes are ordinary text, pass --quote none");
+  }
+
+  static MalformedRecordException createTrailingTextError(int fieldStart) {
+    return new MalformedRecordException(
+        fieldStart,
+        "a quoted field is unclosed, or has text after its closing quote; if quotes are ordinary text, pass --quote none, and if inner quotes are written \\\" instead of doubled, pass --escape backslash");
   }
 
   private static int findQuote(byte[] data, int fieldStart, int from, int end) {
     int quote = CsvBytes.findQuote(data, from, end);
     if (quote >= end) {
-      throw new MalformedRecordException(fieldStart, "a quoted field is unclosed");
+      throw createUnclosedError(fieldStart);
     }
     return quote;
   }

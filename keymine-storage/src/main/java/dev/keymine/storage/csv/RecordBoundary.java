@@ -16,8 +16,7 @@ final class RecordBoundary {
    * record starts at offset 0.
    */
   static int findLast(byte[] data, int end, byte delimiter) {
-    // A final CR may be the first half of CRLF.
-    int limit = end > 0 && data[end - 1] == '\r' ? end - 1 : end;
+    int limit = end;
     // The last line break that an even and an odd number of inversions separate from the cursor.
     int evenBoundary = 0;
     int oddBoundary = 0;
@@ -46,5 +45,38 @@ final class RecordBoundary {
       }
     }
     return evenBoundary;
+  }
+
+  /** As {@link #findLast}, for text without quoted fields. */
+  static int findLastUnquoted(byte[] data, int end, boolean escaped) {
+    for (int i = end - 1; i >= 0; i--) {
+      if (CsvBytes.isLineBreak(data[i])) {
+        int runStart = i;
+        while (escaped && runStart > 0 && data[runStart - 1] == CsvBytes.BACKSLASH) {
+          runStart--;
+        }
+        if ((i - runStart) % 2 == 0) {
+          return i + 1;
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** As {@link #findLast}, for quoted fields with backslash escapes. It reads forwards. */
+  static int findLastEscaped(byte[] data, int end, CsvSyntax syntax) {
+    int boundary = 0;
+    for (int i = 0; i < end; i++) {
+      if (CsvBytes.isLineBreak(data[i])) {
+        boundary = i + 1;
+      } else if (data[i] == CsvBytes.QUOTE && (i == 0 || syntax.isFieldEnd(data[i - 1]))) {
+        for (i++; i < end && (data[i] != CsvBytes.QUOTE || data[i + 1] == CsvBytes.QUOTE); i++) {
+          if (data[i] == CsvBytes.QUOTE || data[i] == CsvBytes.BACKSLASH) {
+            i++;
+          }
+        }
+      }
+    }
+    return boundary;
   }
 }

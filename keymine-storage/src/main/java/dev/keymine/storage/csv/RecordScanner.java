@@ -1,21 +1,23 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.csv.CsvChunker.Chunk;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads records as strings, for headers and dialect inference. It modifies the buffer. */
+/** Reads the records of a chunk as strings, for headers and dialect inference. */
 final class RecordScanner {
   private final byte[] data;
   private final int end;
-  private final byte delimiter;
+  private final CsvSyntax syntax;
   private int offset;
+  private int fieldCount;
 
-  /** The text in {@code data} ends with a line break at {@code end - 1}. */
-  RecordScanner(byte[] data, int end, byte delimiter) {
-    this.data = data;
-    this.end = end;
-    this.delimiter = delimiter;
+  RecordScanner(Chunk chunk, CsvSyntax syntax) {
+    this.data = chunk.data().clone();
+    this.end = chunk.end();
+    this.syntax = syntax;
   }
 
   int getOffset() {
@@ -26,30 +28,34 @@ final class RecordScanner {
     return offset < end;
   }
 
-  /** Returns the fields of the next record; a blank line has none. */
+  /** Returns the number of fields of the last record, including those that were not returned. */
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  /** Returns the fields of the next record, up to one above the limit; a blank line has none. */
   List<String> readRecord() {
     List<String> fields = new ArrayList<>();
     int recordStart = offset;
-    while (true) {
+    for (fieldCount = 1; ; fieldCount++, offset++) {
       int start = offset;
-      int length;
-      if (data[start] == CsvBytes.QUOTE) {
-        long field = QuotedField.unquote(data, start++, end, delimiter);
+      while (!syntax.isFieldEnd(data[offset]) && !syntax.needsDecoding(data, start, offset)) {
+        offset++;
+      }
+      int length = offset - start;
+      if (!syntax.isFieldEnd(data[offset])) {
+        long field = syntax.decodeField(data, start++, end);
         length = (int) (field >>> 32);
         offset = (int) field;
-      } else {
-        while (data[offset] != delimiter && !CsvBytes.isLineBreak(data[offset])) {
-          offset++;
-        }
-        length = offset - start;
       }
-      fields.add(new String(data, start, length, StandardCharsets.UTF_8));
-      if (data[offset] != delimiter) {
+      if (fields.size() <= TableSchema.MAX_COLUMN_COUNT) {
+        fields.add(new String(data, start, length, StandardCharsets.UTF_8));
+      }
+      if (data[offset] != syntax.delimiter()) {
         boolean blank = fields.size() == 1 && CsvBytes.isBlank(data, recordStart, offset);
         offset = CsvBytes.skipLineBreak(data, offset, end);
         return blank ? List.of() : fields;
       }
-      offset++;
     }
   }
 }

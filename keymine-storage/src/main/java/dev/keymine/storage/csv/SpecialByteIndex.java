@@ -5,9 +5,10 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 
 /**
- * A bit for every byte that is a quote, the ASCII delimiter, or at most CR, computed a window ahead
- * of the parser. The text is copied to a {@code long[]} because the JIT compiler vectorizes loops
- * over such arrays, and because a {@code VarHandle} is slow until it is fully compiled.
+ * A bit for every byte that is a quote, a backslash, the ASCII delimiter, or at most CR, computed a
+ * window ahead of the parser. The text is copied to a {@code long[]} because the JIT compiler
+ * vectorizes loops over such arrays, and because a {@code VarHandle} is slow until it is fully
+ * compiled.
  */
 final class SpecialByteIndex {
   private static final int WINDOW_BYTES = 8 << 10;
@@ -68,6 +69,7 @@ final class SpecialByteIndex {
       long ordinary =
           ((low ^ delimiters) + CsvBytes.LOW_BITS)
               & ((low ^ CsvBytes.QUOTES) + CsvBytes.LOW_BITS)
+              & ((low ^ CsvBytes.BACKSLASHES) + CsvBytes.LOW_BITS)
               & (low + ABOVE_CR);
       words[i] = ((~(ordinary | word) & CsvBytes.HIGH_BITS) * GATHER) >>> 56;
     }

@@ -1,65 +1,91 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.Checksum;
 import dev.keymine.storage.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.util.Locale;
 import org.apache.commons.io.input.ReaderInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** The text of a file: decompressed, without a byte order mark, and with UTF-16 as UTF-8. */
+/** The text of a file: decompressed, as UTF-8, and without a byte order mark and a footer. */
 final class TextInput implements AutoCloseable {
-  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
-  private static final byte[] UTF_8_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
-  private static final byte[] UTF_16_LE_MARK = {(byte) 0xff, (byte) 0xfe};
-  private static final byte[] UTF_16_BE_MARK = {(byte) 0xfe, (byte) 0xff};
+  private static final String UTF_8_MARK = "\357\273\277";
+  private static final String UTF_16_LE_MARK = "\377\376";
+  private static final String UTF_16_BE_MARK = "\376\377";
+  private static final String UTF_32_LE_MARK = "\377\376\0\0";
   private static final int ASSUMED_COMPRESSION_RATIO = 4;
 
   private final Path file;
   private final ChecksumInputStream source;
-  private final InputStream text;
   private final long estimatedBytes;
+  private InputStream text;
+  private @Nullable Compression compression;
+  private @Nullable Charset charset;
 
-  TextInput(Path file, int readAheadBytes) {
+  /** Opens {@code file}. A byte order mark overrides {@code encoding}. */
+  TextInput(Path file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
     this.file = file;
+    charset = encoding == null ? null : parseEncoding(encoding);
     source = new ChecksumInputStream(file, readAheadBytes);
+    text = source;
     try {
-      PushbackInputStream input = new PushbackInputStream(source, UTF_8_MARK.length);
-      boolean compressed = startsWith(input, GZIP_MAGIC);
-      estimatedBytes = file.toFile().length() * (compressed ? ASSUMED_COMPRESSION_RATIO : 1);
-      if (compressed) {
-        input = new PushbackInputStream(Decoders.decompress(input), UTF_8_MARK.length);
-      }
-      if (startsWith(input, UTF_8_MARK)) {
-        input.skipNBytes(UTF_8_MARK.length);
-      }
-      boolean utf16 = startsWith(input, UTF_16_LE_MARK) || startsWith(input, UTF_16_BE_MARK);
-      text = utf16 ? Decoders.transcodeUtf16(input) : input;
+      openDecoders(footerLineCount);
     } catch (IOException | KeymineException e) {
-      source.close();
+      close();
       throw e instanceof KeymineException known ? known : createDecodingError(e);
+    }
+    estimatedBytes = file.toFile().length() * (compression != null ? ASSUMED_COMPRESSION_RATIO : 1);
+  }
+
+  static Charset parseEncoding(String name) {
+    try {
+      return Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--encoding must name a character set, such as windows-1252: '" + name + "'",
+          e);
     }
   }
 
-  /** A separate class, so that plain files do not load these libraries. */
-  private static final class Decoders {
-    static InputStream decompress(InputStream input) throws IOException {
-      // The JDK's GZIPInputStream ignores a damaged header of a later member, and so drops rows.
-      return GzipCompressorInputStream.builder()
-          .setInputStream(input)
-          .setDecompressConcatenated(true)
-          .get();
+  private void openDecoders(int footerLineCount) throws IOException {
+    String start = peekStart();
+    compression = Compression.findFormat(start);
+    if (compression != null) {
+      text = compression.decompress(text, file);
+      start = peekStart();
     }
+    if (start.startsWith(UTF_8_MARK)) {
+      text.skipNBytes(UTF_8_MARK.length());
+      charset = charset == null ? null : StandardCharsets.UTF_8;
+    } else if (start.startsWith(UTF_32_LE_MARK)) {
+      charset = StandardCharsets.UTF_32;
+    } else if (start.startsWith(UTF_16_LE_MARK) || start.startsWith(UTF_16_BE_MARK)) {
+      charset = StandardCharsets.UTF_16;
+    }
+    if (charset != null) {
+      text = Transcoder.transcodeToUtf8(text, charset);
+    }
+    if (footerLineCount > 0) {
+      text = new FooterInputStream(text, footerLineCount);
+    }
+  }
 
-    static InputStream transcodeUtf16(InputStream input) throws IOException {
+  /** A separate class, so that plain files do not load the library. */
+  private static final class Transcoder {
+    static InputStream transcodeToUtf8(InputStream input, Charset charset) throws IOException {
       return ReaderInputStream.builder()
-          .setReader(new InputStreamReader(input, StandardCharsets.UTF_16.newDecoder()))
+          .setReader(new InputStreamReader(input, charset.newDecoder()))
           .setCharset(StandardCharsets.UTF_8)
           .get();
     }
@@ -68,7 +94,12 @@ final class TextInput implements AutoCloseable {
   /** Reads {@code length} bytes, or fewer at the end of the text, and returns the count. */
   int read(byte[] buffer, int offset, int length) {
     try {
-      return text.readNBytes(buffer, offset, length);
+      int count = text.readNBytes(buffer, offset, length);
+      if (count < length) {
+        // The checksum also covers what a decoder leaves unread, such as a zip directory.
+        source.transferTo(OutputStream.nullOutputStream());
+      }
+      return count;
     } catch (IOException e) {
       throw createDecodingError(e);
     }
@@ -82,6 +113,11 @@ final class TextInput implements AutoCloseable {
     return source.getChecksum();
   }
 
+  /** See {@link ChecksumInputStream#checkUnchanged}. */
+  void checkUnchanged() {
+    source.checkUnchanged();
+  }
+
   @Override
   public void close() {
     try {
@@ -91,14 +127,27 @@ final class TextInput implements AutoCloseable {
     }
   }
 
-  private static boolean startsWith(PushbackInputStream input, byte[] prefix) throws IOException {
-    byte[] actual = input.readNBytes(prefix.length);
-    input.unread(actual);
-    return Arrays.equals(actual, prefix);
+  /** Returns the next bytes of {@code text} as ISO-8859-1, without consuming them. */
+  private String peekStart() throws IOException {
+    PushbackInputStream input = new PushbackInputStream(text, Compression.MAGIC_BYTES);
+    text = input;
+    byte[] start = input.readNBytes(Compression.MAGIC_BYTES);
+    input.unread(start);
+    return new String(start, StandardCharsets.ISO_8859_1);
   }
 
   private KeymineException createDecodingError(Exception failure) {
-    return InputErrors.createInvalidInput(
-        file, "truncated or corrupt gzip or UTF-16 data (" + failure + ")");
+    checkUnchanged();
+    String cause;
+    if (failure instanceof CharacterCodingException) {
+      cause = "the text is not valid %s; pass --encoding with its character set".formatted(charset);
+    } else if (compression != null) {
+      cause =
+          "truncated or corrupt %s data (%s)"
+              .formatted(compression.name().toLowerCase(Locale.ROOT), failure);
+    } else {
+      cause = String.valueOf(failure.getMessage());
+    }
+    return InputErrors.createInvalidInput(file, cause);
   }
 }

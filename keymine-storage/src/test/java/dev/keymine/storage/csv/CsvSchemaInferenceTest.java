@@ -39,6 +39,8 @@ class CsvSchemaInferenceTest {
         "Shipments, by city/Exported 2027//id;city;weight/1;Oslo;2,5/2;Köln;7/",
         "Shipments, by city//id,city,weight/1,Oslo,\"2,5\"/2,Köln,7/",
         "Shipments;;/;;/id;city;weight/1;Oslo;2,5/2;Köln;7/",
+        "id;city;weight/1;Oslo;2,5/2;Köln;7/;;//;;/",
+        "id\037city\037weight/1\037Oslo\0372,5/2\037Köln\0377/",
         "sep=;/id;city;weight/1;Oslo;2,5/2;Köln;7/"
       })
   void readsSavedFormsLikeCleanFile(String text) throws IOException {
@@ -73,6 +75,18 @@ class CsvSchemaInferenceTest {
           a,b/1,2,3/4,5,6/ | line 2: the row has 3 fields, expected 2
               a,b/x,y/p,q,r/1,2,3/4,5,6/ | line 3: the row has 3 fields, expected 2
               a;b/1/2/ | line 2: the row has 1 field, expected 2
+              a:b/1:x/2:y/ | every row has ':'; pass --delimiter
+              a¦b/1¦x/2¦y/ | every row has '¦'
+              ORD-1,x/ORD-2,y/ORD-10,z/ | --no-header
+              ann@a.org,Ann/bo@b.com,Bo/ | --no-header
+              Ann,red/Bo,red/Cy,red/ | --no-header
+              a,b/1,x/,/2,y/ | data row 2 is empty
+              a,b/1,/,y/,/ | data row 3 is empty
+              a,b/,/ | data row 1 is empty
+              a,b/1,x/\uFEFFa,b/2,y/ | line 3: the row repeats the header
+              a,b,/1,x,/a,b,/ | line 3: the row repeats the header
+              a/1/\uFEFFa/2/ | line 3: the row repeats the header
+              [/{"a": 1},/{"a": 2}/]/ | JSON
               "a,b/1,2/ | line 1: a quoted field is unclosed
           """)
   void refusesAmbiguousFileAndNamesOption(String text, String expectedMessage) throws IOException {
@@ -96,10 +110,10 @@ class CsvSchemaInferenceTest {
 
   @Test
   void readsBlankLinesOfOneColumnAsNull() throws IOException {
-    Path file = writeFile("table.csv", "id/1//2//");
+    Path file = writeFile("table.csv", "id/1//2/");
     assertThat(TestTables.readRows(file, TestTables.inferSchema(file)))
         .extracting(List::getFirst)
-        .containsExactly("1", null, "2", null);
+        .containsExactly("1", null, "2");
   }
 
   @Test
@@ -134,7 +148,7 @@ class CsvSchemaInferenceTest {
     Path wide = writeFile("wide.csv", "a,".repeat(TableSchema.MAX_COLUMN_COUNT) + "a/");
     assertThatThrownBy(() -> TestTables.inferSchema(wide))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
-    Path binary = writeFile("table.xlsx", "PK\3\4\0\0");
+    Path binary = writeFile("table.bin", "\177ELF\2\1\0\0");
     assertThatThrownBy(() -> TestTables.inferSchema(binary)).hasMessageContaining("NUL byte");
   }
 

@@ -1,0 +1,89 @@
+package dev.keymine.storage.csv;
+
+import dev.keymine.storage.InputErrors;
+import dev.keymine.storage.InputOptions;
+import java.nio.file.Path;
+
+/** Chooses the delimiter that divides a file's first records best. */
+final class DelimiterInference {
+  /** The last two are Hive's default and ASCII's unit separator. */
+  private static final byte[] CANDIDATE_DELIMITERS = {',', ';', '\t', '|', 0x01, 0x1f};
+
+  /** Characters that join words, and so are not reported as delimiters. */
+  private static final String WORD_SYMBOLS = "_-.'\"()[]\r\n";
+
+  /** Ratings above every count of sampled rows. */
+  private static final int REGULAR_BELOW_TITLE = 1000;
+
+  private static final int REGULAR = 1001;
+
+  private DelimiterInference() {}
+
+  static CsvSample chooseDelimiter(Path file, InputOptions options) {
+    CsvSample best = CsvSample.readSample(file, CANDIDATE_DELIMITERS[0], options);
+    int bestRating = scoreSample(best);
+    CsvSample rival = null;
+    for (int i = 1; i < CANDIDATE_DELIMITERS.length; i++) {
+      CsvSample sample = CsvSample.readSample(file, CANDIDATE_DELIMITERS[i], options);
+      int rating = scoreSample(sample);
+      if (rating > bestRating) {
+        best = sample;
+        bestRating = rating;
+        rival = null;
+      } else if (rating == bestRating && rating >= REGULAR_BELOW_TITLE) {
+        rival = sample;
+      }
+    }
+    if (rival != null) {
+      throw InputErrors.createInvalidInput(
+          file,
+          "both %s and %s could be the delimiter; pass --delimiter"
+              .formatted(
+                  Delimiters.formatDelimiter(best.delimiter()),
+                  Delimiters.formatDelimiter(rival.delimiter())));
+    }
+    return best;
+  }
+
+  /** Rates how well a delimiter divides the records; 0 if it does not divide them. */
+  private static int scoreSample(CsvSample sample) {
+    int fieldCount = sample.findUsualFieldCount();
+    if (fieldCount < 2) {
+      // A delimiter in the header alone still wins over none, so that the short rows are reported.
+      return fieldCount == 1 && sample.rows().getFirst().fields().size() > 1 ? 1 : 0;
+    }
+    int regularRowCount = sample.countRows(fieldCount);
+    if (sample.error() == null && regularRowCount == sample.rows().size()) {
+      return REGULAR;
+    }
+    CsvSample body = sample.dropRows(TitleRows.findHeaderCandidate(sample));
+    return sample.error() == null
+            && body.countRows(fieldCount) == body.rows().size()
+            && !HeaderEvidence.collectEvidence(body).suggestsData()
+        ? REGULAR_BELOW_TITLE
+        : regularRowCount;
+  }
+
+  /** Refuses a sample of one column if a symbol that is no candidate occurs in all its rows. */
+  static void checkSingleColumn(Path file, CsvSample sample) {
+    if (sample.rows().size() < 2) {
+      return;
+    }
+    for (int symbol :
+        sample.rows().getFirst().fields().getFirst().codePoints().distinct().toArray()) {
+      boolean joinsWords =
+          (Character.isLetterOrDigit(symbol) && symbol != 'þ') || WORD_SYMBOLS.indexOf(symbol) >= 0;
+      if (!joinsWords
+          && symbol != sample.delimiter()
+          && sample.rows().stream().allMatch(row -> row.fields().getFirst().indexOf(symbol) >= 0)) {
+        throw InputErrors.createInvalidInput(
+            file,
+            "every row has %s; pass --delimiter with it if it is the delimiter, which must be one ASCII character, or --delimiter ',' if the table has one column"
+                .formatted(
+                    symbol < 0x80
+                        ? Delimiters.formatDelimiter((byte) symbol)
+                        : "'" + Character.toString(symbol) + "'"));
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.keymine.storage.csv;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/** Omits the last physical lines of a text, whatever quotes they hold. */
+final class FooterInputStream extends InputStream {
+  private static final int INITIAL_BUFFER_BYTES = 64 << 10;
+
+  private final InputStream input;
+  private final int footerLineCount;
+
+  /** The bytes in {@code [position, limit)} precede the footer; {@code [limit, end)} may be it. */
+  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+
+  private int position;
+  private int limit;
+  private int end;
+  private boolean ended;
+
+  FooterInputStream(InputStream input, int footerLineCount) {
+    this.input = input;
+    this.footerLineCount = footerLineCount;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fillBuffer() ? buffer[position++] & 0xff : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    if (length > 0 && !fillBuffer()) {
+      return -1;
+    }
+    int count = Math.min(length, limit - position);
+    System.arraycopy(buffer, position, target, offset, count);
+    position += count;
+    return count;
+  }
+
+  /** Returns false at the footer. */
+  private boolean fillBuffer() throws IOException {
+    while (position == limit && !ended) {
+      end -= limit;
+      System.arraycopy(buffer, limit, buffer, 0, end);
+      if (end > CsvChunker.MAX_RECORD_BYTES) {
+        throw new IOException(
+            "the lines of --skip-footer %d exceed the limit of %d MiB"
+                .formatted(footerLineCount, CsvChunker.MAX_RECORD_BYTES >> 20));
+      }
+      if (2 * end > buffer.length) {
+        buffer = Arrays.copyOf(buffer, 2 * buffer.length);
+      }
+      end += input.readNBytes(buffer, end, buffer.length - end);
+      ended = end < buffer.length;
+      position = 0;
+      limit = findFooterStart();
+    }
+    return position < limit;
+  }
+
+  /** Returns where the footer would start if the text ended at {@code end}. */
+  private int findFooterStart() {
+    int remainingCount = footerLineCount;
+    for (int start = end - 1; start > 0; start--) {
+      byte previous = buffer[start - 1];
+      if ((previous == '\n' || (previous == '\r' && buffer[start] != '\n'))
+          && --remainingCount == 0) {
+        return start;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keymine.storage.csv;
+
+import dev.keymine.storage.InputErrors;
+import dev.keymine.storage.InputOptions;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** Recognizes the formats that are not CSV, but could be parsed as it. */
+final class OtherFormats {
+  private static final int START_BYTES = 256;
+
+  /** The last field of an ORC postscript, which the postscript's length follows. */
+  private static final String ORC_TRAILER = "\202\364\003\003ORC";
+
+  private OtherFormats() {}
+
+  /** Throws {@code INVALID_INPUT} with the name of the format, if {@code file} has one of them. */
+  static void checkFormat(Path file, InputOptions options) {
+    byte[] bytes = new byte[START_BYTES];
+    String start;
+    try (TextInput input = new TextInput(file, options.encoding(), 0, 0)) {
+      start = new String(bytes, 0, input.read(bytes, 0, bytes.length), StandardCharsets.ISO_8859_1);
+    }
+    String format = findBinaryFormat(file, start);
+    if (!format.isEmpty()) {
+      throw InputErrors.createInvalidInput(
+          file, "the file is " + format + "; convert it to CSV or Parquet");
+    }
+    format =
+        options.delimiter() == null && options.skipLineCount() <= 0 ? findTextFormat(start) : "";
+    if (!format.isEmpty()) {
+      throw InputErrors.createInvalidInput(
+          file,
+          "the file is %s; convert it to CSV or Parquet, or pass --delimiter if it is CSV"
+              .formatted(format));
+    }
+  }
+
+  private static String findBinaryFormat(Path file, String start) {
+    if (start.startsWith("ORC") && hasOrcTrailer(file)) {
+      return "ORC";
+    }
+    if (start.startsWith("Obj\001") && start.contains("avro.")) {
+      return "Avro";
+    }
+    if (start.startsWith("ARROW1\0")) {
+      return "Arrow IPC";
+    }
+    return start.startsWith("\320\317\021\340") ? "an Excel workbook" : "";
+  }
+
+  private static String findTextFormat(String start) {
+    String text = start.stripLeading().toLowerCase(Locale.ROOT);
+    String content = text.isEmpty() ? "" : text.substring(1).stripLeading();
+    if ((text.startsWith("{") && (content.startsWith("\"") || content.startsWith("}")))
+        || (text.startsWith("[") && content.matches("(?s)([\\[{\"]|-?[0-9.]+\\s*,).*"))) {
+      return "JSON or JSON Lines";
+    }
+    return text.startsWith("<?xml") || text.startsWith("<!doctype") || text.startsWith("<html")
+        ? "XML or HTML"
+        : "";
+  }
+
+  private static boolean hasOrcTrailer(Path file) {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      byte[] trailer = new byte[ORC_TRAILER.length() + 1];
+      if (input.length() < trailer.length) {
+        return false;
+      }
+      input.seek(input.length() - trailer.length);
+      input.readFully(trailer);
+      return new String(trailer, StandardCharsets.ISO_8859_1).startsWith(ORC_TRAILER);
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file, e);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.keymine.storage.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.storage.CsvDialect;
+import dev.keymine.storage.CsvDialect.Escape;
+import dev.keymine.storage.CsvDialect.LayoutRows;
+import dev.keymine.storage.CsvDialect.Quote;
+import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.SplitSizing;
+import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.TestTables;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvOptionsTest {
+  private static final String[] VALUE_PARTS = {
+    "n", "N", "\\", "\\", "\"", "\"", ",", "\n", "\r", "\t", "é", "x".repeat(40)
+  };
+
+  @TempDir Path directory;
+
+  @Test
+  void readsSparkFormatAtEverySplitSize() throws IOException {
+    checkRandomTables(
+        createOptions(Quote.DOUBLE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP),
+        "",
+        value ->
+            value.matches("[^\",\r\n]+") && !value.equals("\\N")
+                ? value
+                : '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\n", "\\\n"})
+  void readsPostgresqlAndMysqlFormatsAtEverySplitSize(String lineFeed) throws IOException {
+    checkRandomTables(
+        createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP),
+        "\\N",
+        value ->
+            value
+                .replace("\\", "\\\\")
+                .replace(",", "\\,")
+                .replace("\t", "\\t")
+                .replace("\r", "\\r")
+                .replace("\n", lineFeed));
+  }
+
+  @Test
+  void reportsPhysicalLineAfterEscapedLineBreaks() throws IOException {
+    Path file = writeFile("a,b\n1,x\\n\\ny\n2\n");
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.AUTO);
+    assertThatThrownBy(() -> readRows(file, options)).hasMessageContaining("line 3: the row has");
+  }
+
+  @Test
+  void refusesMultilineFieldOnlyIfWholeFileIsValidWithoutQuoting() throws IOException {
+    String ambiguous = "a,b\n" + "1,x\n".repeat(100_000) + "2,\"Main St\nOslo, NO\"\n";
+    assertThatThrownBy(() -> readRows(writeFile(ambiguous), InputOptions.DEFAULT))
+        .hasMessageContainingAll("line 100002", "--quote none", "--quote double");
+    assertThat(
+            readRows(
+                writeFile(ambiguous),
+                createOptions(Quote.DOUBLE, Escape.NONE, 0, null, LayoutRows.AUTO)))
+        .hasSize(100_001);
+    assertThat(readRows(writeFile(ambiguous + "3,\"y,z\"\n"), InputOptions.DEFAULT))
+        .hasSize(100_002);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void skipsFooterWhereverBuffersEnd(String lineBreak) throws IOException {
+    InputOptions options = createOptions(Quote.AUTO, Escape.NONE, 3, null, LayoutRows.AUTO);
+    int bufferRowCount = (64 << 10) / (3 + lineBreak.length());
+    for (int rowCount = bufferRowCount - 8; rowCount < bufferRowCount + 2; rowCount++) {
+      String text =
+          "a,b\n" + "1,x\n".repeat(rowCount) + "sum,5\n\n\"end" + "\n".repeat(rowCount % 2);
+      assertThat(readRows(writeFile(text.replace("\n", lineBreak)), options))
+          .hasSize(rowCount)
+          .endsWith(List.of("1", "x"));
+    }
+  }
+
+  @Test
+  void skipsPaddingThatSpansSplits() throws IOException {
+    Path file = writeFile("a,b\n1,\n2,x\n" + ",\n".repeat(100_000));
+    assertThat(TestTables.readRows(file, TestTables.inferSchema(file), new SplitSizing(4, 4096)))
+        .containsExactly(Arrays.asList("1", null), List.of("2", "x"));
+  }
+
+  @Test
+  void keepsRowOfNullsIfEveryColumnIsNullable() throws IOException {
+    assertThat(readRows(writeFile("a,b\n1,\n,\n,x\n"), InputOptions.DEFAULT)).hasSize(3);
+  }
+
+  @Test
+  void skipsOrKeepsLayoutRows() throws IOException {
+    Path file = writeFile("id,n\n--,-\n1,-\n,\n\uFEFF\"id\",n\n2,n\n,\n");
+    assertThat(readRows(file, createOptions(Quote.AUTO, Escape.NONE, 0, null, LayoutRows.SKIP)))
+        .containsExactly(List.of("1", "-"), List.of("2", "n"));
+    assertThat(readRows(file, createOptions(Quote.AUTO, Escape.NONE, 0, null, LayoutRows.KEEP)))
+        .hasSize(6);
+  }
+
+  @Test
+  void storedDialectWithoutNewerFieldsReadsEveryRow() throws IOException {
+    Path file = writeFile("a,b\n-,-\n\\N,\"x\n2,y\"\na,b\n,\n");
+    CsvDialect stored = new CsvDialect(",", true, 0, "", null, null, 0, null, null, false);
+    assertThat(
+            TestTables.readRows(
+                file, new TableSchema(TestTables.inferSchema(file).columns(), stored)))
+        .containsExactly(
+            List.of("-", "-"),
+            List.of("\\N", "x\n2,y"),
+            List.of("a", "b"),
+            Arrays.asList(null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1251", "Shift_JIS", "UTF-16BE"})
+  void decodesNamedEncodingAndNoOther(String encoding) throws IOException {
+    Path file = directory.resolve("table.csv");
+    Files.writeString(file, "город,n\nМосква,1\n", Charset.forName(encoding));
+    assertThatThrownBy(() -> TestTables.inferSchema(file)).hasMessageContaining("--encoding");
+    assertThat(readRows(file, createEncodingOptions(encoding)))
+        .containsExactly(List.of("Москва", "1"));
+    assertThatThrownBy(() -> readRows(file, createEncodingOptions("UTF-32BE")))
+        .hasMessageContaining("not valid UTF-32BE");
+    assertThatThrownBy(() -> readRows(file, createEncodingOptions("ansi?")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+  }
+
+  private void checkRandomTables(
+      InputOptions options, String nullField, UnaryOperator<String> formatter) throws IOException {
+    for (int seed = 0; seed < 500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      String lineBreak = random.nextBoolean() ? "\n" : "\r\n";
+      List<List<String>> expected = new ArrayList<>();
+      StringBuilder text = new StringBuilder("a,b,c\n");
+      for (int rowCount = random.nextInt(30); rowCount > 0; rowCount--) {
+        List<String> row = Stream.generate(() -> generateValue(random)).limit(3).toList();
+        expected.add(row);
+        text.append(
+                row.stream()
+                    .map(value -> value == null ? nullField : formatter.apply(value))
+                    .collect(Collectors.joining(",")))
+            .append(lineBreak);
+      }
+      Path file = writeFile(text.toString());
+      TableSchema schema = ShardReaders.inferSchema(file, options);
+      assertThat(TestTables.readRows(file, schema, new SplitSizing(1, random.nextInt(1, 400))))
+          .as("seed=%d", seed)
+          .isEqualTo(expected);
+    }
+  }
+
+  private static String generateValue(SplittableRandom random) {
+    return random.nextInt(8) == 0
+        ? null
+        : random
+            .ints(random.nextInt(5), 0, VALUE_PARTS.length)
+            .mapToObj(index -> VALUE_PARTS[index])
+            .collect(Collectors.joining());
+  }
+
+  private static InputOptions createEncodingOptions(String encoding) {
+    return createOptions(Quote.AUTO, Escape.NONE, 0, encoding, LayoutRows.AUTO);
+  }
+
+  private static InputOptions createOptions(
+      Quote quote, Escape escape, int footerLineCount, String encoding, LayoutRows layoutRows) {
+    return new InputOptions(
+        ",", true, 0, null, quote, escape, footerLineCount, encoding, layoutRows);
+  }
+
+  private static List<List<String>> readRows(Path file, InputOptions options) {
+    return TestTables.readRows(file, ShardReaders.inferSchema(file, options));
+  }
+
+  private Path writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("table.csv"), text);
+  }
+}
