@@ -191,11 +191,9 @@ class ClientCommandsTest {
     assertThat(Files.getPosixFilePermissions(config))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(run("user", "list").assertSuccess()).containsPattern("ana +no +no");
-    assertThat(
-            run("explain", "--snapshot", "after", "--lhs", "postcode", "--config", config)
-                .assertSuccess())
-        .contains("Does not hold", "only to the snapshot's owner")
-        .doesNotContain("Oslo", "Bergen");
+    run("explain", "--snapshot", "after", "--lhs", "postcode", "--config", config)
+        .assertFailure(1, "not a reader of snapshot 'after'");
+    run("snapshot", "grant", "after", "ana").assertSuccess();
     assertThat(
             run("explain", "--snapshot", "after", "--duplicates", "--config", config)
                 .assertSuccess())

@@ -136,10 +136,53 @@ class HttpApiTest {
         200, ana, "POST", SNAPSHOTS, "{'name': 'shared', 'path': 'after', 'readers': ['ben']}");
     assertThat(sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
         .contains("Bergen");
-    assertThat(sendExpecting(200, ben, "POST", SNAPSHOTS + "/after/explain", VIOLATED_DEPENDENCY))
-        .doesNotContain("Bergen");
     assertThat(sendExpecting(200, ben, "POST", SNAPSHOTS + "/shared/explain", VIOLATED_DEPENDENCY))
         .contains("Bergen");
+  }
+
+  @Test
+  void refusesEveryOperationOnASnapshotOrJobToANonReader() {
+    for (Operation operation : api.listOperations()) {
+      String path = getPath(operation);
+      if (path.startsWith(SNAPSHOTS + "/") || path.startsWith(JOBS + "/")) {
+        String body = path.endsWith("/explain") ? VIOLATED_DEPENDENCY : "{}";
+        sendExpecting(403, ben, operation.method(), path, body);
+      }
+    }
+    sendExpecting(403, ben, "GET", JOBS + "/" + jobId + "?wait_millis=1000", "");
+    // A stored result would answer this job.
+    sendExpecting(403, ben, "POST", JOBS, "{'snapshot': 'after'}");
+    assertThat(sendExpecting(200, ben, "GET", JOBS, "")).doesNotContain(jobId);
+    assertThat(sendExpecting(200, ben, "GET", SNAPSHOTS, "")).doesNotContain("\"after\"");
+  }
+
+  @Test
+  void limitsResultsToCurrentReadersAlsoAfterTheSnapshotIsDeleted() {
+    String definition = "{'name': 'granted', 'path': 'before', 'expect_shards': 2, 'readers': %s}";
+    sendExpecting(200, ana, "POST", SNAPSHOTS, definition.formatted("[]"));
+    assertThat(fixture.runCommand("snapshot", "grant", "granted", "ben").error())
+        .contains("Readers of snapshot granted: ben");
+    String id =
+        parseBody(sendExpecting(200, ben, "POST", JOBS, "{'snapshot': 'granted'}")).getString("id");
+    String job = JOBS + "/" + id;
+    sendExpecting(200, ben, "GET", job + "?wait_millis=20000", "");
+    sendExpecting(200, ben, "GET", job + "/file", "");
+    sendExpecting(200, ana, "GET", job + "/diff?before=" + jobId, "");
+    sendExpecting(403, ben, "GET", job + "/diff?before=" + jobId, "");
+    sendExpecting(403, ben, "POST", SNAPSHOTS + "/granted/readers", "{'add': ['*']}");
+    sendExpecting(400, ana, "POST", SNAPSHOTS + "/granted/readers", "{'add': ['a b']}");
+
+    String reader = addUser("erik", "[]");
+    fixture.runCommand("snapshot", "grant", "granted", "erik").assertSuccess();
+    fixture.runCommand("snapshot", "revoke", "granted", "ben").assertSuccess();
+    sendExpecting(200, ben, "GET", job, "");
+    sendExpecting(403, ben, "GET", job + "/file", "");
+
+    sendExpecting(204, ana, "DELETE", SNAPSHOTS + "/granted", "");
+    sendExpecting(200, ana, "POST", SNAPSHOTS, definition.formatted("['*']"));
+    sendExpecting(403, ben, "GET", job + "/file", "");
+    sendExpecting(200, reader, "GET", job + "/file", "");
+    sendExpecting(200, ana, "GET", job + "/file", "");
   }
 
   @Test
@@ -210,7 +253,7 @@ class HttpApiTest {
     }
     for (ResultFormat format : ResultFormat.values()) {
       assertThat(
-              sendExpecting(200, ben, "GET", JOBS + "/" + jobId + "/result?format=" + format, ""))
+              sendExpecting(200, ana, "GET", JOBS + "/" + jobId + "/result?format=" + format, ""))
           .isNotEmpty();
     }
     assertThat(sendExpecting(200, ana, "GET", "/metrics", ""))
@@ -219,6 +262,7 @@ class HttpApiTest {
     sendExpecting(200, ana, "POST", JOBS + "/" + jobId + "/cancel", "");
     sendExpecting(204, ana, "DELETE", JOBS + "/" + jobId, "");
     sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'unused', 'path': 'before'}");
+    sendExpecting(200, ana, "POST", SNAPSHOTS + "/unused/readers", "{'add': ['*']}");
     sendExpecting(404, ana, "DELETE", SNAPSHOTS + "/unused?id=other", "");
     sendExpecting(204, ana, "DELETE", SNAPSHOTS + "/unused", "");
     sendExpecting(204, admin, "DELETE", "/api/v1/users/ben", "");

@@ -58,9 +58,6 @@ final class ExplanationText {
   /** Lists the LHS, the RHS, the other columns that differ, and then those that are equal. */
   private static String formatValues(
       JsonObject first, JsonObject second, List<String> lhs, @Nullable String rhs) {
-    if (first.isEmpty()) {
-      return "The values are shown only to the snapshot's owner, its readers and admins.";
-    }
     Map<String, String> roles = new LinkedHashMap<>();
     lhs.forEach(name -> roles.put(name, "lhs"));
     if (rhs != null) {

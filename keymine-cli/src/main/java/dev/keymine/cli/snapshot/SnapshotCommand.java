@@ -37,6 +37,8 @@ import picocli.CommandLine.Parameters;
       SnapshotCommand.Create.class,
       SnapshotCommand.ListSnapshots.class,
       SnapshotCommand.Show.class,
+      ReaderCommands.Grant.class,
+      ReaderCommands.Revoke.class,
       SnapshotCommand.Delete.class
     },
     footerHeading = "%nExample:%n",
@@ -91,7 +93,7 @@ public final class SnapshotCommand {
         names = "--readers",
         paramLabel = "USER",
         split = ",",
-        description = "Who sees row values in 'explain', beside you and admins; '*' is everyone.")
+        description = "Who else may profile it and read its rows and results; '*' is everyone.")
     List<String> readers = new ArrayList<>();
 
     @Option(

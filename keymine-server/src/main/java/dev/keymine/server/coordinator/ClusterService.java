@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The operations that users have on a cluster, with their authorization. Methods block, and are
  * linearizable unless they say otherwise.
  *
+ * <p>A snapshot, its jobs and their results are limited to its owner, its readers and admins; lists
+ * omit the others. The owner of a job can always read its status.
+ *
  * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
  * #getNodeStatus} and {@link #getMetrics} throw {@link LeaderRedirectException}. Other failures are
  * {@code KeymineException}s. After {@code UNAVAILABLE} a change may or may not have been made.
@@ -37,15 +40,18 @@ public interface ClusterService {
    * joins the scan in progress or returns the stored snapshot, unless its files have changed, which
    * is a {@code CONFLICT}.
    *
-   * @param readers who may read row values, beside the caller and admins; {@code *} is every user
+   * @param readers beside the caller and admins; {@code *} is every user
    */
   SnapshotView createSnapshot(
       User caller, SnapshotDefinition definition, List<String> readers, @Nullable String requestId);
 
-  SnapshotView getSnapshot(String name);
+  SnapshotView getSnapshot(User caller, String name);
 
   /** Returns the snapshots in name order. */
-  List<SnapshotView> listSnapshots();
+  List<SnapshotView> listSnapshots(User caller);
+
+  /** For the owner and admins. Adds and then removes readers, and returns the snapshot. */
+  SnapshotView changeReaders(User caller, String name, List<String> added, List<String> removed);
 
   /** For the owner and admins. Throws {@code CONFLICT} while a job that is not final uses it. */
   void deleteSnapshot(User caller, String name);
@@ -70,13 +76,13 @@ public interface ClusterService {
     return submitJob(caller, snapshotName, null, options, requestId);
   }
 
-  JobView getJob(String jobId);
+  JobView getJob(User caller, String jobId);
 
   /** Returns the job as soon as its state is final, or as it is after {@code timeout}. */
-  JobView waitForJob(String jobId, Duration timeout);
+  JobView waitForJob(User caller, String jobId, Duration timeout);
 
   /** Returns up to {@code limit} jobs, newest first. A null filter matches every job. */
-  List<JobView> listJobs(@Nullable String owner, @Nullable JobState state, int limit);
+  List<JobView> listJobs(User caller, @Nullable String owner, @Nullable JobState state, int limit);
 
   /** For the owner and admins. Returns the job, which is unchanged if it was already final. */
   JobView cancelJob(User caller, String jobId);
@@ -88,11 +94,10 @@ public interface ClusterService {
    * Returns the local result file of a complete or partial job, verified against its checksum.
    * Throws {@code CONFLICT} for a job in any other state.
    */
-  Path getResultFile(String jobId);
+  Path getResultFile(User caller, String jobId);
 
   /**
-   * Checks a key ({@code rhs} is null) or a dependency on all rows. The witness rows have no values
-   * unless the caller may read the snapshot.
+   * Checks a key ({@code rhs} is null) or a dependency on all rows.
    *
    * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
    */

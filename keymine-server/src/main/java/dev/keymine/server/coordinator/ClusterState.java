@@ -10,6 +10,7 @@ import dev.keymine.storage.Snapshot;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,8 @@ final class ClusterState implements ReplicatedState {
       List<UserRecord> users,
       List<SnapshotRecord> snapshots,
       List<JobRecord> jobs,
-      int declaredWorkerCount) {}
+      int declaredWorkerCount,
+      @Nullable Map<String, SnapshotAccess> deletedSnapshots) {}
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -39,6 +41,10 @@ final class ClusterState implements ReplicatedState {
   private final Map<String, WorkerRecord> workers = new TreeMap<>();
   private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
   private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
+
+  /** By snapshot id. Each deletion of a snapshot removes the entries that no job refers to. */
+  private final Map<String, SnapshotAccess> deletedSnapshots = new TreeMap<>();
+
   private JobTable jobs = new JobTable();
   private long version;
   private int declaredWorkerCount;
@@ -66,7 +72,8 @@ final class ClusterState implements ReplicatedState {
               List.copyOf(usersByTokenHash.values()),
               List.copyOf(snapshots.values()),
               jobs.listJobs(),
-              declaredWorkerCount);
+              declaredWorkerCount,
+              new TreeMap<>(deletedSnapshots));
     }
     StateCodec.writeValue(image, output);
   }
@@ -83,6 +90,8 @@ final class ClusterState implements ReplicatedState {
       image.users().forEach(this::addUser);
       snapshots.clear();
       image.snapshots().forEach(this::addSnapshot);
+      deletedSnapshots.clear();
+      deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
       jobs = new JobTable();
       image.jobs().forEach(jobs::putJob);
     }
@@ -192,6 +201,17 @@ final class ClusterState implements ReplicatedState {
         : null;
   }
 
+  /**
+   * Returns who may read the result of {@code job}. Release 0.1.0 retained no readers of a deleted
+   * snapshot, so such a result is limited to the job's owner.
+   */
+  synchronized SnapshotAccess getAccess(JobSubmission job) {
+    return findSnapshot(job) != null
+        ? SnapshotAccess.of(getSnapshot(job.snapshotName()))
+        : deletedSnapshots.getOrDefault(
+            job.snapshotId(), new SnapshotAccess(job.owner(), List.of()));
+  }
+
   /** Returns the snapshot that the same request created, or throws if another one has the name. */
   synchronized @Nullable SnapshotView findCreatedSnapshot(String name, String requestDigest) {
     SnapshotRecord snapshot = snapshots.get(name);
@@ -227,6 +247,8 @@ final class ClusterState implements ReplicatedState {
       case Command.AddUser(var user) -> addUser(user);
       case Command.RevokeUser(var userName) -> revokeUser(userName);
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
+      case Command.ChangeReaders(var caller, var name, var added, var removed) ->
+          changeReaders(caller, name, added, removed);
       case Command.DeleteSnapshot(var caller, var name) -> {
         return deleteSnapshot(caller, name);
       }
@@ -284,6 +306,16 @@ final class ClusterState implements ReplicatedState {
     }
   }
 
+  private void changeReaders(User caller, String name, List<String> added, List<String> removed) {
+    SnapshotView view = getSnapshot(name);
+    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
+    Set<String> readers = new LinkedHashSet<>(view.readers());
+    readers.addAll(added);
+    removed.forEach(readers::remove);
+    Permissions.checkReaderNames(List.copyOf(readers));
+    snapshots.computeIfPresent(name, (_, stored) -> stored.withReaders(List.copyOf(readers)));
+  }
+
   private String deleteSnapshot(User caller, String name) {
     SnapshotView view = getSnapshot(name);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
@@ -294,6 +326,13 @@ final class ClusterState implements ReplicatedState {
       }
     }
     snapshots.remove(name);
+    deletedSnapshots.put(view.snapshot().id(), SnapshotAccess.of(view));
+    deletedSnapshots
+        .keySet()
+        .retainAll(
+            jobs.listJobs().stream()
+                .map(job -> job.submission().snapshotId())
+                .collect(Collectors.toSet()));
     return view.snapshot().id();
   }
 

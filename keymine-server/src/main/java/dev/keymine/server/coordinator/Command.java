@@ -28,6 +28,9 @@ sealed interface Command {
 
   record AddSnapshot(SnapshotRecord snapshot) implements Command {}
 
+  record ChangeReaders(User caller, String name, List<String> added, List<String> removed)
+      implements Command {}
+
   /** Returns the snapshot's id. */
   record DeleteSnapshot(User caller, String name) implements Command {}
 

@@ -3,10 +3,12 @@ package dev.keymine.server.coordinator;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
+import java.util.List;
 
 /** The authorization rules. The checks throw {@code PERMISSION_DENIED}. */
 final class Permissions {
-  static final String EVERY_USER = "*";
+  private static final String EVERY_USER = "*";
+  private static final int MAX_READER_COUNT = 1_000;
 
   private Permissions() {}
 
@@ -30,10 +32,29 @@ final class Permissions {
     return caller.highPriority() || caller.admin();
   }
 
-  static boolean allowsRowAccess(User caller, SnapshotView snapshot) {
-    return isOwnerOrAdmin(caller, snapshot.owner())
-        || snapshot.readers().contains(caller.name())
-        || snapshot.readers().contains(EVERY_USER);
+  static boolean allowsRead(User caller, SnapshotAccess access) {
+    return isOwnerOrAdmin(caller, access.owner())
+        || access.readers().contains(caller.name())
+        || access.readers().contains(EVERY_USER);
+  }
+
+  static void checkReader(User caller, String snapshotName, SnapshotAccess access) {
+    checkAllowed(
+        allowsRead(caller, access),
+        "User '%s' is not a reader of snapshot '%s', whose owner is '%s'"
+            .formatted(caller.name(), snapshotName, access.owner()));
+  }
+
+  /** Throws unless {@code readers} are valid as {@link SnapshotAccess#readers}. */
+  static void checkReaderNames(List<String> readers) {
+    if (readers.size() > MAX_READER_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A snapshot has at most %d readers, not %d".formatted(MAX_READER_COUNT, readers.size()));
+    }
+    readers.stream()
+        .filter(reader -> !reader.equals(EVERY_USER))
+        .forEach(reader -> Identifiers.checkName("user", reader));
   }
 
   private static boolean isOwnerOrAdmin(User caller, String owner) {

@@ -111,15 +111,30 @@ final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public SnapshotView getSnapshot(String name) {
+  public SnapshotView getSnapshot(User caller, String name) {
     awaitCurrentState();
-    return state.getSnapshot(name);
+    return getReadableSnapshot(caller, name, null);
   }
 
   @Override
-  public List<SnapshotView> listSnapshots() {
+  public List<SnapshotView> listSnapshots(User caller) {
     awaitCurrentState();
-    return state.listSnapshots();
+    return state.listSnapshots().stream()
+        .filter(view -> Permissions.allowsRead(caller, SnapshotAccess.of(view)))
+        .toList();
+  }
+
+  @Override
+  public SnapshotView changeReaders(
+      User caller, String name, List<String> added, List<String> removed) {
+    Permissions.checkReaderNames(added);
+    Permissions.checkReaderNames(removed);
+    getTerm().log().submitCommand(new Command.ChangeReaders(caller, name, added, removed));
+    LOGGER.log(
+        Level.INFO,
+        "snapshot=%s: %s added readers %s and removed %s"
+            .formatted(name, caller.name(), added, removed));
+    return getReadableSnapshot(caller, name, null);
   }
 
   @Override
@@ -149,7 +164,7 @@ final class ReplicatedClusterService implements ClusterService {
             Identifiers.generateId(),
             caller.name(),
             requestId,
-            state.getSnapshot(snapshotName, snapshotId).snapshot(),
+            getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
             options,
             submitTimeMillis);
     String jobId = term.log().submitCommand(new Command.SubmitJob(submission));
@@ -160,32 +175,35 @@ final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public JobView getJob(String jobId) {
-    return createJobView(awaitCurrentState(), jobId);
+  public JobView getJob(User caller, String jobId) {
+    return awaitCurrentState().jobViews().createView(getVisibleJob(caller, jobId));
   }
 
   @Override
-  public JobView waitForJob(String jobId, Duration timeout) {
+  public JobView waitForJob(User caller, String jobId, Duration timeout) {
     long startNanos = System.nanoTime();
     LeaderTerm term = awaitCurrentState();
+    var _ = getVisibleJob(caller, jobId);
     while (true) {
       Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
       Duration interval = Collections.min(List.of(remaining, LEADERSHIP_CHECK_INTERVAL));
       if (state.awaitFinalState(jobId, interval)) {
-        return createJobView(term, jobId);
+        return term.jobViews().createView(getVisibleJob(caller, jobId));
       }
       if (remaining.compareTo(interval) <= 0) {
-        return getJob(jobId);
+        return getJob(caller, jobId);
       }
       term = getTerm();
     }
   }
 
   @Override
-  public List<JobView> listJobs(@Nullable String owner, @Nullable JobState jobState, int limit) {
+  public List<JobView> listJobs(
+      User caller, @Nullable String owner, @Nullable JobState jobState, int limit) {
     JobViews views = awaitCurrentState().jobViews();
     return state.readJobs(JobTable::listJobs).reversed().stream()
         .filter(job -> owner == null || job.submission().owner().equals(owner))
+        .filter(job -> isVisible(caller, job.submission()))
         .map(views::createView)
         .filter(view -> jobState == null || view.state() == jobState)
         .limit(Math.max(0, limit))
@@ -207,9 +225,10 @@ final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public Path getResultFile(String jobId) {
+  public Path getResultFile(User caller, String jobId) {
     JobViews views = awaitCurrentState().jobViews();
     JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+    checkReader(caller, job.submission());
     if (!job.state().isFinal() || job.result() == null) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
@@ -229,7 +248,7 @@ final class ReplicatedClusterService implements ClusterService {
       boolean nullsDistinct) {
     SnapshotOperations snapshots = awaitCurrentState().snapshots();
     return snapshots.explain(
-        caller, state.getSnapshot(snapshotName, snapshotId), lhs, rhs, nullsDistinct);
+        caller, getReadableSnapshot(caller, snapshotName, snapshotId), lhs, rhs, nullsDistinct);
   }
 
   @Override
@@ -345,6 +364,29 @@ final class ReplicatedClusterService implements ClusterService {
   private void submitAsAdmin(User caller, Command command) {
     Permissions.checkAdmin(caller);
     getTerm().log().submitCommand(command);
+  }
+
+  private SnapshotView getReadableSnapshot(User caller, String name, @Nullable String id) {
+    SnapshotView view = state.getSnapshot(name, id);
+    Permissions.checkReader(caller, name, SnapshotAccess.of(view));
+    return view;
+  }
+
+  private JobRecord getVisibleJob(User caller, String jobId) {
+    JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+    if (!isVisible(caller, job.submission())) {
+      checkReader(caller, job.submission());
+    }
+    return job;
+  }
+
+  private boolean isVisible(User caller, JobSubmission job) {
+    return job.owner().equals(caller.name())
+        || Permissions.allowsRead(caller, state.getAccess(job));
+  }
+
+  private void checkReader(User caller, JobSubmission job) {
+    Permissions.checkReader(caller, job.snapshotName(), state.getAccess(job));
   }
 
   private JobView createJobView(LeaderTerm term, String jobId) {

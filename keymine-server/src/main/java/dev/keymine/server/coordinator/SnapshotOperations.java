@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's operations on snapshots that involve workers: create, delete and explain. */
 final class SnapshotOperations {
-  private static final int MAX_READER_COUNT = 1_000;
   private static final System.Logger LOGGER = System.getLogger(SnapshotOperations.class.getName());
 
   private record Creation(String requestDigest, Future<SnapshotView> outcome) {}
@@ -64,7 +63,7 @@ final class SnapshotOperations {
       @Nullable String requestId) {
     Identifiers.checkName("snapshot", definition.name());
     Identifiers.checkRequestId(requestId);
-    checkReaders(readers);
+    Permissions.checkReaderNames(readers);
     PathGrants.checkAccess(caller, definition);
     List<Object> request =
         List.of(
@@ -103,19 +102,7 @@ final class SnapshotOperations {
         new JobTag(
             "explain-" + Identifiers.generateId(), 1, caller.name(), JobOptions.Priority.NORMAL);
     ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
-    Explanation found =
-        explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
-    if (Permissions.allowsRowAccess(caller, view)) {
-      return found;
-    }
-    return new Explanation(
-        found.holds(),
-        found.rowCount(),
-        found.violatingGroupCount(),
-        found.removalRowCount(),
-        found.witness().stream()
-            .map(row -> new Explanation.Row(row.shard(), row.row(), Map.of()))
-            .toList());
+    return explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
   }
 
   /** Interrupts the scans. Their clients repeat the request at the next leader. */
@@ -215,17 +202,6 @@ final class SnapshotOperations {
         ? new KeymineException(ErrorCode.UNAVAILABLE, "The workers have not reached the leader yet")
         : new KeymineException(
             ErrorCode.SHARD_UNAVAILABLE, "No live worker has shards " + shardIds);
-  }
-
-  private static void checkReaders(List<String> readers) {
-    if (readers.size() > MAX_READER_COUNT) {
-      throw new KeymineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A snapshot has at most %d readers, not %d".formatted(MAX_READER_COUNT, readers.size()));
-    }
-    readers.stream()
-        .filter(reader -> !reader.equals(Permissions.EVERY_USER))
-        .forEach(reader -> Identifiers.checkName("user", reader));
   }
 
   private static KeymineException createLeadershipLoss() {

@@ -28,6 +28,7 @@ record JobRoutes(ClusterService service) {
     QueryParameters query = exchange.query();
     List<JobView> jobs =
         service.listJobs(
+            exchange.getCaller(),
             query.findString("owner"),
             query.findEnum("state", JobState.class),
             (int) query.getLong("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT));
@@ -51,8 +52,9 @@ record JobRoutes(ClusterService service) {
     long waitMillis = exchange.query().getLong("wait_millis", 0, MAX_WAIT_MILLIS, 0);
     JobView job =
         waitMillis == 0
-            ? service.getJob(exchange.pathVariable())
-            : service.waitForJob(exchange.pathVariable(), Duration.ofMillis(waitMillis));
+            ? service.getJob(exchange.getCaller(), exchange.pathVariable())
+            : service.waitForJob(
+                exchange.getCaller(), exchange.pathVariable(), Duration.ofMillis(waitMillis));
     exchange.sendJson(JobJson.encodeJob(job));
   }
 

@@ -74,7 +74,8 @@ final class ResultRoutes {
     Route.Action openResult =
         exchange -> {
           try (ResultReader reader =
-              ResultFile.open(service.getResultFile(exchange.pathVariable()))) {
+              ResultFile.open(
+                  service.getResultFile(exchange.getCaller(), exchange.pathVariable()))) {
             action.execute(exchange, reader);
           }
         };
@@ -86,7 +87,7 @@ final class ResultRoutes {
     ResultFormat format =
         Objects.requireNonNullElse(
             query.findEnum("format", ResultFormat.class), ResultFormat.SUMMARY);
-    JobView job = service.getJob(exchange.pathVariable());
+    JobView job = service.getJob(exchange.getCaller(), exchange.pathVariable());
     FormatOptions options =
         new FormatOptions(
             Objects.requireNonNullElse(query.findString("table"), job.snapshot()),
@@ -102,7 +103,7 @@ final class ResultRoutes {
   }
 
   private void sendFile(Exchange exchange) throws IOException {
-    Path file = service.getResultFile(exchange.pathVariable());
+    Path file = service.getResultFile(exchange.getCaller(), exchange.pathVariable());
     exchange.sendStream("application/octet-stream", output -> Files.copy(file, output));
   }
 
@@ -124,7 +125,8 @@ final class ResultRoutes {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "Parameter 'before' is required");
     }
     int limit = parseLimit(exchange.query(), DEFAULT_DIFF_LIMIT);
-    try (ResultReader before = ResultFile.open(service.getResultFile(beforeId))) {
+    try (ResultReader before =
+        ResultFile.open(service.getResultFile(exchange.getCaller(), beforeId))) {
       int mebibytes = reserveMemory(List.of(before, after));
       try {
         exchange.sendJson(ReportJson.encodeDiff(ResultDiff.compare(before, after, limit)));

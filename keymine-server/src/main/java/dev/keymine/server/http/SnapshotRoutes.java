@@ -20,11 +20,15 @@ record SnapshotRoutes(ClusterService service) {
         Route.create("POST", "/snapshots", this::createSnapshot),
         Route.create("GET", "/snapshots/{name}", this::getSnapshot),
         Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
+        Route.create("POST", "/snapshots/{name}/readers", this::changeReaders),
         Route.create("POST", "/snapshots/{name}/explain", this::explainItem));
   }
 
   private void listSnapshots(Exchange exchange) throws IOException {
-    exchange.sendList("snapshots", service.listSnapshots(), SnapshotJson::encodeListedSnapshot);
+    exchange.sendList(
+        "snapshots",
+        service.listSnapshots(exchange.getCaller()),
+        SnapshotJson::encodeListedSnapshot);
   }
 
   private void createSnapshot(Exchange exchange) throws IOException {
@@ -39,18 +43,32 @@ record SnapshotRoutes(ClusterService service) {
   }
 
   private void getSnapshot(Exchange exchange) throws IOException {
-    exchange.sendJson(SnapshotJson.encodeSnapshot(service.getSnapshot(exchange.pathVariable())));
+    exchange.sendJson(
+        SnapshotJson.encodeSnapshot(
+            service.getSnapshot(exchange.getCaller(), exchange.pathVariable())));
   }
 
   private void deleteSnapshot(Exchange exchange) {
     String name = exchange.pathVariable();
     String expectedId = exchange.query().findString("id");
-    if (expectedId != null && !service.getSnapshot(name).snapshot().id().equals(expectedId)) {
+    if (expectedId != null
+        && !service.getSnapshot(exchange.getCaller(), name).snapshot().id().equals(expectedId)) {
       throw new KeymineException(
           ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not have the id " + expectedId);
     }
     service.deleteSnapshot(exchange.getCaller(), name);
     exchange.sendNoContent();
+  }
+
+  private void changeReaders(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readBody().allowOnly("add", "remove");
+    SnapshotView snapshot =
+        service.changeReaders(
+            exchange.getCaller(),
+            exchange.pathVariable(),
+            body.getStrings("add"),
+            body.getStrings("remove"));
+    exchange.sendJson(SnapshotJson.encodeListedSnapshot(snapshot));
   }
 
   private void explainItem(Exchange exchange) throws IOException {

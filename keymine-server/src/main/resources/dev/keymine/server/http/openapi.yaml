@@ -7,6 +7,7 @@ info:
     coordinator answers 421 with `error.leader_url`, and has not executed the request.
     A request body is a JSON object of at most 4 MiB, in which a null field equals an absent one.
     Unknown fields and parameters are refused.
+    A snapshot, its jobs and their results are limited to its owner, its readers and admins.
 security:
   - token: []
 paths:
@@ -73,6 +74,23 @@ paths:
           schema: {type: string}
       responses:
         "204": {description: Deleted}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/snapshots/{name}/readers:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Add and then remove readers (owner or admin); * is every user
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                add: {$ref: "#/components/schemas/Names"}
+                remove: {$ref: "#/components/schemas/Names"}
+      responses:
+        "200": {$ref: "#/components/responses/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/snapshots/{name}/explain:
     parameters: [{$ref: "#/components/parameters/Name"}]
@@ -451,7 +469,7 @@ components:
           description: Whether repeated headers, rows of dashes and empty rows are omitted
         readers:
           $ref: "#/components/schemas/Names"
-          description: Who may read row values, beside the owner and admins; * is every user
+          description: Who may profile it and read its rows and results, beside the owner and admins; * is every user
         request_id: {$ref: "#/components/schemas/RequestId"}
     Snapshot:
       type: object
@@ -683,7 +701,7 @@ components:
               row: {type: integer, description: "From 1, not counting the header"}
               values:
                 type: object
-                description: By column name; empty unless the caller may read the snapshot
+                description: By column name
                 additionalProperties: {type: [string, "null"]}
     Worker:
       type: object

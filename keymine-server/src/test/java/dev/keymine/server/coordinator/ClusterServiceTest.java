@@ -118,9 +118,10 @@ class ClusterServiceTest {
     assertThat(service.explain(ANA, "shared", List.of("zip"), "city", false).witness())
         .extracting(row -> row.values().get("city"))
         .containsExactlyInAnyOrder("a", "c");
-    assertThat(service.explain(ANA, "addresses", List.of("zip"), "city", false).witness())
-        .hasSize(2)
-        .allMatch(row -> row.values().isEmpty());
+    service.changeReaders(ADMIN, "shared", List.of(), List.of("ana"));
+    assertCode(
+        () -> service.explain(ANA, "shared", List.of("zip"), "city", false),
+        ErrorCode.PERMISSION_DENIED);
 
     service.revokeUser(ADMIN, "ana");
     assertCode(() -> service.authenticate(token), ErrorCode.UNAUTHENTICATED);
@@ -133,7 +134,7 @@ class ClusterServiceTest {
     List<SnapshotView> views =
         Futures.mapConcurrently(
             List.of(0, 1, 2, 3), 4, _ -> service.createSnapshot(ANA, definition, List.of(), "r"));
-    assertThat(Set.copyOf(views)).containsExactly(service.getSnapshot("second"));
+    assertThat(Set.copyOf(views)).containsExactly(service.getSnapshot(ADMIN, "second"));
     assertCode(
         () -> service.createSnapshot(ANA, definition, List.of(), "other"), ErrorCode.CONFLICT);
 
@@ -153,7 +154,7 @@ class ClusterServiceTest {
     for (ClusterService service : cluster.listServices()) {
       waitUntil(() -> service.getNodeStatus().ready());
       if (!service.equals(oldLeader)) {
-        assertThatThrownBy(service::listSnapshots)
+        assertThatThrownBy(() -> service.listSnapshots(ADMIN))
             .hasFieldOrPropertyWithValue("leaderUrl", oldLeader.getNodeStatus().leaderUrl());
       }
     }
@@ -179,7 +180,8 @@ class ClusterServiceTest {
     cluster.waitForLiveWorkers(2);
     assertThat(assertCompletes(before.id())).isEqualTo(before);
     driversReleased.complete(true);
-    assertThat(cluster.getLeader().waitForJob(runningId, TIMEOUT).reason()).isEqualTo("max_lhs");
+    assertThat(cluster.getLeader().waitForJob(ADMIN, runningId, TIMEOUT).reason())
+        .isEqualTo("max_lhs");
     assertThat(startedDrivers).isEmpty();
   }
 
@@ -191,7 +193,7 @@ class ClusterServiceTest {
     blockDrivers();
     String jobId = submitJob(JobOptions.DEFAULT);
     JobTag first = takeStartedDriver();
-    assertThat(service.getJob(jobId).driverWorkerId()).isEqualTo("worker-2");
+    assertThat(service.getJob(ADMIN, jobId).driverWorkerId()).isEqualTo("worker-2");
     cluster.stopWorker("worker-2");
     assertThat(takeStartedDriver().epoch()).isGreaterThan(first.epoch());
     driversReleased.complete(true);
@@ -201,20 +203,21 @@ class ClusterServiceTest {
   @Test
   void holdsAJobUntilItsShardReturnsOrItsTimeoutPasses() throws IOException {
     ClusterService service = startCluster(1, 2);
-    String shardId = service.getSnapshot("addresses").snapshot().shards().getLast().id();
+    String shardId = service.getSnapshot(ADMIN, "addresses").snapshot().shards().getLast().id();
     cluster.stopWorker("worker-1");
     cluster.waitForLiveWorkers(1);
     String heldId = submitJob(JobOptions.DEFAULT);
     JobView expired =
-        service.waitForJob(submitJob(Fixtures.createOptions(-1, 100, Priority.NORMAL)), TIMEOUT);
+        service.waitForJob(
+            ADMIN, submitJob(Fixtures.createOptions(-1, 100, Priority.NORMAL)), TIMEOUT);
     assertThat(expired.state()).isEqualTo(JobState.PARTIAL);
     assertThat(expired.reason()).isEqualTo("timeout");
     assertThat(expired.checkedLevel()).isEqualTo(-1);
     assertThat(expired.unreachableShards()).containsExactly(shardId);
     assertThat(readResult(expired.id())).isEmpty();
-    assertThat(service.getJob(heldId).state()).isEqualTo(JobState.HELD);
-    assertThat(service.getJob(heldId).unreachableShards()).containsExactly(shardId);
-    assertCode(() -> service.getResultFile(heldId), ErrorCode.CONFLICT);
+    assertThat(service.getJob(ADMIN, heldId).state()).isEqualTo(JobState.HELD);
+    assertThat(service.getJob(ADMIN, heldId).unreachableShards()).containsExactly(shardId);
+    assertCode(() -> service.getResultFile(ADMIN, heldId), ErrorCode.CONFLICT);
 
     cluster.startWorker("worker-1");
     assertCompletes(heldId);
@@ -228,8 +231,8 @@ class ClusterServiceTest {
     List<String> jobIds = Stream.generate(() -> submitJob(JobOptions.DEFAULT)).limit(4).toList();
     takeStartedDriver();
     takeStartedDriver();
-    waitUntil(() -> service.getJob(jobIds.get(2)).queuePosition() == 1);
-    assertThat(service.getJob(jobIds.get(3)).queuePosition()).isEqualTo(2);
+    waitUntil(() -> service.getJob(ADMIN, jobIds.get(2)).queuePosition() == 1);
+    assertThat(service.getJob(ADMIN, jobIds.get(3)).queuePosition()).isEqualTo(2);
     assertThat(service.cancelJob(ADMIN, jobIds.getFirst()).state()).isEqualTo(JobState.CANCELLED);
     assertThat(takeStartedDriver().jobId()).isEqualTo(jobIds.get(2));
     waitUntil(() -> interruptCount.get() == 1);
@@ -243,7 +246,7 @@ class ClusterServiceTest {
       shareBytes.add(specification.driverMemoryBytes());
       throw new OutOfMemoryError("injected");
     });
-    JobView job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    JobView job = service.waitForJob(ADMIN, submitJob(JobOptions.DEFAULT), TIMEOUT);
     assertThat(job.state()).isEqualTo(JobState.FAILED);
     assertThat(job.reason()).isEqualTo("memory_exhausted");
     assertThat(shareBytes).containsExactly(16L << 20, 48L << 20);
@@ -251,7 +254,7 @@ class ClusterServiceTest {
     cluster.setRunner((_, _, _) -> {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "injected");
     });
-    job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    job = service.waitForJob(ADMIN, submitJob(JobOptions.DEFAULT), TIMEOUT);
     assertThat(job.reason()).isEqualTo("driver_lost");
     assertThat(job.message()).endsWith("injected");
   }
@@ -276,12 +279,12 @@ class ClusterServiceTest {
             List.of());
     cluster.setRunner(
         (_, _, _) -> new JobOutcome(null, List.of(), result, JobViews.createEmptyStatistics(5)));
-    JobView job = service.waitForJob(submitJob(JobOptions.DEFAULT), TIMEOUT);
+    JobView job = service.waitForJob(ADMIN, submitJob(JobOptions.DEFAULT), TIMEOUT);
     assertThat(job.dependencyCount()).isEqualTo(itemCount);
     ByteArrayOutputStream expected = new ByteArrayOutputStream();
     ResultFile.write(result, expected).close();
     assertThat(expected.size()).isGreaterThan(2 << 20);
-    assertThat(Files.readAllBytes(service.getResultFile(job.id())))
+    assertThat(Files.readAllBytes(service.getResultFile(ADMIN, job.id())))
         .isEqualTo(expected.toByteArray());
   }
 
@@ -417,7 +420,7 @@ class ClusterServiceTest {
     driversReleased.complete(true);
     cluster.waitForLiveWorkers(2);
     ClusterService newLeader = cluster.getLeader();
-    assertCode(() -> newLeader.getSnapshot("second"), ErrorCode.NOT_FOUND);
+    assertCode(() -> newLeader.getSnapshot(ADMIN, "second"), ErrorCode.NOT_FOUND);
     SnapshotView created = newLeader.createSnapshot(ANA, definition, List.of(), "r");
     assertThat(created.snapshot().countRows()).isEqualTo(5);
     assertThat(newLeader.createSnapshot(ANA, definition, List.of(), "r")).isEqualTo(created);
@@ -431,7 +434,7 @@ class ClusterServiceTest {
       Files.writeString(cluster.getDataRoot("worker-" + i).resolve("part.csv"), SHARDS.get(i));
     }
     ClusterService service = cluster.getLeader();
-    service.createSnapshot(ADMIN, defineSnapshot("addresses", SHARDS.size()), List.of(), null);
+    service.createSnapshot(ADMIN, defineSnapshot("addresses", SHARDS.size()), List.of("*"), null);
     return service;
   }
 
@@ -499,7 +502,7 @@ class ClusterServiceTest {
   }
 
   private JobView assertCompletes(String jobId) throws IOException {
-    JobView job = cluster.getLeader().waitForJob(jobId, TIMEOUT);
+    JobView job = cluster.getLeader().waitForJob(ADMIN, jobId, TIMEOUT);
     assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
     assertThat(readResult(jobId)).isEqualTo(EXPECTED);
     return job;
@@ -507,7 +510,7 @@ class ClusterServiceTest {
 
   private String readResult(String jobId) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (ResultReader reader = ResultFile.open(cluster.getLeader().getResultFile(jobId))) {
+    try (ResultReader reader = ResultFile.open(cluster.getLeader().getResultFile(ADMIN, jobId))) {
       ResultFormat.parse("canonical")
           .write(reader, new FormatOptions("t", ItemFilter.ALL, 0), output);
     }

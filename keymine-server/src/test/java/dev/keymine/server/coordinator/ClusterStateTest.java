@@ -100,6 +100,19 @@ class ClusterStateTest {
   }
 
   @Test
+  void retainsTheReadersOfADeletedSnapshotAcrossARestart() {
+    submitAndStart("j1", false);
+    apply(new Command.CancelJob(ANA, "j1", 1));
+    apply(new Command.ChangeReaders(User.ADMIN, "orders", List.of("ben", "eva"), List.of("eva")));
+    apply(new Command.DeleteSnapshot(User.ADMIN, "orders"));
+    ByteArrayOutputStream image = new ByteArrayOutputStream();
+    state.writeSnapshot(image);
+    ClusterState restarted = new ClusterState(() -> {});
+    restarted.readSnapshot(new ByteArrayInputStream(image.toByteArray()));
+    assertThat(restarted.getAccess(getJob("j1").submission()).readers()).containsExactly("ben");
+  }
+
+  @Test
   void doesNotReuseAResultThatATimeoutCutShort() {
     apply(new Command.CommitResult(submitAndStart("j1", false), createResult("j1", "timeout"), 1));
     apply(createSubmit("j2", "ana", null, JobOptions.DEFAULT));
