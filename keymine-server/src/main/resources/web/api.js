@@ -1,26 +1,13 @@
-// The client of the HTTP API. The token lasts as long as the browser tab.
+// The client of the HTTP API.
 
 import {formatPath, formatQuery} from './format.js';
-
-const TOKEN_KEY = 'keymine.token';
+import {getToken} from './session.js';
 
 export class ApiError extends Error {
   constructor({code, message, leader_url: leaderUrl}) {
     super(message);
     this.code = code;
     this.leaderUrl = leaderUrl;
-  }
-}
-
-export function getToken() {
-  return sessionStorage.getItem(TOKEN_KEY);
-}
-
-export function setToken(token) {
-  if (token === null) {
-    sessionStorage.removeItem(TOKEN_KEY);
-  } else {
-    sessionStorage.setItem(TOKEN_KEY, token);
   }
 }
 

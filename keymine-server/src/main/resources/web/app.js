@@ -1,8 +1,9 @@
 // Sign-in and routing. A view is called with a context: {container, segments, query, signal, user}.
 
-import {fetchJson, getToken, setToken} from './api.js';
+import {fetchJson} from './api.js';
 import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
 import {html, setChildren} from './dom.js';
+import {getToken, signIn, signOut} from './session.js';
 import {clearError, createActionListener, setCoordinatorUrls, showError} from './tasks.js';
 import {showJob} from './views/job.js';
 import {showJobs} from './views/jobs.js';
@@ -52,10 +53,6 @@ async function showRoute() {
 function showHeader(currentSection) {
   setChildren(document.getElementById('navigation'), user && createLinks(
       [...SECTIONS].map(([name, section]) => [section.label, `#/${name}`, section === currentSection])));
-  const signOut = () => {
-    setToken(null);
-    showRoute();
-  };
   setChildren(document.getElementById('account'),
       user && [html('bdi', {}, user.name), html('button', {onclick: signOut}, 'Sign out')]);
 }
@@ -64,10 +61,7 @@ function showSignIn(container) {
   user = null;
   showHeader(null);
   const input = html('input', {name: 'token', type: 'password', required: true, pattern: '\\s*[!-~]+\\s*', autocomplete: 'off'});
-  const onsubmit = createActionListener(() => {
-    setToken(input.value.trim());
-    return showRoute();
-  });
+  const onsubmit = createActionListener(() => signIn(input.value.trim()));
   setChildren(container, html('form', {class: 'sign-in', onsubmit}, createCard('Sign in',
       createField('Token', input),
       createHint('The value of ', html('code', {}, 'token'), ' in your ', html('code', {}, 'client.properties'), '.'),
@@ -76,5 +70,5 @@ function showSignIn(container) {
 }
 
 addEventListener('hashchange', showRoute);
-addEventListener('signout', showRoute);
+addEventListener('sessionchange', showRoute);
 showRoute();

@@ -74,13 +74,16 @@ export function createSubmitButton(label) {
   return html('button', {type: 'submit', class: 'primary'}, label);
 }
 
-/** Creates a field for a set of columns. Its getSelection() returns them in table order. */
+/**
+ * Creates a field for a set of columns. Its getSelection() returns them in table order, including
+ * the one that the list shows. Typing passes through other columns, so only Enter adds a typed one.
+ */
 export function createColumnPicker(name, label, columnNames, initialNames = []) {
   const selection = new Set(initialNames);
-  const getSelection = () => columnNames.filter((columnName) => selection.has(columnName));
+  const listAdded = () => columnNames.filter((columnName) => selection.has(columnName));
   const buttons = html('span', {class: 'columns'});
   const select = createSelect(name, [['', 'Add a column…'], ...listNameOptions(columnNames)]);
-  const renderSelection = () => setChildren(buttons, getSelection().map((columnName) => html('button', {
+  const renderSelection = () => setChildren(buttons, listAdded().map((columnName) => html('button', {
     type: 'button',
     class: 'column',
     title: 'Remove',
@@ -90,11 +93,29 @@ export function createColumnPicker(name, label, columnNames, initialNames = []) 
     },
   }, html('bdi', {}, escapeInvisible(columnName)), ' ×')));
   select.setAttribute('aria-label', label);
-  select.addEventListener('change', () => {
-    selection.add(select.value);
-    select.value = '';
+  const addShownColumn = () => {
+    getSelection().forEach((columnName) => selection.add(columnName));
+    select.selectedIndex = 0;
     renderSelection();
+  };
+  let usesKeyboard = false;
+  select.addEventListener('keydown', (event) => {
+    usesKeyboard = true;
+    if (event.key === 'Enter' && select.selectedIndex > 0) {
+      event.preventDefault();
+      addShownColumn();
+    }
   });
+  select.addEventListener('pointerdown', () => {
+    usesKeyboard = false;
+    addShownColumn();
+  });
+  select.addEventListener('change', () => {
+    if (!usesKeyboard) {
+      addShownColumn();
+    }
+  });
+  const getSelection = () => columnNames.filter((columnName, index) => selection.has(columnName) || index === select.selectedIndex - 1);
   renderSelection();
   const element = html('div', {class: 'field'}, html('span', {}, label), html('div', {class: 'picker'}, select, buttons));
   return {element, getSelection};

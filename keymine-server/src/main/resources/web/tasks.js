@@ -1,8 +1,8 @@
 // Asynchronous work of the views, and the display of its failures.
 
-import {setToken} from './api.js';
 import {html, setChildren} from './dom.js';
 import {escapeInvisible} from './format.js';
+import {signOut} from './session.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 
@@ -22,14 +22,13 @@ export function showError(error) {
     return;
   }
   if (error.code === 'unauthenticated') {
-    setToken(null);
-    dispatchEvent(new Event('signout'));
+    signOut();
   }
   const alert = document.getElementById('alert');
   // Another coordinator is another origin, so the user signs in again there.
   const otherUrls = error.code === 'unavailable' ? coordinatorUrls.filter((url) => url !== location.origin) : [];
   const links = (error.leaderUrl ? [error.leaderUrl] : otherUrls)
-      .map((url) => [' ', html('a', {href: `${url}/${location.hash}`}, `Continue on ${new URL(url).host}.`)]);
+      .map((url) => [' ', html('a', {href: `${url}/${location.hash}`, onclick: signOut}, `Continue on ${new URL(url).host}.`)]);
   setChildren(alert, escapeInvisible(error.message), links);
   alert.hidden = false;
 }

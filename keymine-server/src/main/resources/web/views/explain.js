@@ -12,7 +12,7 @@ export function createExplainPanel(snapshot, query, signal, nulls = 'equal') {
   const lhs = createColumnPicker('lhs', 'LHS', names, query.getAll('lhs'));
   const outcome = html('div', {'aria-live': 'polite'});
   const onsubmit = createActionListener(async () => {
-    const body = {lhs: lhs.getSelection(), rhs: form.elements.rhs.value || null, nulls: form.elements.nulls.value};
+    const body = {snapshot_id: snapshot.id, lhs: lhs.getSelection(), rhs: form.elements.rhs.value || null, nulls: form.elements.nulls.value};
     setChildren(outcome, html('progress'));
     let content = null;
     try {
@@ -47,8 +47,7 @@ function createOutcome(names, {lhs, rhs}, explanation) {
     createNotice('warning', item, html('strong', {}, ' does not hold'),
         ` in ${formatQuantity(explanation.violating_group_count, 'group')} of rows. Removing ` +
         `${formatCount(explanation.removal_row_count)} of ${formatQuantity(explanation.row_count, 'row')} would make it hold.`),
-    createTable(columns, shownNames,
-        `${witness.map(describeRow).join(' and ')} violate it. Only readers of the snapshot see their values.`),
+    createTable(columns, shownNames),
   ];
 }
 

@@ -17,9 +17,16 @@ const FILE_EXTENSIONS = {
 
 const OBJECT_URL_LIFETIME_MILLIS = 60_000;
 
-/** Creates a button that saves the result with the parameters `query`. A link cannot send the token. */
-export function createDownloadButton(job, label, query) {
+/**
+ * Creates a button that saves the result with the parameters that `readQuery` returns at the click,
+ * unless it returns null. A link cannot send the token.
+ */
+export function createDownloadButton(job, label, readQuery) {
   const onclick = createActionListener(async () => {
+    const query = readQuery();
+    if (query === null) {
+      return;
+    }
     const response = await sendRequest(['jobs', job.id, 'result'], {query});
     const href = URL.createObjectURL(await response.blob());
     const qualifier = job.state === 'partial' ? '-partial' : '';
@@ -57,12 +64,12 @@ export async function createExportPanel(job, query, signal) {
       createField('Top', html('input', {name: 'top', type: 'number', min: 1, max: 1000, value: options.top, placeholder: 'default'})),
       createSubmitButton('Preview'));
   return [
-    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', options)),
+    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', () => form.reportValidity() ? Object.fromEntries(new FormData(form)) : null)),
     createCard('All items',
         createHint(`${formatCount(job.key_count + job.dependency_count)} lines. The browser buffers a download; `,
             html('code', {}, 'keymine job result'), ' streams it.'),
         html('div', {class: 'actions'},
             [['csv', 'CSV'], ['jsonl', 'JSON Lines'], ['canonical', 'Canonical']]
-                .map(([format, label]) => createDownloadButton(job, label, {format})))),
+                .map(([format, label]) => createDownloadButton(job, label, () => ({format}))))),
   ];
 }

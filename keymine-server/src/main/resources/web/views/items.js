@@ -24,15 +24,16 @@ export async function createItemsPanel(job, query, signal) {
   const createPageLink = (label, offset, enabled) =>
     html('a', {class: 'button', href: enabled && linkToItems({...filter, offset}), 'aria-disabled': !enabled && 'true'}, label);
   const end = page.offset + page.items.length;
+  const {form, readFilter} = createFilterForm(page.columns, filter, linkToItems);
   return [
-    createCard(null, createFilterForm(page.columns, filter, linkToItems)),
+    createCard(null, form),
     createCard(null,
         page.total_count > 0 && html('div', {class: 'pager'},
             html('span', {}, page.items.length > 0 && `${formatCount(page.offset + 1)} to ${formatCount(end)} of `, formatCount(page.total_count)),
-            createDownloadButton(job, 'Download as CSV', {...filter, format: 'csv'}),
+            createDownloadButton(job, 'Download as CSV', () => form.reportValidity() ? {...readFilter(), format: 'csv'} : null),
             createPageLink('Previous', Math.max(0, page.offset - PAGE_SIZE), page.offset > 0),
             createPageLink('Next', end, end < page.total_count)),
-        createTable(columns, page.items, 'No item matches.')),
+        createTable(columns, page.items, job.options.keys_only ? 'No key matches. Dependencies were not searched.' : 'No item matches.')),
   ];
 }
 
@@ -40,10 +41,10 @@ function createFilterForm(columnNames, filter, linkToItems) {
   const anySide = createColumnPicker('column', 'On either side', columnNames, filter.column);
   const lhs = createColumnPicker('lhs', 'In the LHS', columnNames, filter.lhs);
   const createLevelInput = (name) => html('input', {name, type: 'number', min: 0, value: filter[name][0], placeholder: 'any'});
+  const readFilter = () => ({...Object.fromEntries(new FormData(form)), column: anySide.getSelection(), lhs: lhs.getSelection()});
   const onsubmit = (event) => {
     event.preventDefault();
-    const values = Object.fromEntries(['kind', 'min_level', 'max_level', 'rhs'].map((name) => [name, form.elements[name].value]));
-    location.hash = linkToItems({...values, column: anySide.getSelection(), lhs: lhs.getSelection()});
+    location.hash = linkToItems(readFilter());
   };
   const form = html('form', {class: 'fields filter', onsubmit},
       createField('Kind', createSelect('kind', [['', 'any'], ['key', 'keys'], ['fd', 'dependencies']], filter.kind[0])),
@@ -53,5 +54,5 @@ function createFilterForm(columnNames, filter, linkToItems) {
       lhs.element,
       createField('RHS', createSelect('rhs', [['', 'any'], ...listNameOptions(columnNames)], filter.rhs[0])),
       createSubmitButton('Filter'));
-  return form;
+  return {form, readFilter};
 }

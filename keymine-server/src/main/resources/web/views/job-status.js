@@ -2,7 +2,7 @@
 
 import {sendRequest} from '../api.js';
 import {html} from '../dom.js';
-import {formatDuration} from '../format.js';
+import {formatCount, formatDuration} from '../format.js';
 import {createActionListener} from '../tasks.js';
 
 export const ACTIVE_STATES = ['running', 'held', 'queued'];
@@ -15,6 +15,10 @@ export function isActive(job) {
 
 export function hasResult(job) {
   return job.state === 'complete' || job.state === 'partial';
+}
+
+export function formatDependencyCount(job) {
+  return job.options.keys_only ? 'not searched' : formatCount((job.progress ?? job).dependency_count);
 }
 
 export function createCancelButton(job, user) {

@@ -6,7 +6,7 @@ import {startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
-import {createCancelButton, createProgress, hasResult, isActive} from './job-status.js';
+import {createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
 import {createSummaryPanel} from './summary.js';
 
 const MAX_LISTED_SHARDS = 20;
@@ -20,6 +20,9 @@ const TABS = new Map([
 
 async function createJobExplainPanel(job, query, signal) {
   const snapshot = await fetchJson(['snapshots', job.snapshot], {signal});
+  if (snapshot.id !== job.snapshot_id) {
+    return createNotice('warning', `The snapshot of this job was deleted. '${job.snapshot}' now names another one, which cannot explain this result.`);
+  }
   return createExplainPanel(snapshot, query, signal, job.options.nulls);
 }
 
@@ -51,7 +54,7 @@ function createStatus(job, user) {
   const suffix = isActive(job) ? ' so far' : '';
   return [
     createHeading(
-        [html('a', {href: formatLink(['snapshots', job.snapshot])}, job.snapshot), createBadge(job.state)],
+        [html('a', {href: formatLink(['snapshots', job.snapshot], {id: job.snapshot_id})}, job.snapshot), createBadge(job.state)],
         createCancelButton(job, user)),
     createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
     isActive(job) && job.state !== 'held' && createCard(null, createProgress(job)),
@@ -59,7 +62,7 @@ function createStatus(job, user) {
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],
       [`Keys${suffix}`, formatCount(counts.key_count)],
-      [`Dependencies${suffix}`, job.options.keys_only ? 'not searched' : formatCount(counts.dependency_count)],
+      [`Dependencies${suffix}`, formatDependencyCount(job)],
       ['Levels checked', job.state === 'complete' ? 'all' : formatLevels(counts.levels_checked)],
       ['Time', formatDuration(job.stats.elapsed_seconds)],
       ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),

@@ -3,7 +3,7 @@ import {createBadge, createCard, createHeading, createHint, createTable} from '.
 import {html, patchChildren} from '../dom.js';
 import {formatCount, formatDuration, formatLink, formatTime} from '../format.js';
 import {startPolling} from '../tasks.js';
-import {ACTIVE_STATES, createCancelButton, createProgress, hasResult, isActive} from './job-status.js';
+import {ACTIVE_STATES, createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
 
 const RECENT_JOB_LIMIT = 100;
 const ACTIVE_JOB_LIMIT = 1000;
@@ -19,7 +19,7 @@ const FINISHED_COLUMNS = [
   ...COMMON_COLUMNS,
   ['Finished', (job) => formatTime(job.finished_at)],
   ['Keys', (job) => hasResult(job) && formatCount(job.key_count), 'number'],
-  ['Dependencies', (job) => hasResult(job) && formatCount(job.dependency_count), 'number'],
+  ['Dependencies', (job) => hasResult(job) && formatDependencyCount(job), 'number'],
   ['Time', (job) => formatDuration(job.stats.elapsed_seconds), 'number'],
 ];
 

@@ -1,5 +1,5 @@
 import {fetchJson} from '../api.js';
-import {createCard, createColumnList, createFigures, createHeading, createHint, createTable} from '../components.js';
+import {createCard, createColumnList, createFigures, createHeading, createHint, createNotice, createTable} from '../components.js';
 import {html, patchChildren, setChildren} from '../dom.js';
 import {escapeInvisible, formatBytes, formatCount, formatLink, formatTime} from '../format.js';
 import {startPolling} from '../tasks.js';
@@ -26,14 +26,14 @@ const SHARD_COLUMNS = [
 ];
 
 function createSubmitLink(snapshot, cssClass) {
-  return html('a', {class: cssClass, href: formatLink(['submit'], {snapshot: snapshot.name})}, 'Profile');
+  return html('a', {class: cssClass, href: formatLink(['submit'], {snapshot: snapshot.name, snapshot_id: snapshot.id})}, 'Profile');
 }
 
 export function showSnapshots({container, signal}) {
   return startPolling(signal, async () => {
     const {snapshots} = await fetchJson(['snapshots'], {signal});
     patchChildren(container, createHeading('Snapshots'), createCard(null,
-        createTable(SNAPSHOT_COLUMNS, snapshots, 'No snapshot exists. Create one with keymine snapshot create.')));
+        createTable(SNAPSHOT_COLUMNS, snapshots, 'You own or may read no snapshot. Create one with keymine snapshot create.')));
   });
 }
 
@@ -41,6 +41,8 @@ export async function showSnapshot({container, segments: [name], query, signal})
   const snapshot = await fetchJson(['snapshots', name], {signal});
   setChildren(container,
       createHeading(snapshot.name, createSubmitLink(snapshot, 'button primary')),
+      snapshot.id !== (query.get('id') ?? snapshot.id) &&
+          createNotice('warning', 'The snapshot of that job was deleted. This is another one with the same name.'),
       createFigures([
         ['Rows', formatCount(snapshot.row_count)],
         ['Columns', formatCount(snapshot.columns.length)],

@@ -4,7 +4,7 @@ import {
   createSelect, createSubmitButton, listNameOptions,
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
-import {formatLink} from '../format.js';
+import {escapeInvisible, formatLink} from '../format.js';
 import {createActionListener} from '../tasks.js';
 
 export async function showSubmitForm({container, query, signal, user}) {
@@ -14,7 +14,15 @@ export async function showSubmitForm({container, query, signal, user}) {
         createNotice('warning', 'A job needs a snapshot. Create one with keymine snapshot create.'));
     return;
   }
-  const snapshotSelect = createSelect('snapshot', listNameOptions(snapshots.map(({name}) => name)), query.get('snapshot'));
+  const requestedName = query.get('snapshot');
+  const requestedId = query.get('snapshot_id');
+  if (requestedName !== null && !snapshots.some(({name, id}) => name === requestedName && id === (requestedId ?? id))) {
+    setChildren(container, createHeading('New job'), createNotice('error',
+        `Snapshot '${escapeInvisible(requestedName)}' was deleted or replaced, or you are not one of its readers. `,
+        html('a', {href: '#/submit'}, 'Choose a snapshot')));
+    return;
+  }
+  const snapshotSelect = createSelect('snapshot', listNameOptions(snapshots.map(({name}) => name)), requestedName);
   const pickerRow = html('div', {class: 'fields'});
   let included;
   let excluded;
@@ -35,6 +43,7 @@ export async function showSubmitForm({container, query, signal, user}) {
     const fields = form.elements;
     const request = {
       snapshot: snapshotSelect.value,
+      snapshot_id: snapshots[snapshotSelect.selectedIndex].id,
       options: {
         max_lhs: fields.max_lhs.value === '' ? null : fields.max_lhs.valueAsNumber,
         timeout_millis: fields.timeout.value === '' ? null : fields.timeout.valueAsNumber * 1000,

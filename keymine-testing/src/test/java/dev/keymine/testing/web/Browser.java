@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.logging.Level;
@@ -62,6 +63,14 @@ final class Browser implements AutoCloseable {
 
   void openUrl(String url) {
     driver.get(url);
+  }
+
+  String getUrl() {
+    return Objects.requireNonNull(driver.getCurrentUrl());
+  }
+
+  void navigateBack() {
+    driver.navigate().back();
   }
 
   void reloadPage() {

@@ -50,9 +50,7 @@ class WebPageTest {
     cluster.bindToCurrentProcess();
     cluster.startNodes();
     config = ClientConfig.load(cluster.getClientConfigFile(), null);
-    JsonObject snapshot = new JsonObject().set("name", "orders").set("path", "*.csv");
-    new ApiClient(config, Duration.ofSeconds(30), _ -> {})
-        .send(ApiRequest.create("POST", "snapshots").withBody(snapshot, null));
+    createSnapshot("orders", "*.csv");
   }
 
   @AfterAll
@@ -135,9 +133,7 @@ class WebPageTest {
     browser.waitForText(constraint);
     browser.saveScreenshot("export");
     browser.clickLabel("Download");
-    Path file = downloadDirectory.resolve("orders-sql.sql");
-    browser.waitUntil("the download", _ -> file.toFile().length() > 0);
-    assertThat(file).content().contains(constraint);
+    assertThat(waitForDownload("orders-sql.sql")).content().contains(constraint);
     browser.selectValue("format", "dbt");
     browser.waitForText("combination_of_columns: [\"order\", \"line\"]");
   }
@@ -190,6 +186,85 @@ class WebPageTest {
     } finally {
       cluster.startNodes();
     }
+  }
+
+  @Test
+  void addsOnlyTheTypedColumnToAPicker() {
+    browser.clickLabel("New job");
+    browser.typeText("columns", "m3\n");
+    assertThat(browser.listTexts(".picker button")).containsExactly("m3 ×");
+    browser.typeText("exclude_columns", "m5");
+    browser.clickLabel("Submit");
+    browser.waitForText("1 column selected · 1 column excluded");
+  }
+
+  @Test
+  void downloadsWhatTheFormShowsWithoutAPreview() {
+    submitJob();
+    browser.clickLabel("Export");
+    browser.selectValue("format", "decomposition");
+    browser.waitForText("CREATE TABLE");
+    browser.typeText("table", "renamed");
+    browser.clickLabel("Download");
+    assertThat(waitForDownload("orders-decomposition.sql")).content().contains("\"renamed\"");
+
+    browser.clickLabel("All items");
+    browser.selectValue("kind", "key");
+    browser.clickLabel("Download as CSV");
+    assertThat(waitForDownload("orders-csv.csv")).content().contains("key,").doesNotContain("fd,");
+  }
+
+  @Test
+  void showsNoDependencyCountForAKeysOnlyJob() {
+    browser.clickLabel("New job");
+    browser.selectValue("kinds", "keys");
+    browser.clickLabel("Submit");
+    assertThat(browser.waitForText("Best keys")).contains("not searched");
+    browser.clickLabel("Jobs");
+    browser.waitForText("Finished");
+    assertThat(browser.listTexts("tbody tr").getFirst()).contains("not searched");
+  }
+
+  @Test
+  void neverSubstitutesAnotherSnapshot() {
+    String page = config.coordinators().getFirst() + "/#";
+    createSnapshot("replaced", "*.csv");
+    browser.openUrl(page + "/snapshots/replaced");
+    browser.waitForText("Shards");
+    browser.clickLabel("Profile");
+    browser.waitForText("Largest LHS");
+    String formUrl = browser.getUrl();
+    browser.clickLabel("Submit");
+    browser.clickLabel("Explain");
+    browser.waitForText("Checks one key");
+
+    sendRequest(ApiRequest.create("DELETE", "snapshots", "replaced"));
+    createSnapshot("replaced", "*.csv");
+    browser.clickLabel("Check");
+    browser.waitUntil("an error", driver -> driver.findElement(By.id("alert")).isDisplayed());
+    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("404");
+    browser.reloadPage();
+    assertThat(browser.waitForText("now names another one")).doesNotContain("Checks one key");
+    browser.openUrl(formUrl);
+    assertThat(browser.waitForText("'replaced' was deleted or replaced")).doesNotContain("Submit");
+    browser.openUrl(page + "/submit?snapshot=absent");
+    assertThat(browser.waitForText("'absent' was deleted or replaced")).doesNotContain("Submit");
+  }
+
+  private static Path waitForDownload(String fileName) {
+    Path file = downloadDirectory.resolve(fileName);
+    browser.waitUntil(fileName, _ -> file.toFile().length() > 0);
+    return file;
+  }
+
+  private static void createSnapshot(String name, String pattern) {
+    JsonObject body =
+        new JsonObject().set("name", name).set("path", pattern).set("expect_shards", 2);
+    sendRequest(ApiRequest.create("POST", "snapshots").withBody(body, null));
+  }
+
+  private static JsonObject sendRequest(ApiRequest request) {
+    return new ApiClient(config, Duration.ofSeconds(30), _ -> {}).send(request);
   }
 
   private static void submitJob() {
