@@ -1,5 +1,5 @@
 /*
- * Raft with members that restart from an empty or old disk, and the rejoin guard of
+ * Raft with members that restart from an empty, old or damaged disk, and the rejoin guard of
  * dev.keymine.server.raft. Run models/check.sh.
  *
  * Each leader appends one entry, so a log is a bit set of terms, and comparing two logs as numbers
@@ -17,7 +17,8 @@
  *   LOST_DISKS      members that have lost their disk and not yet caught up, at any one time
  *   OLD_DISKS       how many of those may have an old disk instead of an empty one
  *   GUARD           0: none; 1: the fence alone; 2: the fence and incarnations, as implemented
- *   TIMED_OUT       1: polls may outlast RejoinGuard.ALL_MEMBERS_TIMEOUT
+ *   DAMAGED         1: those disks lose a suffix of the log, and keep their term and vote
+ *   FORCED          1: an operator has run force-rejoin, so any majority ends a poll
  */
 #define QUORUM (MEMBERS / 2 + 1)
 #define BIT(index) (1 << (index))
@@ -41,7 +42,6 @@
 byte term[MEMBERS];
 byte entries[MEMBERS];
 byte voted_set;
-byte never_joined_set;
 
 /* In memory. While a member polls, its fence holds the maximum of the replies so far. */
 byte phase[MEMBERS];
@@ -121,12 +121,16 @@ inline restart(member) {
   restart_count++
 }
 
-/* Rolls the disk back to old_term, before any vote or entry of that term. */
-inline roll_back(member, old_term) {
+/* Rolls the disk back to before any entry of old_term and, unless keeps_term, any vote in it. */
+inline roll_back(member, old_term, keeps_term) {
   restart(member);
-  term[member] = old_term;
   entries[member] = entries[member] & (BIT(old_term) - 1);
-  voted_set = voted_set & ~BIT(member);
+  if
+  :: !keeps_term ->
+     term[member] = old_term;
+     voted_set = voted_set & ~BIT(member)
+  :: else
+  fi;
   lost_disk_set = lost_disk_set | BIT(member)
 }
 
@@ -202,10 +206,10 @@ end:
        reply_set[self] = reply_set[self] | BIT(peer);
        fence_term[self] = MAX(fence_term[self], (phase[peer] == POLLING -> term[peer] : EFFECTIVE_TERM(peer)));
        fence_log[self] = MAX(fence_log[self], entries[peer]);
-       reliable_count[self] = reliable_count[self] +
-           (GUARD == 1 || phase[peer] == JOINED || (TIMED_OUT && !(never_joined_set & (BIT(self) | BIT(peer)))));
+       reliable_count[self] = reliable_count[self] + (GUARD == 1 || phase[peer] == JOINED);
        if
-       :: COUNT(reply_set[self]) == MEMBERS - 1 || reliable_count[self] >= QUORUM ->
+       :: COUNT(reply_set[self]) == MEMBERS - 1 || reliable_count[self] >= QUORUM ||
+          (FORCED && COUNT(reply_set[self]) >= QUORUM - 1) ->
           phase[self] = CATCHING_UP;
           reply_set[self] = 0;
           reliable_count[self] = 0
@@ -219,21 +223,15 @@ end:
        CONFIRMS(0, term[peer]) + CONFIRMS(1, term[peer]) + CONFIRMS(2, term[peer]) +
           CONFIRMS(3, term[peer]) + CONFIRMS(4, term[peer]) >= QUORUM ->
        phase[self] = JOINED;
-       never_joined_set = never_joined_set & ~BIT(self);
        lost_disk_set = lost_disk_set & ~BIT(self);
        old_disk_set = old_disk_set & ~BIT(self)
      }
   /* Restart with an intact, an empty or an old disk. For old disks, peer selects the term. */
   :: d_step { self == peer && ANY_ROLE && MAY_RESTART -> restart(self) }
-  :: d_step {
-       self == peer && MAY_LOSE_DISK ->
-       roll_back(self, 0);
-       never_joined_set = never_joined_set | (TIMED_OUT << self)
-     }
+  :: d_step { self == peer && MAY_LOSE_DISK -> roll_back(self, 0, 0) }
   :: d_step {
        peer <= term[self] && MAY_LOSE_DISK && COUNT(old_disk_set | BIT(self)) <= OLD_DISKS ->
-       roll_back(self, peer);
-       never_joined_set = never_joined_set & ~BIT(self);
+       roll_back(self, peer, DAMAGED);
        old_disk_set = old_disk_set | BIT(self)
      }
   :: d_step {

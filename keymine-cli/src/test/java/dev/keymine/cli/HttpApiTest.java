@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpApiTest {
   private static final String SNAPSHOTS = "/api/v1/snapshots";
+  private static final String FORCE_REJOIN = "/api/v1/coordinators/force-rejoin";
   private static final String JOBS = "/api/v1/jobs";
   private static final String VIOLATED_DEPENDENCY =
       "{'lhs': ['postcode'], 'rhs': 'city, state', 'nulls': 'equal'}";
@@ -121,6 +122,7 @@ class HttpApiTest {
     sendExpecting(403, ben, "POST", JOBS, "{'snapshot': 'after', 'options': {'priority': 'high'}}");
     sendExpecting(403, ben, "POST", "/api/v1/users", "{'name': 'dora', 'admin': true}");
     sendExpecting(403, ben, "GET", "/api/v1/users", "");
+    sendExpecting(403, ben, "POST", FORCE_REJOIN, "{'accept_data_loss': true}");
     sendExpecting(403, ben, "DELETE", "/api/v1/users/ana", "");
     sendExpecting(403, ben, "PUT", "/api/v1/workers/worker-0/drain", "");
     sendExpecting(403, ben, "DELETE", "/api/v1/workers/worker-0", "");
@@ -277,6 +279,12 @@ class HttpApiTest {
     while (api.send(admin, "DELETE", "/api/v1/workers/worker-1", "").statusCode() == 409
         && Instant.now().isBefore(deadline)) {
       Futures.sleep(Duration.ofMillis(100));
+    }
+    sendExpecting(400, admin, "POST", FORCE_REJOIN, "{}");
+    try (CoordinatorOutage outage = new CoordinatorOutage(fixture)) {
+      outage.waitUntilReported(api);
+      String body = "{'without': ['%s'], 'accept_data_loss': true}".formatted(outage.getPausedId());
+      sendExpecting(200, admin, "POST", FORCE_REJOIN, body);
     }
     assertThat(api.getSucceededOperations())
         .containsExactlyInAnyOrderElementsOf(api.listOperations());

@@ -2,6 +2,7 @@ package dev.keymine.cli.cluster;
 
 import dev.keymine.cli.BaseCommand;
 import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.admin.ForceRejoinCommand;
 import dev.keymine.cli.admin.WorkerCommands;
 import dev.keymine.cli.terminal.TextTable;
 import dev.keymine.server.json.JsonObject;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
       ClusterCommand.Start.class,
       ClusterCommand.Status.class,
       ClusterCommand.Stop.class,
+      ForceRejoinCommand.class,
       WorkerCommands.ListWorkers.class,
       WorkerCommands.SetSize.class,
       WorkerCommands.DrainWorker.class,

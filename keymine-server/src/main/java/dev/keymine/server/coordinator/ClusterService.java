@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * omit the others. The owner of a job can always read its status.
  *
  * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
- * #getNodeStatus} and {@link #getMetrics} throw {@link LeaderRedirectException}. Other failures are
- * {@code KeymineException}s. After {@code UNAVAILABLE} a change may or may not have been made.
+ * #getNodeStatus}, {@link #forceRejoin} and {@link #getMetrics} throw {@link
+ * LeaderRedirectException}. Other failures are {@code KeymineException}s. After {@code UNAVAILABLE}
+ * a change may or may not have been made.
  */
 public interface ClusterService {
   /** Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. */
@@ -138,6 +139,13 @@ public interface ClusterService {
 
   /** Returns this coordinator's own state, without contacting another node. */
   NodeStatus getNodeStatus();
+
+  /**
+   * Lets the coordinators rejoin without {@code excludedIds}, at the risk of losing commits.
+   *
+   * @return the ids of the coordinators that were rejoining
+   */
+  List<String> forceRejoin(User caller, List<String> excludedIds);
 
   /** Returns this coordinator's own figures, without contacting another node. */
   ClusterMetrics getMetrics();

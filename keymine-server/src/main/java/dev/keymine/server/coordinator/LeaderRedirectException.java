@@ -8,9 +8,17 @@ public final class LeaderRedirectException extends RuntimeException {
 
   private final @Nullable String leaderUrl;
 
-  public LeaderRedirectException(@Nullable String leaderUrl) {
-    super(leaderUrl == null ? "The cluster has no leader" : "The leader is " + leaderUrl);
-    this.leaderUrl = leaderUrl;
+  public LeaderRedirectException(NodeStatus status) {
+    super(formatMessage(status));
+    leaderUrl = status.leaderUrl();
+  }
+
+  private static String formatMessage(NodeStatus status) {
+    if (status.leaderUrl() != null) {
+      return "The leader is " + status.leaderUrl();
+    }
+    return "The cluster has no leader"
+        + (status.rejoinWait() == null ? "" : ". " + status.rejoinWait().reason());
   }
 
   /** Returns the base URL of the leader's HTTP API, or null if no leader is known. */

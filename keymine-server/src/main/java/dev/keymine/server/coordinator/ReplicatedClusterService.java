@@ -324,7 +324,22 @@ final class ReplicatedClusterService implements ClusterService {
             .filter(member -> leader || !member.id().equals(config.getId()))
             .map(CoordinatorConfig.Member::apiUrl)
             .orElse(null);
-    return new NodeStatus(config.getId(), leader, store.isJoined() && leaderUrl != null, leaderUrl);
+    return new NodeStatus(
+        config.getId(),
+        leader,
+        store.isJoined() && leaderUrl != null,
+        leaderUrl,
+        store.findRejoinWait());
+  }
+
+  @Override
+  public List<String> forceRejoin(User caller, List<String> excludedIds) {
+    // The stored users may come from an old disk, and include an admin who was revoked since.
+    if (!caller.equals(User.ADMIN)) {
+      throw new KeymineException(
+          ErrorCode.PERMISSION_DENIED, "Only the built-in user 'admin' may force a rejoin");
+    }
+    return store.forceRejoin(excludedIds);
   }
 
   @Override
@@ -396,7 +411,7 @@ final class ReplicatedClusterService implements ClusterService {
   private LeaderTerm getTerm() {
     LeaderTerm term = leaderLoop.findTerm();
     if (term == null) {
-      throw new LeaderRedirectException(getNodeStatus().leaderUrl());
+      throw new LeaderRedirectException(getNodeStatus());
     }
     return term;
   }

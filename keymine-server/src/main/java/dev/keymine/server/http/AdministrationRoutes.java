@@ -20,6 +20,12 @@ record AdministrationRoutes(ClusterService service) {
         Route.create("GET", "/cluster/size", this::getClusterSize),
         Route.create("PUT", "/cluster/size", this::setClusterSize),
         Route.create("GET", "/coordinators", this::listCoordinators),
+        new Route(
+            "POST",
+            "/api/v1/coordinators/force-rejoin",
+            Route.Access.LOCAL_TOKEN,
+            List.of(),
+            this::forceRejoin),
         Route.create("GET", "/user", this::getCaller),
         Route.create("GET", "/users", this::listUsers),
         Route.create("POST", "/users", this::addUser),
@@ -56,6 +62,20 @@ record AdministrationRoutes(ClusterService service) {
 
   private void listCoordinators(Exchange exchange) throws IOException {
     exchange.sendList("coordinators", service.listCoordinators(), ClusterJson::encodeCoordinator);
+  }
+
+  private void forceRejoin(Exchange exchange) throws IOException {
+    JsonObject body = exchange.readBody().allowOnly("without", "accept_data_loss");
+    if (!body.getBoolean("accept_data_loss")) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A forced rejoin can lose acknowledged changes; set accept_data_loss to true");
+    }
+    exchange.sendJson(
+        new JsonObject()
+            .set(
+                "rejoining",
+                service.forceRejoin(exchange.getCaller(), body.getStrings("without"))));
   }
 
   private void getCaller(Exchange exchange) throws IOException {

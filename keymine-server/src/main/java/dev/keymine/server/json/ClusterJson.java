@@ -4,17 +4,22 @@ import dev.keymine.server.coordinator.CoordinatorView;
 import dev.keymine.server.coordinator.NodeStatus;
 import dev.keymine.server.coordinator.User;
 import dev.keymine.server.coordinator.WorkerView;
+import dev.keymine.server.raft.RejoinWait;
+import java.util.List;
 
 /** The JSON form of nodes and users. */
 public final class ClusterJson {
   private ClusterJson() {}
 
   public static JsonObject encodeNodeStatus(NodeStatus status) {
+    RejoinWait wait = status.rejoinWait();
     return new JsonObject()
         .set("id", status.id())
         .set("leader", status.leader())
         .set("ready", status.ready())
-        .set("leader_url", status.leaderUrl());
+        .set("leader_url", status.leaderUrl())
+        .set("waiting_for", wait == null ? List.of() : wait.memberIds())
+        .set("wait_reason", wait == null ? null : wait.reason());
   }
 
   public static JsonObject encodeWorker(WorkerView worker) {

@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -52,6 +53,11 @@ final class DurableFiles {
       Files.createDirectories(directory);
       sync(getParent(directory));
     }
+  }
+
+  /** Fails if {@code file} cannot be opened, so that wrong permissions do not count as damage. */
+  static void requireReadable(Path file) throws IOException {
+    file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
   }
 
   static Set<String> listNames(Path directory) throws IOException {

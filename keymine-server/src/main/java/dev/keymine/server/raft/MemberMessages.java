@@ -35,17 +35,30 @@ public final class MemberMessages {
   public record GetStatus(Incarnation sender, IncarnationCursor cursor)
       implements Request<MemberStatus>, CoordinatorOnly {}
 
-  /**
-   * The Raft state of a member.
-   *
-   * @param hasJoinedBefore false if the member's directory started empty and has not yet caught up
-   */
+  /** What a member knows about its own disk. It cannot tell an old disk from a current one. */
+  public enum DiskState {
+    /** Started empty, and has not caught up since. */
+    EMPTY,
+    /** Lost entries to damage, and has not caught up since. */
+    DAMAGED,
+    INTACT
+  }
+
+  /** The Raft state of a member. */
   public record MemberStatus(
+      String memberId,
       long term,
       LogPosition lastEntry,
       RejoinPhase phase,
-      boolean hasJoinedBefore,
+      DiskState diskState,
       IncarnationUpdate update) {}
+
+  /**
+   * An operator's decision that the receiver rejoins without hearing from {@code excludedIds}, and
+   * whatever the number of damaged disks. It votes only above {@code minimumTerm}.
+   */
+  public record ForceRejoin(List<String> excludedIds, long minimumTerm)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
 
   /** The Raft RPCs. */
   public enum RaftMethod {

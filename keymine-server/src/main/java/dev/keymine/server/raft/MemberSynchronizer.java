@@ -35,7 +35,8 @@ final class MemberSynchronizer implements Runnable {
       PeerClient peers,
       ReplicatedFiles files,
       LocalFiles localFiles,
-      FileDownloader downloader) {}
+      FileDownloader downloader,
+      LeaderStorageMonitor storageMonitor) {}
 
   private final String memberId;
   private final Parts parts;
@@ -53,6 +54,7 @@ final class MemberSynchronizer implements Runnable {
     while (!Thread.currentThread().isInterrupted()) {
       boolean joined = parts.guard().getPhase() == RejoinPhase.JOINED;
       try {
+        parts.storageMonitor().checkStorage();
         if (joined) {
           maintainFiles();
         } else {

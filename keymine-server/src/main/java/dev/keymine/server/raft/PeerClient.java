@@ -79,7 +79,13 @@ final class PeerClient {
    * election timeout.
    */
   List<MemberStatus> collectStatuses(Predicate<List<MemberStatus>> sufficient, Duration timeout) {
-    long timeoutMillis = electionTimeout.scaleTimeout(timeout).toMillis();
+    return collectStatusesWithin(sufficient, electionTimeout.scaleTimeout(timeout));
+  }
+
+  /** Like {@link #collectStatuses}, with a fixed {@code timeout}. */
+  List<MemberStatus> collectStatusesWithin(
+      Predicate<List<MemberStatus>> sufficient, Duration timeout) {
+    long timeoutMillis = timeout.toMillis();
     List<CompletableFuture<MemberStatus>> requests =
         config.getPeerIds().stream().map(this::requestStatus).toList();
     return collectReplies(

@@ -120,6 +120,13 @@ final class RaftMember {
     }
   }
 
+  /** Advances the applied index without changing the state. */
+  void commitEmptyEntry() {
+    // The state machine skips a command whose term is not that of its entry, and terms start at 1.
+    Futures.await(
+        appendCommand(0, new byte[0]).orTimeout(COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
   /** Waits for the result of {@link #appendCommand}, and leaves {@code pendingReply} running. */
   byte[] awaitOutcome(long term, CompletableFuture<RaftClientReply> pendingReply) {
     RaftClientReply reply =

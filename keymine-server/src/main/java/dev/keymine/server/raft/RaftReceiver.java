@@ -3,8 +3,12 @@ package dev.keymine.server.raft;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.server.raft.MemberMessages.DiskState;
+import dev.keymine.server.raft.MemberMessages.ForceRejoin;
 import dev.keymine.server.raft.MemberMessages.GetStatus;
+import dev.keymine.server.raft.MemberMessages.IncarnationCursor;
 import dev.keymine.server.raft.MemberMessages.MemberStatus;
 import dev.keymine.server.raft.MemberMessages.RaftCall;
 import dev.keymine.server.raft.MemberMessages.RaftReply;
@@ -36,6 +40,7 @@ final class RaftReceiver {
   private final IncarnationLog incarnations;
   private final RejoinGuard guard;
   private final StateDirectory directory;
+  private final DivergenceCheck divergenceCheck;
 
   /** The transport interrupts cancelled handlers, and an interrupt would close Ratis's files. */
   private final ExecutorService executor =
@@ -46,7 +51,9 @@ final class RaftReceiver {
       RaftServer.Division division,
       IncarnationLog incarnations,
       RejoinGuard guard,
-      StateDirectory directory) {
+      StateDirectory directory,
+      DivergenceCheck divergenceCheck) {
+    this.divergenceCheck = divergenceCheck;
     this.division = division;
     this.incarnations = incarnations;
     this.guard = guard;
@@ -55,6 +62,12 @@ final class RaftReceiver {
 
   void registerHandlers(RequestRouter router) {
     router.register(GetStatus.class, this::getStatus);
+    router.register(
+        ForceRejoin.class,
+        request -> {
+          guard.forceRejoin(request);
+          return Acknowledgement.INSTANCE;
+        });
     router.register(
         RaftCall.class,
         call -> Futures.await(CompletableFuture.supplyAsync(() -> handleCall(call), executor)));
@@ -68,15 +81,24 @@ final class RaftReceiver {
     // The order matters: an entry or a vote is either in this status, or is acknowledged by a reply
     // that reports the sender's restart.
     incarnations.add(request.sender());
+    return createStatus(request.cursor());
+  }
+
+  MemberStatus getLocalStatus() {
+    return createStatus(new IncarnationCursor(0, 0));
+  }
+
+  private MemberStatus createStatus(IncarnationCursor cursor) {
     RejoinPhase phase = guard.getPhase();
-    boolean hasJoinedBefore = directory.hasJoinedBefore();
+    DiskState diskState = directory.getDiskState();
     LogPosition logEnd = getLogEnd();
     return new MemberStatus(
+        division.getId().toString(),
         getEffectiveTerm(),
         logEnd,
         phase,
-        hasJoinedBefore,
-        incarnations.createUpdate(request.cursor()));
+        diskState,
+        incarnations.createUpdate(cursor));
   }
 
   private LogPosition getLogEnd() {
@@ -137,6 +159,7 @@ final class RaftReceiver {
     if (!fence.allowsLeader(request.getLeaderTerm())) {
       return RaftReplies.rejectLeader(request, getEffectiveTerm());
     }
+    divergenceCheck.requireMatchingCommits(request);
     if (request.getEntriesCount() == 0) {
       return division.getRaftServer().appendEntries(request);
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,9 +24,11 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the RPCs of the local candidate or leader over the node's transport, and withholds every
@@ -41,6 +44,8 @@ final class RaftSender implements RaftServerRpc {
   private final StateDirectory directory;
   private final FollowerTracker followers;
 
+  private volatile RaftServer.@Nullable Division division;
+
   // Guarded by this.
   private long electionTerm = -1;
   private int electionIncarnationCount;
@@ -54,6 +59,10 @@ final class RaftSender implements RaftServerRpc {
     followers = new FollowerTracker(incarnations);
   }
 
+  void setDivision(RaftServer.Division localDivision) {
+    division = localDivision;
+  }
+
   void addFollower(LogAppender appender) {
     followers.addFollower(appender);
   }
@@ -65,6 +74,7 @@ final class RaftSender implements RaftServerRpc {
     if (!RaftReplies.isVoteAllowed(fence, request)) {
       return RaftReplies.rejectVote(request, fence.term());
     }
+    requireAppliedLog();
     if (!request.getPreVote()) {
       directory.syncLogDirectory();
       requireNoRestartDuringElection(request.getCandidateTerm());
@@ -143,6 +153,18 @@ final class RaftSender implements RaftServerRpc {
       }
     }
     throw createTimeout(method);
+  }
+
+  /**
+   * Raft would elect a member whose state machine is stuck, and that leader would serve nothing.
+   */
+  private void requireAppliedLog() throws IOException {
+    RaftServer.Division local = Objects.requireNonNull(division);
+    long commitIndex = local.getRaftLog().getLastCommittedIndex();
+    if (local.getInfo().getLastAppliedIndex() < commitIndex) {
+      throw new IOException(
+          "Coordinator " + local.getId() + " has not yet applied log index " + commitIndex);
+    }
   }
 
   private synchronized void requireNoRestartDuringElection(long term) throws IOException {

@@ -20,7 +20,7 @@ import org.apache.ratis.util.SizeInBytes;
 
 /** Configures and starts the Ratis server of a member. */
 final class RatisServers {
-  private static final int ENTRY_LIMIT_BYTES = ReplicatedStore.MAX_COMMAND_BYTES + 4096;
+  static final int ENTRY_LIMIT_BYTES = ReplicatedStore.MAX_COMMAND_BYTES + 4096;
 
   /** Ratis logs every election step, and a stack trace for each retry to a member that is down. */
   private static final Map<Logger, Level> LOG_LEVELS =
@@ -60,6 +60,7 @@ final class RatisServers {
     try {
       RaftServer.Division division = server.getDivision(directory.getGroupId());
       RatisTimeouts.installTimeouts(division, electionTimeout);
+      sender.setDivision(division);
       server.start();
       DurableFiles.sync(config.directory());
       DurableFiles.sync(directory.getRaftRoot());
@@ -75,7 +76,8 @@ final class RatisServers {
   private static void configureLog(RaftProperties properties, StoreConfig config) {
     // An entry is acknowledged only after its fsync.
     RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
-    // With peers, a torn or corrupt log is cut short and then handled like an old disk.
+    // After StorageRecovery only the open segment can be torn or corrupt. With peers, it is
+    // truncated and then handled like an old disk.
     RaftServerConfigKeys.Log.setCorruptionPolicy(
         properties,
         config.memberIds().size() == 1

@@ -1,11 +1,15 @@
 package dev.keymine.server.raft;
 
+import dev.keymine.server.raft.MemberMessages.DiskState;
+import dev.keymine.server.raft.MemberMessages.ForceRejoin;
 import dev.keymine.server.raft.MemberMessages.MemberStatus;
 import dev.keymine.server.raft.MemberMessages.RejoinPhase;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,8 @@ final class RejoinGuard {
   private static final Logger LOGGER = Logger.getLogger(RejoinGuard.class.getName());
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
-  /** How long a member waits for all others before it relies on members that are also rejoining. */
-  static final Duration ALL_MEMBERS_TIMEOUT = Duration.ofSeconds(5);
+  /** Members that start together wait for each other, which is not worth a warning. */
+  private static final Duration WARNING_DELAY = Duration.ofSeconds(5);
 
   /**
    * Upper bounds on what earlier incarnations of this member contributed to a quorum.
@@ -45,8 +49,11 @@ final class RejoinGuard {
   // Written by the one thread that calls updateFence and markJoined.
   private volatile @Nullable Fence fence;
   private volatile boolean joined;
-  private long waitStartNanos = System.nanoTime();
-  private boolean waitReported;
+  private volatile @Nullable RejoinWait currentWait;
+  private @Nullable RejoinWait reportedWait;
+
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable ForceRejoin forcedRejoin;
 
   RejoinGuard(
       StoreConfig config, PeerClient peers, IncarnationLog incarnations, StateDirectory directory) {
@@ -61,6 +68,19 @@ final class RejoinGuard {
       return RejoinPhase.JOINED;
     }
     return fence == null ? RejoinPhase.POLLING : RejoinPhase.CATCHING_UP;
+  }
+
+  /** Returns why the last poll gave no fence, or null if this member has one. */
+  @Nullable RejoinWait findWait() {
+    return fence == null ? currentWait : null;
+  }
+
+  /** Applies {@code request} to the remaining polls of this process. */
+  void forceRejoin(ForceRejoin request) {
+    LOGGER.warning(
+        "An operator accepted data loss: coordinator %s rejoins without %s"
+            .formatted(config.memberId(), request.excludedIds()));
+    forcedRejoin = request;
   }
 
   /** Returns the fence, or fails while this member may not take part in Raft. */
@@ -84,17 +104,13 @@ final class RejoinGuard {
    * the wait for an uncommitted entry that no reachable member has any more.
    */
   void updateFence() {
-    boolean timedOut = System.nanoTime() - waitStartNanos > ALL_MEMBERS_TIMEOUT.toNanos();
     int incarnationCount = incarnations.getCount();
-    List<MemberStatus> statuses =
-        peers.collectStatuses(replies -> isSufficient(replies, timedOut), STATUS_TIMEOUT);
-    if (!isSufficient(statuses, timedOut)) {
-      if (timedOut && fence == null && !waitReported) {
-        waitReported = true;
-        LOGGER.warning(
-            "Coordinator %s takes no part in elections until more of %s answer; %d did"
-                .formatted(config.memberId(), config.getPeerIds(), statuses.size()));
-      }
+    ForceRejoin forced = forcedRejoin;
+    List<MemberStatus> statuses = peers.collectStatuses(this::hasJoinedQuorum, STATUS_TIMEOUT);
+    RejoinWait wait = findReasonToWait(statuses, forced);
+    currentWait = wait;
+    if (wait != null) {
+      reportWait(wait);
       return;
     }
     if (incarnations.getCount() != incarnationCount) {
@@ -108,10 +124,11 @@ final class RejoinGuard {
             .max(Comparator.naturalOrder())
             .orElse(LogPosition.EMPTY);
     Fence previous = fence;
-    if (previous == null || lastEntry.isBehind(previous.lastEntry())) {
-      fence = new Fence(previous == null ? term : previous.term(), lastEntry);
+    if (previous != null) {
+      term = previous.term();
+      lastEntry = lastEntry.isBehind(previous.lastEntry()) ? lastEntry : previous.lastEntry();
     }
-    waitStartNanos = System.nanoTime();
+    fence = new Fence(forced == null ? term : Math.max(term, forced.minimumTerm()), lastEntry);
   }
 
   /** Records that the local log has everything that a confirmed leader had committed. */
@@ -121,17 +138,58 @@ final class RejoinGuard {
   }
 
   /**
-   * Returns whether {@code statuses} include an intact member of every quorum that had this one.
+   * Returns null if {@code statuses} include an intact member of every quorum that had this one. A
+   * member that is rejoining may have an old disk, so it counts only if every member has answered.
    */
-  private boolean isSufficient(List<MemberStatus> statuses, boolean timedOut) {
-    // A rejoining member counts only if neither its disk nor the local one is known to be lost.
-    boolean countsRejoining = timedOut && directory.hasJoinedBefore();
-    long reliableCount =
-        statuses.stream()
-            .filter(status ->
-                status.phase() == RejoinPhase.JOINED
-                    || (countsRejoining && status.hasJoinedBefore()))
-            .count();
-    return statuses.size() == config.getPeerIds().size() || reliableCount >= config.getQuorumSize();
+  private @Nullable RejoinWait findReasonToWait(
+      List<MemberStatus> statuses, @Nullable ForceRejoin forced) {
+    List<String> missingIds = config.getMissingIds(statuses);
+    if (hasJoinedQuorum(statuses)
+        || (forced != null && forced.excludedIds().containsAll(missingIds))) {
+      return null;
+    }
+    if (!missingIds.isEmpty()) {
+      return createWaitForMembers(missingIds);
+    }
+    Map<String, DiskState> lostDisksById = new TreeMap<>();
+    statuses.forEach(status -> lostDisksById.put(status.memberId(), status.diskState()));
+    lostDisksById.put(config.memberId(), directory.getDiskState());
+    lostDisksById.values().removeIf(state -> state == DiskState.INTACT);
+    // Empty disks alone are a new cluster, or replacements that an operator chose.
+    if (lostDisksById.size() < config.getQuorumSize()
+        || !lostDisksById.containsValue(DiskState.DAMAGED)) {
+      return null;
+    }
+    return new RejoinWait(
+        List.copyOf(lostDisksById.keySet()),
+        ("Coordinator %s waits because the state of a majority, %s, is damaged or empty. Restore"
+                + " their state directories, or run 'keymine cluster force-rejoin --accept-data-loss'")
+            .formatted(config.memberId(), String.join(", ", lostDisksById.keySet())));
+  }
+
+  private RejoinWait createWaitForMembers(List<String> missingIds) {
+    String reason =
+        "Coordinator %s waits for an answer from %s, which may have commits that the others lack. Start or replace each"
+            .formatted(config.memberId(), String.join(", ", missingIds));
+    if (missingIds.size() < config.getQuorumSize()) {
+      reason +=
+          ", or run 'keymine cluster force-rejoin --without %s --accept-data-loss'"
+              .formatted(String.join(",", missingIds));
+    }
+    return new RejoinWait(missingIds, reason);
+  }
+
+  private boolean hasJoinedQuorum(List<MemberStatus> statuses) {
+    return statuses.stream().filter(status -> status.phase() == RejoinPhase.JOINED).count()
+        >= config.getQuorumSize();
+  }
+
+  private void reportWait(RejoinWait wait) {
+    if (fence == null
+        && !wait.equals(reportedWait)
+        && System.nanoTime() - startNanos > WARNING_DELAY.toNanos()) {
+      reportedWait = wait;
+      LOGGER.warning(wait.reason());
+    }
   }
 }

@@ -7,6 +7,8 @@ import dev.keymine.engine.transport.Transport;
 import dev.keymine.server.raft.MemberMessages.RejoinPhase;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -15,11 +17,12 @@ import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a replicated state machine on Apache Ratis. Members talk over the node's {@link
  * Transport}, with its addresses and authentication. A member starts in the same way whether its
- * directory is current, old or empty, and whether or not the cluster is new.
+ * directory is current, old, damaged or empty, and whether or not the cluster is new.
  */
 public final class ReplicatedStore implements AutoCloseable {
   public static final int MAX_COMMAND_BYTES = 16 << 20;
@@ -33,6 +36,7 @@ public final class ReplicatedStore implements AutoCloseable {
   private final RaftServer.Division division;
   private final RejoinGuard guard;
   private final RaftReceiver receiver;
+  private final ForcedRejoin forcedRejoin;
   private final RaftMember member;
   private final ReplicatedFiles files;
   private final Thread synchronizerThread;
@@ -50,6 +54,8 @@ public final class ReplicatedStore implements AutoCloseable {
       throws IOException {
     this.config = config;
     StateDirectory directory = new StateDirectory(config);
+    // This and Ratis lock the directory, so a second process fails before it changes any file.
+    new StorageRecovery(config, directory).recoverStorage();
     IncarnationLog incarnations = new IncarnationLog(config.memberId());
     PeerClient peers = new PeerClient(config, transport, incarnations, electionTimeout);
     guard = new RejoinGuard(config, peers, incarnations, directory);
@@ -58,7 +64,6 @@ public final class ReplicatedStore implements AutoCloseable {
             state,
             leadershipChanges::release,
             cause -> failure.complete(DurableFiles.classifyFailure(config.directory(), cause)));
-    // Ratis locks the directory, so a second process fails here, before it changes any file.
     division =
         RatisServers.start(
             config,
@@ -77,11 +82,25 @@ public final class ReplicatedStore implements AutoCloseable {
     FileDownloader downloader = new FileDownloader(config, localFiles, peers);
     files = new ReplicatedFiles(config, member, stateMachine, peers, localFiles, downloader);
     files.registerHandlers(router);
-    receiver = new RaftReceiver(division, incarnations, guard, directory);
+    receiver =
+        new RaftReceiver(
+            division,
+            incarnations,
+            guard,
+            directory,
+            new DivergenceCheck(division, failure::complete));
     receiver.registerHandlers(router);
+    forcedRejoin = new ForcedRejoin(config, peers, guard, receiver::getLocalStatus);
     var parts =
         new MemberSynchronizer.Parts(
-            member, stateMachine, guard, peers, files, localFiles, downloader);
+            member,
+            stateMachine,
+            guard,
+            peers,
+            files,
+            localFiles,
+            downloader,
+            new LeaderStorageMonitor(division, member));
     Thread.Builder threads = Thread.ofPlatform().daemon();
     synchronizerThread =
         threads
@@ -149,6 +168,24 @@ public final class ReplicatedStore implements AutoCloseable {
   /** Returns whether this member has all commands and files that were committed when it started. */
   public boolean isJoined() {
     return guard.getPhase() == RejoinPhase.JOINED;
+  }
+
+  /** Returns why this member takes no part in elections, or null if it does. */
+  public @Nullable RejoinWait findRejoinWait() {
+    return guard.findWait();
+  }
+
+  /**
+   * Ends the wait of every member that is rejoining. Commands that only {@code excludedIds} or
+   * damaged disks had are lost.
+   *
+   * @param excludedIds exactly the members that do not answer
+   * @return the ids of the members that were rejoining
+   * @throws KeymineException {@code CONFLICT} if no member is rejoining, if no majority answers, or
+   *     if {@code excludedIds} are not the others
+   */
+  public List<String> forceRejoin(Collection<String> excludedIds) {
+    return forcedRejoin.forceRejoin(excludedIds);
   }
 
   public ReplicatedFiles getFiles() {

@@ -2,14 +2,18 @@ package dev.keymine.server.raft;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.raft.MemberMessages.DiskState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a member's directory, and the directory syncs that Ratis omits. */
@@ -18,7 +22,7 @@ final class StateDirectory {
 
   private final Path root;
   private final RaftGroupId groupId;
-  private volatile boolean joinedBefore;
+  private volatile DiskState diskState;
   private volatile @Nullable LogDirectoryState syncedState;
 
   private record LogDirectoryState(long term, Set<String> fileNames) {}
@@ -44,7 +48,11 @@ final class StateDirectory {
           "Directory %s holds the state of [%s], but this coordinator is [%s]"
               .formatted(root, actualIdentity, expectedIdentity));
     }
-    joinedBefore = Files.exists(getJoinedMarker());
+    if (Files.exists(getQuarantineDirectory())) {
+      diskState = DiskState.DAMAGED;
+    } else {
+      diskState = Files.exists(getJoinedMarker()) ? DiskState.INTACT : DiskState.EMPTY;
+    }
   }
 
   RaftGroupId getGroupId() {
@@ -59,14 +67,34 @@ final class StateDirectory {
     return root.resolve("files");
   }
 
-  boolean hasJoinedBefore() {
-    return joinedBefore;
+  DiskState getDiskState() {
+    return diskState;
+  }
+
+  /**
+   * Records that entries are lost, and moves those of {@code files} that exist out of Ratis's
+   * directories.
+   */
+  void quarantineFiles(List<Path> files) throws IOException {
+    Path quarantine = getQuarantineDirectory();
+    DurableFiles.createDirectories(quarantine);
+    diskState = DiskState.DAMAGED;
+    for (Path file : files) {
+      if (Files.exists(file)) {
+        Files.move(file, quarantine.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    DurableFiles.sync(quarantine);
   }
 
   void markJoined() throws IOException {
-    if (!joinedBefore) {
+    if (diskState != DiskState.INTACT) {
+      // A marker without a log would count as damage.
+      syncLogDirectory();
       DurableFiles.writeString(getJoinedMarker(), "");
-      joinedBefore = true;
+      FileUtils.deleteFully(getQuarantineDirectory());
+      DurableFiles.sync(root);
+      diskState = DiskState.INTACT;
     }
   }
 
@@ -85,10 +113,19 @@ final class StateDirectory {
     }
   }
 
-  private Path getLogDirectory() {
+  Path getSnapshotDirectory() {
+    return getLogDirectory().resolveSibling(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
+  }
+
+  Path getLogDirectory() {
     return getRaftRoot()
         .resolve(groupId.getUuid().toString())
         .resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+  }
+
+  /** Exists from before the first damaged file is moved until the member has caught up. */
+  private Path getQuarantineDirectory() {
+    return root.resolve("damaged");
   }
 
   /** The marker is deleted together with the log, whichever directory an operator removes. */

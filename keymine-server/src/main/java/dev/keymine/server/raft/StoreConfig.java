@@ -2,6 +2,7 @@ package dev.keymine.server.raft;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.raft.MemberMessages.MemberStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,13 @@ public record StoreConfig(
 
   int getQuorumSize() {
     return memberIds.size() / 2 + 1;
+  }
+
+  /** Returns the ids of the other members that have no status in {@code statuses}. */
+  List<String> getMissingIds(List<MemberStatus> statuses) {
+    return getPeerIds().stream()
+        .filter(id -> statuses.stream().noneMatch(status -> status.memberId().equals(id)))
+        .toList();
   }
 
   /** Returns the ids of the other members. */

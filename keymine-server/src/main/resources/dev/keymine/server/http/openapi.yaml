@@ -316,6 +316,32 @@ paths:
                 properties:
                   coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/coordinators/force-rejoin:
+    post:
+      summary: End the wait of rejoining coordinators (built-in admin); needs no leader, and can lose acknowledged changes
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [accept_data_loss]
+              properties:
+                without: {type: array, items: {type: string}, description: Exactly the coordinators that do not answer}
+                accept_data_loss: {const: true}
+      responses:
+        "200":
+          description: The coordinators that were waiting
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rejoining]
+                properties:
+                  rejoining: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/user:
     get:
       summary: Get the user who holds the token
@@ -413,12 +439,14 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [id, leader, ready, leader_url]
+      required: [id, leader, ready, leader_url, waiting_for, wait_reason]
       properties:
         id: {type: string}
         leader: {type: boolean}
         ready: {type: boolean}
         leader_url: {type: [string, "null"]}
+        waiting_for: {type: array, items: {type: string}, description: The coordinators that keep this one from rejoining}
+        wait_reason: {type: [string, "null"]}
     ClusterSize:
       type: object
       additionalProperties: false

@@ -99,7 +99,8 @@ class ApiServerTest {
                       case "authenticate" -> User.ADMIN;
                       case "getResultFile" -> getResultFile();
                       case "getJob" -> job;
-                      case "getNodeStatus" -> new NodeStatus("coordinator-0", true, true, null);
+                      case "getNodeStatus" ->
+                          new NodeStatus("coordinator-0", true, true, null, null);
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
     server =

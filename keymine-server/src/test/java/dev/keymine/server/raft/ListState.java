@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +20,7 @@ final class ListState implements ReplicatedState {
 
   private final List<String> values = new ArrayList<>();
   private int loadedSnapshotCount;
+  private volatile CompletableFuture<?> applyGate = CompletableFuture.completedFuture(true);
 
   static byte[] encode(String command) {
     return command.getBytes(StandardCharsets.UTF_8);
@@ -32,12 +34,18 @@ final class ListState implements ReplicatedState {
     return List.copyOf(values);
   }
 
+  /** Blocks every later command until {@code gate} completes. */
+  void blockCommandsUntil(CompletableFuture<?> gate) {
+    applyGate = gate;
+  }
+
   synchronized int getLoadedSnapshotCount() {
     return loadedSnapshotCount;
   }
 
   @Override
   public synchronized byte[] applyCommand(byte[] command) {
+    applyGate.join();
     String value = new String(command, StandardCharsets.UTF_8).stripTrailing();
     if (value.equals(INVALID_COMMAND)) {
       throw new KeymineException(ErrorCode.CONFLICT, "Invalid command");

@@ -2,9 +2,12 @@ package dev.keymine.server.raft;
 
 import static dev.keymine.server.Conditions.pollCondition;
 import static dev.keymine.server.Conditions.waitUntil;
+import static dev.keymine.server.raft.TestCluster.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.raft.MemberMessages.IncarnationUpdate;
 import dev.keymine.server.raft.MemberMessages.MemberStatus;
 import dev.keymine.server.raft.MemberMessages.RaftMethod;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,7 +70,12 @@ class RejoinGuardTest {
       cluster.mapReplies((_, reply) ->
           reply instanceof MemberStatus status
               ? new MemberStatus(
-                  0, LogPosition.EMPTY, status.phase(), status.hasJoinedBefore(), status.update())
+                  status.memberId(),
+                  0,
+                  LogPosition.EMPTY,
+                  status.phase(),
+                  status.diskState(),
+                  status.update())
               : reply);
       Roles roles = restartAllAfterDiskLoss(cluster, loss);
       String leaderId = cluster.waitForLeader(roles.getIdsWithoutEntry());
@@ -92,36 +101,84 @@ class RejoinGuardTest {
   }
 
   @Test
-  void restartsWithFourOfFiveMembers() {
+  void waitsForFifthMemberUntilOperatorExcludesIt() {
     try (TestCluster cluster = new TestCluster(root, 5)) {
-      String leaderId = cluster.startAll();
-      cluster.submit(leaderId, "x");
+      String downId = cluster.startAll();
+      cluster.submit(downId, "x");
+      assertFailsWith(ErrorCode.CONFLICT, () -> cluster.getStore(downId).forceRejoin(List.of()));
       cluster.stop(cluster.getMemberIds());
-      cluster.getOtherIds(leaderId).forEach(cluster::start);
-      cluster.waitForLeader(cluster.getOtherIds(leaderId));
+      List<String> ids = cluster.getOtherIds(downId);
+      ids.subList(0, 2).forEach(cluster::start);
+      ReplicatedStore store = cluster.getStore(ids.getFirst());
+      assertFailsWith(
+          ErrorCode.CONFLICT, () -> store.forceRejoin(List.of(downId, ids.get(2), ids.get(3))));
+      ids.subList(2, 4).forEach(cluster::start);
+      ids.forEach(id -> cluster.waitUntilWaitingFor(id, List.of(downId)));
+      assertThat(store.findRejoinWait().reason()).contains("force-rejoin --without " + downId);
+      assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> store.forceRejoin(List.of("unknown")));
+      assertFailsWith(ErrorCode.CONFLICT, () -> store.forceRejoin(List.of()));
+      assertFailsWith(ErrorCode.CONFLICT, () -> store.forceRejoin(List.of(downId, ids.get(1))));
+      assertNoLeader(cluster, ids);
+
+      assertThat(store.forceRejoin(List.of(downId))).isEqualTo(ids);
+      ids.forEach(cluster::waitUntilJoined);
+      assertThat(store.findRejoinWait()).isNull();
       cluster.waitForValues(List.of("x"));
     }
   }
 
   @ParameterizedTest
-  @EnumSource(DiskLoss.class)
-  void keepsEntryThatTwoOfFiveDisksLost(DiskLoss secondLoss) throws IOException {
+  @CsvSource({"EMPTY, EMPTY", "EMPTY, OLD", "OLD, OLD"})
+  void keepsEntryThatTwoOfFiveDisksLost(DiskLoss firstLoss, DiskLoss secondLoss)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(root, 5)) {
-      String leaderId = cluster.startAll();
-      List<String> followerIds = cluster.getOtherIds(leaderId);
-      cluster.stop(followerIds.get(1));
-      cluster.backUpDisk(followerIds.get(1));
-      cluster.startAll();
-      cluster.stop(followerIds.subList(2, 4));
-      cluster.submit(leaderId, "x");
-      cluster.stop(List.of(leaderId, followerIds.get(0), followerIds.get(1)));
-      cluster.wipeDisk(followerIds.get(0));
-      loseDisk(cluster, followerIds.get(1), secondLoss);
-      followerIds.forEach(cluster::start);
-      Futures.sleep(RejoinGuard.ALL_MEMBERS_TIMEOUT.minusSeconds(1));
-      assertNoLeader(cluster, followerIds);
+      String holderId = restartWithoutLastHolder(cluster, firstLoss, secondLoss);
+      List<String> otherIds = cluster.getOtherIds(holderId);
+      Futures.sleep(Duration.ofSeconds(6));
+      assertNoLeader(cluster, otherIds);
+      otherIds.forEach(id -> cluster.waitUntilWaitingFor(id, List.of(holderId)));
       cluster.startAll();
       cluster.waitForValues(List.of("x"));
+    }
+  }
+
+  @Test
+  void overwritesEntryOfExcludedMemberAfterForcedRejoin() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      String holderId = restartWithoutLastHolder(cluster, DiskLoss.OLD, DiskLoss.OLD);
+      List<String> otherIds = cluster.getOtherIds(holderId);
+      long holderTerm = cluster.getNotifications(holderId).getLast().term();
+      cluster.getStore(otherIds.getFirst()).forceRejoin(List.of(holderId));
+      otherIds.forEach(cluster::waitUntilJoined);
+      String leaderId = cluster.waitForLeader(otherIds);
+      assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isGreaterThan(holderTerm + 1000);
+      assertThat(cluster.submit(leaderId, "y")).isEqualTo("1");
+      cluster.startAll();
+      cluster.waitForValues(List.of("y"));
+    }
+  }
+
+  @Test
+  void stopsExcludedMemberThatAppliedLostEntry() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String holderId = cluster.startAll();
+      List<String> otherIds = cluster.getOtherIds(holderId);
+      cluster.stop(otherIds.getLast());
+      cluster.submit(holderId, "x");
+      cluster.dropCalls(call -> call.involvesMember(holderId));
+      cluster.stop(otherIds.getFirst());
+      cluster.wipeDisk(otherIds.getFirst());
+      otherIds.forEach(cluster::start);
+      cluster.getStore(otherIds.getFirst()).forceRejoin(List.of(holderId));
+      cluster.submit(cluster.waitForLeader(otherIds), "y");
+      cluster.deliverAllCalls();
+      CompletableFuture<KeymineException> failure = cluster.getStore(holderId).getFailure();
+      waitUntil("excluded member stops", failure::isDone);
+      assertThat(failure.join()).hasMessageContaining("empty state directory");
+      cluster.stop(holderId);
+      cluster.wipeDisk(holderId);
+      cluster.startAll();
+      cluster.waitForValues(List.of("y"));
     }
   }
 
@@ -243,6 +300,28 @@ class RejoinGuardTest {
     return new Roles(holderId, lostDiskId, laggingId);
   }
 
+  /**
+   * Commits "x" on three of five members, of which two then lose it. Restarts all but the third,
+   * and returns its id.
+   */
+  private static String restartWithoutLastHolder(
+      TestCluster cluster, DiskLoss firstLoss, DiskLoss secondLoss) throws IOException {
+    String holderId = cluster.startAll();
+    List<String> followerIds = cluster.getOtherIds(holderId);
+    for (String id : followerIds.subList(0, 2)) {
+      cluster.stop(id);
+      cluster.backUpDisk(id);
+      cluster.startAll();
+    }
+    cluster.stop(followerIds.subList(2, 4));
+    cluster.submit(holderId, "x");
+    cluster.stop(List.of(holderId, followerIds.get(0), followerIds.get(1)));
+    loseDisk(cluster, followerIds.get(0), firstLoss);
+    loseDisk(cluster, followerIds.get(1), secondLoss);
+    followerIds.forEach(cluster::start);
+    return holderId;
+  }
+
   private static void loseDisk(TestCluster cluster, String id, DiskLoss loss) throws IOException {
     switch (loss) {
       case EMPTY -> cluster.wipeDisk(id);
@@ -265,10 +344,11 @@ class RejoinGuardTest {
           new RaftReply(raftReply.payload(), clear.apply(raftReply.update()));
       case MemberStatus status ->
           new MemberStatus(
+              status.memberId(),
               status.term(),
               status.lastEntry(),
               status.phase(),
-              status.hasJoinedBefore(),
+              status.diskState(),
               clear.apply(status.update()));
       default -> reply;
     };

@@ -144,10 +144,12 @@ class ReplicatedStoreTest {
       cluster.wipeDisk(laggingIds.getFirst());
       List<String> expectedValues = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
       expectedValues.forEach(value -> cluster.submit(leaderId, value + " ".repeat(300_000)));
-      try (Stream<Path> paths = Files.walk(cluster.getDirectory(leaderId))) {
-        assertThat(paths.map(path -> path.getFileName().toString()))
-            .noneMatch(name -> name.startsWith("log_0-"));
-      }
+      // Files.walk would fail on a segment that is purged during the walk.
+      StoreConfig config =
+          new StoreConfig(leaderId, cluster.getMemberIds(), cluster.getDirectory(leaderId));
+      assertThat(DurableFiles.listNames(new StateDirectory(config).getLogDirectory()))
+          .contains("raft-meta")
+          .noneMatch(name -> name.startsWith("log_0-"));
       cluster.startAll();
       cluster.waitForValues(expectedValues);
       assertThat(laggingIds).allMatch(id -> cluster.getState(id).getLoadedSnapshotCount() > 0);

@@ -196,6 +196,15 @@ final class TestCluster implements AutoCloseable {
     waitUntil(id + " has joined", () -> getStore(id).isJoined());
   }
 
+  void waitUntilWaitingFor(String id, List<String> expectedIds) {
+    waitUntil(
+        id + " waits for " + expectedIds,
+        () ->
+            Optional.ofNullable(getStore(id).findRejoinWait())
+                .filter(wait -> wait.memberIds().equals(expectedIds))
+                .isPresent());
+  }
+
   Optional<String> findLeader(Collection<String> candidateIds) {
     return candidateIds.stream()
         .filter(id ->
@@ -250,7 +259,7 @@ final class TestCluster implements AutoCloseable {
     return members.get(id) instanceof Member member && member.router() == router;
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     FileUtils.deleteFully(target);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {

@@ -44,6 +44,7 @@ class HistoryTest {
     assertThat(output)
         .contains(
             "faults: power_loss of all nodes",
+            "faults: damaged_log of a coordinator",
             "faults: election with an old disk",
             "jobs: complete",
             "snapshots re-created",

@@ -10,14 +10,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /** Injects one fault at a call, holds it, records it and heals it. */
 record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
   /** Long enough for the clients to have requests acknowledged. */
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(3);
 
-  /** Longer than the 5 s after which a rejoining coordinator relies on other rejoining ones. */
+  /** Several election timeouts, so that an election that is possible takes place. */
   private static final Duration ELECTION_INTERVAL = Duration.ofSeconds(8);
 
   private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
@@ -33,7 +32,7 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
         holdFault(name, List.of(node.getId()), true, duration);
         node.sendSignal("CONT");
       }
-      case KILL, POWER_LOSS, EMPTY_DISK, OLD_DISK, CORRUPT_CACHE ->
+      case KILL, POWER_LOSS, EMPTY_DISK, OLD_DISK, DAMAGED_LOG, CORRUPT_CACHE ->
           restartNode(name, fault, node, duration, random);
       case PARTITION, ISOLATE, ONE_WAY_PACKETS, ONE_WAY_CONNECTIONS ->
           cutNetwork(name, fault, node, duration, random);
@@ -52,33 +51,48 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
   }
 
   /**
-   * Commits on a bare majority, makes one member of it forget, and lets it meet only the members
-   * that missed the commits. They are a majority too, and must not elect a leader.
+   * Commits on a bare majority, makes all but its leader forget, and lets them meet only the
+   * members that missed the commits. They are a majority too, and must not elect a leader. Of five
+   * coordinators two lose their disks, and the two that lag restart with them.
    */
-  void offerElectionToLostDisk(boolean empty, Random random)
+  void offerElectionToLostDisks(boolean empty, Random random)
       throws IOException, InterruptedException {
     List<ClusterNode> followers = new ArrayList<>(cluster.getCoordinators());
     followers.remove(cluster.findLeader());
     Collections.shuffle(followers, random);
-    ClusterNode victim = followers.getLast();
-    List<String> laggingIds = listIds(followers.subList(0, followers.size() / 2));
-    victim.sendSignal("STOP");
-    Thread.sleep(100); // A system call that is in progress still changes the directory.
-    victim.getDisk().saveBackup();
-    victim.sendSignal("CONT");
+    List<ClusterNode> lagging = followers.subList(0, followers.size() / 2);
+    List<ClusterNode> victims = followers.subList(lagging.size(), followers.size());
+    for (ClusterNode victim : victims) {
+      victim.sendSignal("STOP");
+      Thread.sleep(100); // A system call that is in progress still changes the directory.
+      victim.getDisk().saveBackup();
+      victim.sendSignal("CONT");
+    }
     VirtualNetwork network = cluster.getNetwork();
-    VirtualNetwork.DropRules lagRules = network.isolateNodes(laggingIds);
-    holdFault("partition of a minority", laggingIds, false, COMMIT_INTERVAL);
-    victim.killProcess();
-    damageDisk(empty ? NodeFault.EMPTY_DISK : NodeFault.OLD_DISK, victim.getDisk(), random);
-    List<String> staleIds = Stream.concat(laggingIds.stream(), Stream.of(victim.getId())).toList();
-    VirtualNetwork.DropRules electionRules = network.isolateNodes(staleIds);
+    VirtualNetwork.DropRules lagRules = network.isolateNodes(listIds(lagging));
+    holdFault("partition of a minority", listIds(lagging), false, COMMIT_INTERVAL);
+    boolean isPair = victims.size() > 1;
+    List<ClusterNode> restarted = isPair ? followers : victims;
+    for (ClusterNode node : restarted) {
+      node.killProcess();
+    }
+    for (ClusterNode victim : victims) {
+      damageDisk(empty ? NodeFault.EMPTY_DISK : NodeFault.OLD_DISK, victim.getDisk(), random);
+    }
+    VirtualNetwork.DropRules electionRules = network.isolateNodes(listIds(followers));
     lagRules.removeRules();
-    victim.startProcess();
-    cluster.waitUntilListening(victim, START_TIMEOUT);
+    for (ClusterNode node : restarted) {
+      node.startProcess();
+    }
+    for (ClusterNode node : restarted) {
+      cluster.waitUntilListening(node, START_TIMEOUT);
+    }
+    String diskKind = empty ? "empty" : "old";
     holdFault(
-        "election with an " + (empty ? "empty" : "old") + " disk",
-        staleIds,
+        isPair
+            ? "election with two " + diskKind + " disks"
+            : "election with an " + diskKind + " disk",
+        listIds(followers),
         false,
         ELECTION_INTERVAL);
     electionRules.removeRules();
@@ -126,6 +140,7 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
       case POWER_LOSS -> disk.dropUnsyncedWrites(random.nextBoolean());
       case EMPTY_DISK -> disk.eraseAll();
       case OLD_DISK -> disk.restoreBackup();
+      case DAMAGED_LOG -> disk.damageRaftFile(random);
       case CORRUPT_CACHE -> FileDamage.corruptFiles(disk.getStateDirectory(), random);
       default -> disk.saveBackup();
     }

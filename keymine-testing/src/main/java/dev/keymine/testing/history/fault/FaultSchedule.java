@@ -18,14 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 
 /**
- * Draws rounds of overlapping faults from a seed. A round loses at most one coordinator's disk, and
- * the cluster must recover before the next one, so every round is within docs/guarantees.md.
+ * Draws rounds of overlapping faults from a seed. A round loses the disks of at most a minority of
+ * the coordinators, and the cluster must recover before the next one, so every round is within
+ * docs/guarantees.md.
  */
 public final class FaultSchedule {
   private static final int MAX_START_DELAY_MILLIS = 2000;
   private static final int SNAPSHOT_TIMEOUT_SECONDS = 90;
 
-  /** Rounds 2, 4 and 5 of a cycle are the directed ones, so that even a short run has them. */
+  /** Rounds 2 to 5 of a cycle are the directed ones, so that even a short run has them. */
   private static final int ROUNDS_PER_CYCLE = 14;
 
   private final NamespaceCluster cluster;
@@ -58,8 +59,13 @@ public final class FaultSchedule {
         injector.cutPowerOfAllNodes(oddCycle);
         faultCount++;
       }
+      case 3 -> {
+        ClusterNode node = shuffleCopy(cluster.getCoordinators()).getFirst();
+        injector.injectNodeFault(NodeFault.DAMAGED_LOG, node, Duration.ZERO, random);
+        faultCount++;
+      }
       case 4 -> {
-        injector.offerElectionToLostDisk(oddCycle, random);
+        injector.offerElectionToLostDisks(oddCycle, random);
         faultCount += 2;
       }
       case 5 -> changeSourceFiles();
@@ -98,7 +104,8 @@ public final class FaultSchedule {
       tasks.add(createTask(fault, node));
     }
     for (ClusterNode node : shuffleCopy(cluster.getWorkers()).subList(0, random.nextInt(2, 4))) {
-      tasks.add(createTask(drawFault(workerFaults), node));
+      NodeFault fault = drawFault(workerFaults);
+      tasks.add(createTask(fault == NodeFault.DAMAGED_LOG ? NodeFault.CORRUPT_CACHE : fault, node));
     }
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Future<Boolean> task : executor.invokeAll(tasks)) {

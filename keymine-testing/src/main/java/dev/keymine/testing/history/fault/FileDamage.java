@@ -5,11 +5,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Changes the bytes of files without changing their sizes. */
+/** Changes the bytes of files without changing their sizes, or deletes files. */
 final class FileDamage {
   /** Every value of a shard's last row ends with a digit, which this bit turns into a letter. */
   private static final int DIGIT_BIT = 0x40;
@@ -23,6 +25,34 @@ final class FileDamage {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           flipBits(file, random.nextLong(file.length()), 0xFF);
         }
+      }
+    }
+  }
+
+  /**
+   * Deletes a coordinator's oldest closed log segment, its latest snapshot or that snapshot's
+   * checksum, or inverts a byte near the start of it. Before the first of those files exists, the
+   * open segment is damaged.
+   */
+  static void damageRaftFile(Path stateDirectory, Random random) throws IOException {
+    List<Path> files = listFiles(stateDirectory.resolve("raft"));
+    Comparator<Path> byIndex = Comparator.comparingLong(FileDamage::parseLastIndex);
+    List<Path> targets =
+        Stream.of(
+                filterByName(files, "log_\\d+-\\d+").min(byIndex),
+                filterByName(files, "snapshot\\.\\d+_\\d+").max(byIndex),
+                filterByName(files, "snapshot\\.\\d+_\\d+\\.md5").max(byIndex))
+            .flatMap(Optional::stream)
+            .toList();
+    Path target =
+        targets.isEmpty()
+            ? filterByName(files, "log_inprogress_\\d+").findAny().orElseThrow()
+            : targets.get(random.nextInt(targets.size()));
+    if (random.nextBoolean()) {
+      Files.delete(target);
+    } else {
+      try (RandomAccessFile file = new RandomAccessFile(target.toFile(), "rw")) {
+        flipBits(file, random.nextLong(Math.min(file.length(), 32)), 0xFF);
       }
     }
   }
@@ -42,6 +72,14 @@ final class FileDamage {
       }
       Files.setLastModifiedTime(path, modifiedTime);
     }
+  }
+
+  private static Stream<Path> filterByName(List<Path> files, String pattern) {
+    return files.stream().filter(path -> path.toFile().getName().matches(pattern));
+  }
+
+  private static long parseLastIndex(Path path) {
+    return Long.parseLong(path.toFile().getName().replaceAll(".*[-_](\\d+)(\\.md5)?", "$1"));
   }
 
   private static int readByte(RandomAccessFile file, long offset) throws IOException {

@@ -9,6 +9,8 @@ enum NodeFault {
   EMPTY_DISK,
   /** The disk returns to an earlier backup. */
   OLD_DISK,
+  /** For coordinators only: a log segment, a snapshot or its checksum is corrupt or missing. */
+  DAMAGED_LOG,
   /** For workers only. */
   CORRUPT_CACHE,
   /** The node and a random set of others are cut off from the rest. */
@@ -20,6 +22,6 @@ enum NodeFault {
   ONE_WAY_CONNECTIONS;
 
   boolean losesDisk() {
-    return this == EMPTY_DISK || this == OLD_DISK;
+    return this == EMPTY_DISK || this == OLD_DISK || this == DAMAGED_LOG;
   }
 }

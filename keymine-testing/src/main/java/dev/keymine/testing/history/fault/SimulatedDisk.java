@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -86,6 +87,11 @@ final class SimulatedDisk {
 
   void restoreBackup() throws IOException, InterruptedException {
     copyTree(backupDirectory, stateDirectory);
+    markAllSynced();
+  }
+
+  void damageRaftFile(Random random) throws IOException, InterruptedException {
+    FileDamage.damageRaftFile(stateDirectory, random);
     markAllSynced();
   }
 

@@ -1,0 +1,49 @@
+package dev.keymine.cli.admin;
+
+import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.client.ApiClient;
+import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.cli.client.ClientCommand;
+import dev.keymine.server.json.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code cluster force-rejoin}. */
+@Command(
+    name = "force-rejoin",
+    description = {
+      "Let waiting coordinators elect a leader without those that do not answer.",
+      "Changes that only those, or damaged disks, had are lost for good."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  keymine cluster force-rejoin --without coordinator-2 --accept-data-loss")
+public final class ForceRejoinCommand extends ClientCommand {
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "ID",
+      description = "Every coordinator that does not answer.")
+  List<String> excludedIds = new ArrayList<>();
+
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description = "Confirm that acknowledged snapshots, jobs, results and users may be lost.")
+  boolean acceptsDataLoss;
+
+  @Override
+  protected int execute(ApiClient client) {
+    JsonObject body =
+        new JsonObject().set("without", excludedIds).set("accept_data_loss", acceptsDataLoss);
+    JsonObject reply =
+        client.send(ApiRequest.create("POST", "coordinators", "force-rejoin").withBody(body));
+    getEnvironment().printMessage("Rejoining: " + String.join(", ", reply.getStrings("rejoining")));
+    for (String id : excludedIds) {
+      getEnvironment()
+          .printMessage("Empty the state directory of " + id + " before it starts again");
+    }
+    return ExitStatus.SUCCESS;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ForceRejoinTest {
+  @Test
+  void namesTheMissingCoordinatorAndResumesWithoutIt(@TempDir Path directory) throws IOException {
+    try (ClusterFixture fixture = ClusterFixture.start(directory);
+        DescribedApi api =
+            new DescribedApi(fixture.listCoordinators(true).getFirst().getString("url"))) {
+      fixture.runCommand("user", "add", "ana").assertSuccess();
+      fixture
+          .runCommand("cluster", "force-rejoin", "--accept-data-loss")
+          .assertFailure(ExitStatus.BAD_USAGE, "No reachable coordinator waits");
+      try (CoordinatorOutage outage = new CoordinatorOutage(fixture)) {
+        outage.waitUntilReported(api);
+        String pausedId = outage.getPausedId();
+        assertThat(
+                api.sendUnchecked(
+                        outage.getRestartedUrl(),
+                        fixture.config().token(),
+                        "GET",
+                        "/api/v1/jobs",
+                        "")
+                    .body())
+            .contains("not_leader", "force-rejoin --without " + pausedId);
+        fixture
+            .runCommand("cluster", "force-rejoin", "--without", pausedId)
+            .assertFailure(ExitStatus.BAD_USAGE, "--accept-data-loss");
+
+        CommandResult result =
+            fixture.runCommand(
+                "cluster", "force-rejoin", "--without", pausedId, "--accept-data-loss");
+        result.assertSuccess();
+        assertThat(result.error()).contains("Empty the state directory of " + pausedId);
+        assertThat(fixture.runCommand("user", "list").assertSuccess()).contains("ana");
+      }
+    }
+  }
+}
