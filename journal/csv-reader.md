@@ -54,8 +54,35 @@ So any syntax error triggers one sequential parse of the file, which reports the
 
 A wrong guess that drops a row changes the result silently, so inference refuses where two readings are plausible. Running 122
 generated variants of two small tables found one silent misread of the layout: a header of two rows, the first with gaps from
-merged cells. It is now refused with `--skip-lines`. Rows of delimiters alone, of totals and of units remain data, because no
-rule separates them from real rows.
+merged cells. It is now refused with `--skip-lines`. Rows of totals and of units remain data, because no rule separates them
+from real rows.
+
+## Files with two readings
+
+Checking only the first 64 rows was a mistake: a stray quote, a repeated header or `\N` further down gave a wrong result with
+exit status 0. These checks now cover every row. The parser only detects a suspect record, and a second pass over the file
+decides, so a clean file is read once.
+
+| Question | Options considered | Chosen |
+|---|---|---|
+| Did a quote swallow rows? | Refuse every multi-line field: refuses ordinary address columns. Test the field's own lines: refuses a large file for one address with a comma. | Refuse if the whole file also parses without quoting. Most quoted files fail that at their first quoted delimiter. |
+| Is `,,,` padding or NULLs? | Always drop it at the end: can invent a key. Always keep it: padding removes every key. | Drop it at the end if some column is never empty otherwise; refuse where position and columns disagree. A database export whose only NULLs in that column are in all-NULL last rows is still misread, and needs `--layout-rows keep`. |
+| Is `\N` NULL? | Infer it from the sample: the reading would depend on which rows come first. | Refuse until an option says. |
+| Do shards share a character set? | Require UTF-8: refuses Latin-1 tables that compare correctly. | Refuse a table that has both UTF-8 and other non-ASCII bytes. |
+
+The first version searched every quoted field for a line break. It now takes the closing quote from the index of special bytes
+when that is the next one, which skips both that search and the unquoting. CPU milliseconds to read and parse on one thread, as the
+fastest of nine passes in each of three runs, on a loaded machine:
+
+| File | Without checks | First version | With the index |
+|---|---|---|---|
+| planted, 274 MB | 350-445 | 396-407 | 358-473 |
+| every field quoted, 115 MB | 262-308 | 314-358 | 244-323 |
+
+## Compression
+
+zstd-jni's stream ends without an error when a later frame is truncated in the input buffer that finished the previous frame.
+A test that truncates at every byte found it; passing the last byte in a read of its own makes the library report it.
 
 Gzip uses Commons Compress, which reports a damaged header of a later member. A test truncates such a member at every byte.
 

@@ -111,9 +111,22 @@ final class CsvParser implements RowBatch {
             checkNullMarker(fieldStart);
             continue;
           }
-          long field = decodeField(fieldStart++, end);
-          length = (int) (field >>> 32);
-          offset = (int) field;
+          while (mask == 0) {
+            blockStart += CsvBytes.BLOCK_BYTES;
+            mask = specialBytes.getMask(blockStart);
+          }
+          // The next special byte of most quoted fields is the closing quote.
+          int next = blockStart + Long.numberOfTrailingZeros(mask);
+          if (value == CsvBytes.QUOTE
+              && text[next] == CsvBytes.QUOTE
+              && syntax.isFieldEnd(text[next + 1])) {
+            length = next - ++fieldStart;
+            offset = next + 1;
+          } else {
+            long field = decodeField(fieldStart++, end);
+            length = (int) (field >>> 32);
+            offset = (int) field;
+          }
           value = text[offset];
           blockStart = offset & -CsvBytes.BLOCK_BYTES;
           mask = specialBytes.getMask(blockStart) & (-2L << offset);
