@@ -18,6 +18,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +55,23 @@ final class Handshake {
   private final NodeCredentials credentials;
   private final int timeoutMillis;
 
+  // A TLS handshake computes for milliseconds without yielding its carrier. Unbounded, a thousand
+  // of them would be queued ahead of every Raft message. Each kind has its own queue, so that a
+  // connection between coordinators does not wait behind those from workers.
+  private final Semaphore workerPermits;
+  private final Semaphore coordinatorPermits = createCpuPermits();
+  private final Semaphore outboundPermits = createCpuPermits();
+
   /** An authenticated client. {@code session} is null without TLS. */
   record Peer(@Nullable TlsSession session, boolean isCoordinator) {}
 
   Handshake(TransportConfig config, NodeCredentials credentials) {
+    this(config, credentials, createCpuPermits());
+  }
+
+  /** {@code workerPermits} bounds the TLS handshakes of accepted workers that compute at once. */
+  Handshake(TransportConfig config, NodeCredentials credentials, Semaphore workerPermits) {
+    this.workerPermits = workerPermits;
     this.config = config;
     this.credentials = credentials;
     this.timeoutMillis = Math.toIntExact(config.silenceTimeout().toMillis());
@@ -111,7 +125,7 @@ final class Handshake {
       throw new ProtocolException(
           address + (verdict == WRONG_NODE ? " belongs to another node" : " requires TLS"));
     }
-    return usesTls ? startTls(socket, input, true, serverProof) : null;
+    return usesTls ? startTls(socket, input, true, serverProof, outboundPermits) : null;
   }
 
   /** Authenticates a client that has been sent {@code greeting}. */
@@ -142,9 +156,16 @@ final class Handshake {
     if (verdict != ACCEPTED) {
       throw new ProtocolException("The client expects node " + expectedNodeId + ", TLS=" + usesTls);
     }
+    boolean isCoordinator =
+        MessageDigest.isEqual(roleProof, credentials.computeCoordinatorMac(proof));
+    Semaphore cpuPermits = isCoordinator ? coordinatorPermits : workerPermits;
     return new Peer(
-        usesTls ? startTls(socket, input, false, serverProof) : null,
-        MessageDigest.isEqual(roleProof, credentials.computeCoordinatorMac(proof)));
+        usesTls ? startTls(socket, input, false, serverProof, cpuPermits) : null, isCoordinator);
+  }
+
+  /** A node has two carriers for each processor. */
+  private static Semaphore createCpuPermits() {
+    return new Semaphore(Runtime.getRuntime().availableProcessors(), true);
   }
 
   private boolean requiresTls(Socket socket) {
@@ -152,10 +173,11 @@ final class Handshake {
   }
 
   private TlsSession startTls(
-      Socket socket, DataInputStream input, boolean isClient, byte[] binding) throws IOException {
+      Socket socket, DataInputStream input, boolean isClient, byte[] binding, Semaphore cpuPermits)
+      throws IOException {
     TlsSession session =
         new TlsSession(credentials.getSslContext(), isClient, HexFormat.of().formatHex(binding));
-    session.runHandshake(input, socket.getOutputStream());
+    session.runHandshake(input, socket.getOutputStream(), cpuPermits);
     return session;
   }
 

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -24,6 +25,10 @@ final class TlsSession {
   private final SSLEngine engine;
   private byte[] partialRecord = NO_BYTES;
 
+  private interface HandshakeStep {
+    SSLEngineResult run() throws SSLException;
+  }
+
   /**
    * Creates one end of a session.
    *
@@ -41,14 +46,18 @@ final class TlsSession {
     engine.setSSLParameters(parameters);
   }
 
-  /** Runs the handshake on blocking streams, and reads no byte that follows it. */
-  void runHandshake(DataInputStream input, OutputStream output) throws IOException {
+  /**
+   * Runs the handshake on blocking streams, and reads no byte that follows it. It holds one of
+   * {@code cpuPermits} while it computes, and none while it waits for the peer.
+   */
+  void runHandshake(DataInputStream input, OutputStream output, Semaphore cpuPermits)
+      throws IOException {
     ByteBuffer record = ByteBuffer.allocate(MAX_RECORD_BYTES);
     ByteBuffer empty = ByteBuffer.allocate(MAX_RECORD_BYTES);
     engine.beginHandshake();
     while (engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING) {
       if (engine.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP) {
-        checkResult(engine.wrap(ByteBuffer.wrap(NO_BYTES), record.clear()));
+        runStep(cpuPermits, () -> engine.wrap(ByteBuffer.wrap(NO_BYTES), record.clear()));
         output.write(record.array(), 0, record.position());
       } else {
         input.readFully(record.clear().array(), 0, RECORD_HEADER_BYTES);
@@ -57,7 +66,7 @@ final class TlsSession {
           throw new SSLException("A TLS record has length=" + length);
         }
         input.readFully(record.array(), RECORD_HEADER_BYTES, length);
-        checkResult(engine.unwrap(record.limit(RECORD_HEADER_BYTES + length), empty));
+        runStep(cpuPermits, () -> engine.unwrap(record.limit(RECORD_HEADER_BYTES + length), empty));
       }
     }
     if (engine.getApplicationProtocol().isEmpty()) {
@@ -90,6 +99,15 @@ final class TlsSession {
     partialRecord = ciphertext.hasRemaining() ? new byte[ciphertext.remaining()] : NO_BYTES;
     ciphertext.get(partialRecord);
     return plaintext.flip();
+  }
+
+  private void runStep(Semaphore cpuPermits, HandshakeStep step) throws SSLException {
+    cpuPermits.acquireUninterruptibly();
+    try {
+      checkResult(step.run());
+    } finally {
+      cpuPermits.release();
+    }
   }
 
   private void checkResult(SSLEngineResult result) throws SSLException {

@@ -35,6 +35,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
@@ -403,7 +404,8 @@ final class SocketTransportTest {
       Socket socket, NodeCredentials owner, boolean isClient, String binding) throws IOException {
     try (socket) {
       TlsSession session = new TlsSession(owner.getSslContext(), isClient, binding);
-      session.runHandshake(new DataInputStream(socket.getInputStream()), socket.getOutputStream());
+      session.runHandshake(
+          new DataInputStream(socket.getInputStream()), socket.getOutputStream(), new Semaphore(1));
       return session;
     }
   }
