@@ -110,7 +110,9 @@ abstract class NodeCommand extends BaseCommand {
       // Reports an unreadable certificate now, and not at the first connection.
       credentials.getSslContext();
     }
+    StatePermissions.restrictNewFiles();
     CredentialFiles.createPrivateDirectories(stateDirectory);
+    StatePermissions.restrictExistingFiles(stateDirectory);
     if (ownerPid != null) {
       var _ =
           ProcessHandle.of(ownerPid)

@@ -52,6 +52,11 @@ final class ClusterCommandsTest {
     assertThat(victim.info().commandLine().orElseThrow()).doesNotContain(token);
     victim.destroyForcibly();
     assertThat(readStatus().get("worker-1").getBoolean("alive")).isFalse();
+    Path workerDirectory = directory.resolve("cluster/nodes/worker-1");
+    Files.setPosixFilePermissions(
+        workerDirectory.resolve("cache.lock"), PosixFilePermissions.fromString("rw-r--r--"));
+    Files.setPosixFilePermissions(
+        workerDirectory.resolve("cache"), PosixFilePermissions.fromString("rwxr-xr-x"));
     run("cluster start --directory cluster --coordinators 3").assertRefused("has --coordinators 1");
     run("cluster start --directory cluster").requireOutput();
     Map<String, JsonObject> after = readStatus();
@@ -64,6 +69,19 @@ final class ClusterCommandsTest {
     run("cluster stop --directory cluster").requireOutput();
     assertThat(readStatus().values()).noneMatch(node -> node.getBoolean("alive"));
     assertThat(directory.resolve("cluster/logs/coordinator-0.log")).content().doesNotContain(token);
+    assertPrivate(directory.resolve("cluster/nodes/coordinator-0/raft"));
+    assertPrivate(directory.resolve("cluster/nodes/coordinator-0/files"));
+    assertPrivate(workerDirectory.resolve("cache"));
+    assertPrivate(workerDirectory.resolve("cache.lock"));
+  }
+
+  private static void assertPrivate(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      assertThat(paths)
+          .allSatisfy(path ->
+              assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                  .isEqualTo(Files.isDirectory(path) ? "rwx------" : "rw-------"));
+    }
   }
 
   @Test
