@@ -19,6 +19,9 @@ public enum ResultFormat {
   DBT("application/yaml"),
   DECOMPOSITION("application/sql");
 
+  /** The heap that a listing of all items may use. */
+  public static final long DEFAULT_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private final String mediaType;
 
   ResultFormat(String mediaType) {
@@ -53,11 +56,26 @@ public enum ResultFormat {
    */
   public void write(ResultReader reader, FormatOptions options, OutputStream output)
       throws IOException {
+    write(reader, options, DEFAULT_BUDGET_BYTES, output);
+  }
+
+  /** As the other overload. A listing that exceeds {@code budgetBytes} takes several passes. */
+  public void write(
+      ResultReader reader, FormatOptions options, long budgetBytes, OutputStream output)
+      throws IOException {
     switch (this) {
-      case CANONICAL -> writeLines(reader, options, new LineSyntax.Canonical(), output);
+      case CANONICAL ->
+          writeLines(reader, options, new LineSyntax.Canonical(), budgetBytes, output);
       case JSONL ->
-          writeLines(reader, options, new LineSyntax.JsonLines(reader.getColumnNames()), output);
-      case CSV -> writeLines(reader, options, new LineSyntax.Csv(reader.getColumnNames()), output);
+          writeLines(
+              reader,
+              options,
+              new LineSyntax.JsonLines(reader.getColumnNames()),
+              budgetBytes,
+              output);
+      case CSV ->
+          writeLines(
+              reader, options, new LineSyntax.Csv(reader.getColumnNames()), budgetBytes, output);
       case SUMMARY -> writeRanked(reader, options, SummaryText::format, output);
       case SQL -> writeRanked(reader, options, SqlExport::format, output);
       case DBT -> writeRanked(reader, options, DbtExport::format, output);
@@ -67,10 +85,13 @@ public enum ResultFormat {
   }
 
   private static void writeLines(
-      ResultReader reader, FormatOptions options, LineSyntax syntax, OutputStream output)
+      ResultReader reader,
+      FormatOptions options,
+      LineSyntax syntax,
+      long budgetBytes,
+      OutputStream output)
       throws IOException {
-    ItemLister.writeItems(
-        reader, options.filter(), syntax, Runtime.getRuntime().maxMemory() / 4, output);
+    ItemLister.writeItems(reader, options.filter(), syntax, budgetBytes, output);
   }
 
   private void writeRanked(

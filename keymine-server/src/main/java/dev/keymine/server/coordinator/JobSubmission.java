@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,14 @@ record JobSubmission(
           ErrorCode.INVALID_ARGUMENT,
           "Job options must not be negative: maxLhs=%d, timeoutMillis=%d, reducerCount=%d"
               .formatted(options.maxLhs(), options.timeoutMillis(), options.reducerCount()));
+    }
+    // The lists are stored with the job, and repeated names could make them megabytes long.
+    int nameCount = Math.max(options.columns().size(), options.excludedColumns().size());
+    if (nameCount > TableSchema.MAX_COLUMN_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A list of columns has at most %d names, not %d"
+              .formatted(TableSchema.MAX_COLUMN_COUNT, nameCount));
     }
     int[] columns = options.selectColumns(snapshot.schema());
     BitSet columnSet = new BitSet();

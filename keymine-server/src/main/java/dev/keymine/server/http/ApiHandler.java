@@ -6,6 +6,7 @@ import dev.keymine.server.coordinator.ClusterService;
 import dev.keymine.server.coordinator.User;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ApiHandler extends Handler.Abstract {
   private static final System.Logger LOGGER = System.getLogger(ApiHandler.class.getName());
   private static final int MAX_REQUESTS_PER_USER = 600;
+  private static final int MAX_LARGE_BODIES_PER_USER = 4;
+  private static final Duration LARGE_BODY_TIMEOUT = Duration.ofSeconds(20);
   private static final String BEARER_PREFIX = "Bearer ";
   private static final HttpFields SECURITY_HEADERS =
       HttpFields.build()
@@ -40,6 +43,11 @@ final class ApiHandler extends Handler.Abstract {
   private final ApiMetrics metrics;
   private final List<Route> routes = new ArrayList<>();
   private final RequestLimiter limiter = new RequestLimiter(MAX_REQUESTS_PER_USER, "requests");
+
+  /** A waiting request's body stays in the socket, where it takes no heap. */
+  private final RequestLimiter largeBodyLimiter =
+      new RequestLimiter(
+          MAX_LARGE_BODIES_PER_USER, "requests with a large body", LARGE_BODY_TIMEOUT);
 
   ApiHandler(ClusterService service) {
     this.service = service;
@@ -131,6 +139,8 @@ final class ApiHandler extends Handler.Abstract {
     Exchange exchange = new Exchange(request, response, user, pathVariable, query);
     if (user == null) {
       route.action().execute(exchange);
+    } else if (exchange.mayHaveLargeBody()) {
+      limiter.execute(admitted -> largeBodyLimiter.execute(route.action(), admitted), exchange);
     } else {
       limiter.execute(route.action(), exchange);
     }

@@ -33,6 +33,11 @@ record Exchange(
   static final int MAX_BODY_BYTES = 4 << 20;
   static final String JSON_TYPE = "application/json";
 
+  private static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+
+  /** Serializes the parsing of large bodies, whose objects take up to 30 times their size. */
+  private static final Object LARGE_BODY_LOCK = new Object();
+
   /** Writes a response body, and does not close {@code output}. */
   interface BodyWriter {
     void writeBody(OutputStream output) throws IOException;
@@ -42,12 +47,23 @@ record Exchange(
     return Objects.requireNonNull(user);
   }
 
+  /** Returns true also for a body of unknown length. */
+  boolean mayHaveLargeBody() {
+    return request.getLength() > MAX_SMALL_BODY_BYTES
+        || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+  }
+
   JsonObject readBody() {
     if (request.getLength() <= MAX_BODY_BYTES) {
       try {
         byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES + 1);
-        if (body.length <= MAX_BODY_BYTES) {
+        if (body.length <= MAX_SMALL_BODY_BYTES) {
           return JsonObject.parse(body);
+        }
+        if (body.length <= MAX_BODY_BYTES) {
+          synchronized (LARGE_BODY_LOCK) {
+            return JsonObject.parse(body);
+          }
         }
       } catch (IOException failure) {
         throw new KeymineException(

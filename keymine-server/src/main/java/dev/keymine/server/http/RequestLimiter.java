@@ -1,27 +1,37 @@
 package dev.keymine.server.http;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Bounds the requests that one user has in progress, so that no user occupies every thread. */
 final class RequestLimiter {
   private final ConcurrentHashMap<String, Semaphore> permitsByUser = new ConcurrentHashMap<>();
   private final int limit;
+  private final Duration timeout;
   private final String requestKind;
 
   RequestLimiter(int limit, String requestKind) {
+    this(limit, requestKind, Duration.ZERO);
+  }
+
+  /** Creates a limiter whose callers wait up to {@code timeout} for a permit. */
+  RequestLimiter(int limit, String requestKind, Duration timeout) {
+    this.timeout = timeout;
     this.limit = limit;
     this.requestKind = requestKind;
   }
 
-  /** Runs {@code action}, or refuses it at once if the caller is at the limit. */
+  /** Runs {@code action}, or refuses it if the caller stays at the limit for the timeout. */
   void execute(Route.Action action, Exchange exchange) throws IOException {
     String userName = exchange.getCaller().name();
-    Semaphore permits = permitsByUser.computeIfAbsent(userName, _ -> new Semaphore(limit));
-    if (!permits.tryAcquire()) {
+    Semaphore permits = permitsByUser.computeIfAbsent(userName, _ -> new Semaphore(limit, true));
+    if (!acquirePermit(permits)) {
       throw new HttpException(
           HttpStatus.TOO_MANY_REQUESTS_429,
           ErrorCode.UNAVAILABLE,
@@ -31,6 +41,15 @@ final class RequestLimiter {
       action.execute(exchange);
     } finally {
       permits.release();
+    }
+  }
+
+  private boolean acquirePermit(Semaphore permits) {
+    try {
+      return permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(interrupt);
     }
   }
 }

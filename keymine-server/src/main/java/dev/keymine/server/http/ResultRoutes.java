@@ -18,30 +18,26 @@ import dev.keymine.server.json.ReportJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.eclipse.jetty.http.HttpStatus;
 
 /** Serves the stored result of a job: as a file, in each format, in pages, ranked and compared. */
 final class ResultRoutes {
   private static final int MAX_REQUESTS_PER_USER = 16;
   private static final int DEFAULT_PAGE_LIMIT = 100;
   private static final int DEFAULT_DIFF_LIMIT = 20;
-  private static final int MEMORY_WAIT_SECONDS = 20;
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
   /** An upper estimate of the heap that a listing or a comparison takes for one item. */
   private static final int BYTES_PER_ITEM = 128;
 
-  /** Half of the heap. A listing limits itself to half of this. */
-  private static final int BUDGET_MEBIBYTES = (int) (Runtime.getRuntime().maxMemory() >> 21);
-
   private final ClusterService service;
   private final RequestLimiter limiter =
       new RequestLimiter(MAX_REQUESTS_PER_USER, "result requests");
-  private final Semaphore freeMebibytes = new Semaphore(BUDGET_MEBIBYTES);
+  private final ResultMemory memory =
+      new ResultMemory(Runtime.getRuntime().maxMemory() / 2, MEMORY_TIMEOUT);
 
   /** Answers a request from an open result. */
   private interface ResultAction {
@@ -94,11 +90,15 @@ final class ResultRoutes {
             parseFilter(query),
             parseTop(query));
     exchange.response().getHeaders().put("Keymine-Job-State", JsonObject.formatEnum(job.state()));
-    int mebibytes = reserveMemory(format.listsItems() ? List.of(reader) : List.of());
-    try {
-      exchange.sendStream(format.getMediaType(), output -> format.write(reader, options, output));
-    } finally {
-      freeMebibytes.release(mebibytes);
+    long requestedBytes = format.listsItems() ? estimateHeapBytes(reader) : 0;
+    try (ResultMemory.Reservation reservation =
+        memory.reserveForListing(exchange.getCaller().name(), requestedBytes)) {
+      long budgetBytes =
+          reservation.sizeBytes() < requestedBytes
+              ? reservation.sizeBytes()
+              : ResultFormat.DEFAULT_BUDGET_BYTES;
+      exchange.sendStream(
+          format.getMediaType(), output -> format.write(reader, options, budgetBytes, output));
     }
   }
 
@@ -125,37 +125,25 @@ final class ResultRoutes {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "Parameter 'before' is required");
     }
     int limit = parseLimit(exchange.query(), DEFAULT_DIFF_LIMIT);
+    JsonObject diff;
     try (ResultReader before =
         ResultFile.open(service.getResultFile(exchange.getCaller(), beforeId))) {
-      int mebibytes = reserveMemory(List.of(before, after));
-      try {
-        exchange.sendJson(ReportJson.encodeDiff(ResultDiff.compare(before, after, limit)));
-      } finally {
-        freeMebibytes.release(mebibytes);
+      try (var _ =
+          memory.reserveForComparison(
+              exchange.getCaller().name(), estimateHeapBytes(before, after))) {
+        diff = ReportJson.encodeDiff(ResultDiff.compare(before, after, limit));
       }
     }
+    exchange.sendJson(diff);
   }
 
-  /** Keeps concurrent requests for large results within the heap. Small ones reserve nothing. */
-  private int reserveMemory(List<ResultReader> readers) {
+  private static long estimateHeapBytes(ResultReader... readers) {
     double itemCount = 0;
     for (ResultReader reader : readers) {
       itemCount +=
           (double) reader.getCounts().keyCount() + (double) reader.getCounts().dependencyCount();
     }
-    int mebibytes = Math.min(BUDGET_MEBIBYTES / 2, (int) (itemCount * BYTES_PER_ITEM / (1 << 20)));
-    try {
-      if (freeMebibytes.tryAcquire(mebibytes, MEMORY_WAIT_SECONDS, TimeUnit.SECONDS)) {
-        return mebibytes;
-      }
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
-      throw KeymineException.from(interrupt);
-    }
-    throw new HttpException(
-        HttpStatus.TOO_MANY_REQUESTS_429,
-        ErrorCode.UNAVAILABLE,
-        "Other listings of large results use the coordinator's memory; retry, or download the result file");
+    return (long) (itemCount * BYTES_PER_ITEM);
   }
 
   private static ItemFilter parseFilter(QueryParameters query) {

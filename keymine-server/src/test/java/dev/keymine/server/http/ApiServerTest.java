@@ -1,10 +1,14 @@
 package dev.keymine.server.http;
 
+import static dev.keymine.server.Conditions.pollCondition;
+import static dev.keymine.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
@@ -24,6 +28,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +36,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +105,10 @@ class ApiServerTest {
                       case "authenticate" -> User.ADMIN;
                       case "getResultFile" -> getResultFile();
                       case "getJob" -> job;
+                      case "submitJob" -> {
+                        var _ = getResultFile();
+                        throw new KeymineException(ErrorCode.NOT_FOUND, "No snapshot");
+                      }
                       case "getNodeStatus" ->
                           new NodeStatus("coordinator-0", true, true, null, null);
                       default -> throw new UnsupportedOperationException(method.getName());
@@ -155,6 +165,29 @@ class ApiServerTest {
       }
     }
     assertThat(sendRequest(request)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void readsFourLargeBodiesOfAUserAtATime() throws Exception {
+    String body = "{\"snapshot\": \"table\"}";
+    String largeBody = body + " ".repeat(1 << 20);
+    List<Future<String>> responses = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      resultLock.lock();
+      try {
+        for (int i = 0; i < 30; i++) {
+          responses.add(executor.submit(() -> postJob(largeBody)));
+        }
+        waitUntil(() -> resultLock.getQueueLength() >= 4);
+        assertThat(pollCondition(() -> resultLock.getQueueLength() > 4, Duration.ofMillis(500)))
+            .isFalse();
+        responses.add(executor.submit(() -> postJob(body)));
+        waitUntil(() -> resultLock.getQueueLength() == 5);
+      } finally {
+        resultLock.unlock();
+      }
+    }
+    assertThat(responses).map(Future::get).allMatch(text -> text.startsWith("HTTP/1.1 404"));
   }
 
   @Test
@@ -247,12 +280,20 @@ class ApiServerTest {
     }
   }
 
+  private String postJob(String body) throws IOException {
+    return sendRequest("POST /api/v1/jobs HTTP/1.1\r\nContent-Length: " + body.length(), body);
+  }
+
   private String sendRequest(String head) throws IOException {
+    return sendRequest(head, "");
+  }
+
+  private String sendRequest(String head, String body) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.setSoTimeout(10_000);
       String headers =
           "\r\nHost: localhost\r\nAuthorization: Bearer token\r\nConnection: close\r\n\r\n";
-      socket.getOutputStream().write((head + headers).getBytes(StandardCharsets.UTF_8));
+      socket.getOutputStream().write((head + headers + body).getBytes(StandardCharsets.UTF_8));
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
   }
