@@ -132,6 +132,10 @@ final class EncodedShardCache implements AutoCloseable {
     return List.copyOf(columns.values());
   }
 
+  synchronized List<String> listSnapshotIds() {
+    return List.copyOf(filesBySnapshotAndShard.keySet());
+  }
+
   synchronized void dropSnapshot(String snapshotId) {
     listFiles(snapshotId).forEach(this::removeFile);
   }

@@ -90,14 +90,25 @@ final class EncodingInventory {
       stagingWorkerIds.add(workerId);
     }
     for (CachedColumn cached : reply.columns()) {
+      // A cache that was copied from another worker has shards that the manifest places elsewhere.
+      List<Integer> shardIndexes =
+          cached.shardIndexes().stream().filter(i -> hasCopy(i, workerId)).toList();
+      if (shardIndexes.isEmpty()) {
+        continue;
+      }
       Holdings holdings =
           holdingsByVersion.merge(
               cached.column().getVersion(),
               new Holdings(cached.column(), new BitSet()),
               (earlier, _) ->
                   new Holdings(earlier.column().merge(cached.column()), earlier.copies()));
-      cached.shardIndexes().forEach(i -> holdings.copies().set(getCopyIndex(i, workerId)));
+      shardIndexes.forEach(i -> holdings.copies().set(getCopyIndex(i, workerId)));
     }
+  }
+
+  private boolean hasCopy(int shardIndex, String workerId) {
+    return snapshot.shards().get(shardIndex).locations().stream()
+        .anyMatch(location -> location.workerId().equals(workerId));
   }
 
   /** Returns the number of the first copy of a shard on {@code workerId}. */

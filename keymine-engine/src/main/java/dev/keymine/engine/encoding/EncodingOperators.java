@@ -28,7 +28,9 @@ import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.ShardReaders;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The worker side of the encoding: staging, dictionaries and the cache of encoded shards. */
 public final class EncodingOperators implements AutoCloseable {
@@ -89,6 +91,12 @@ public final class EncodingOperators implements AutoCloseable {
   public EncodedShard getShard(String encodingId, int shardIndex) {
     EncodingId id = EncodingId.parse(encodingId);
     return caches.shards().getShard(id.snapshotId(), shardIndex, id.versions());
+  }
+
+  public Set<String> listCachedSnapshotIds() {
+    Set<String> snapshotIds = new HashSet<>(caches.shards().listSnapshotIds());
+    snapshotIds.addAll(caches.dictionaries().listSnapshotIds());
+    return snapshotIds;
   }
 
   @Override

@@ -168,6 +168,10 @@ final class SavedDictionaries implements AutoCloseable {
     }
   }
 
+  synchronized List<String> listSnapshotIds() {
+    return entries.values().stream().map(Entry::snapshotId).toList();
+  }
+
   synchronized void dropSnapshot(String snapshotId) {
     for (Iterator<Entry> remaining = entries.values().iterator(); remaining.hasNext(); ) {
       Entry entry = remaining.next();

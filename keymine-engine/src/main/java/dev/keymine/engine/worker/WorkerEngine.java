@@ -12,6 +12,7 @@ import dev.keymine.engine.transport.Transport;
 import dev.keymine.engine.validation.ValidationOperators;
 import dev.keymine.storage.DataRoot;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
@@ -62,6 +63,11 @@ public final class WorkerEngine implements AutoCloseable {
 
   public CheckpointStore getCheckpoints() {
     return checkpoints;
+  }
+
+  /** Returns the snapshots of which this worker has encoded columns or saved dictionaries. */
+  public Set<String> listCachedSnapshotIds() {
+    return encodings.listCachedSnapshotIds();
   }
 
   public WorkerCapacity getCapacity() {

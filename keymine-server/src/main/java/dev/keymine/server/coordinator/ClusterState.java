@@ -252,8 +252,8 @@ final class ClusterState implements ReplicatedState {
       case Command.DeleteSnapshot(var caller, var name) -> {
         return deleteSnapshot(caller, name);
       }
-      case Command.SubmitJob(var submission) -> {
-        return submitJob(submission);
+      case Command.SubmitJob(var submission, var unreadableFileIds) -> {
+        return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
       }
       case Command.ScheduleDrivers(var withdrawals, var starts, var timeMillis) -> {
         withdrawals.forEach(withdrawal -> jobs.withdrawDriver(withdrawal, timeMillis));
@@ -336,11 +336,11 @@ final class ClusterState implements ReplicatedState {
     return view.snapshot().id();
   }
 
-  private String submitJob(JobSubmission submission) {
+  private String submitJob(JobSubmission submission, List<String> unreadableFileIds) {
     if (findSnapshot(submission) == null) {
       throw new KeymineException(
           ErrorCode.NOT_FOUND, "Snapshot '" + submission.snapshotName() + "' has been deleted");
     }
-    return jobs.submitJob(submission);
+    return jobs.submitJob(submission, unreadableFileIds);
   }
 }

@@ -34,8 +34,17 @@ sealed interface Command {
   /** Returns the snapshot's id. */
   record DeleteSnapshot(User caller, String name) implements Command {}
 
-  /** Returns the job's id. */
-  record SubmitJob(JobSubmission submission) implements Command {}
+  /**
+   * Returns the job's id.
+   *
+   * @param unreadableFileIds result files that must not answer the job; null in older log entries
+   */
+  record SubmitJob(JobSubmission submission, @Nullable List<String> unreadableFileIds)
+      implements Command {
+    SubmitJob(JobSubmission submission) {
+      this(submission, List.of());
+    }
+  }
 
   /** Entries whose epoch is over are skipped. */
   record ScheduleDrivers(List<Withdrawal> withdrawals, List<DriverStart> starts, long timeMillis)

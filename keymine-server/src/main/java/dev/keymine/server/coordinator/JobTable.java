@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +99,15 @@ final class JobTable {
     return List.copyOf(activeJobs.values());
   }
 
+  /** Returns the stored results that can answer {@code submission}, in order of preference. */
+  List<StoredResult> listReusableResults(JobSubmission submission) {
+    return reusableJobIdsByResultKey.getOrDefault(submission.resultKey(), new TreeSet<>()).stream()
+        .map(jobId -> Objects.requireNonNull(getJob(jobId).result()))
+        .toList();
+  }
+
   /** Returns the id of the job that stands for {@code submission}. */
-  String submitJob(JobSubmission submission) {
+  String submitJob(JobSubmission submission, List<String> unreadableFileIds) {
     JobRecord existing =
         jobs.containsKey(submission.id())
             ? jobs.get(submission.id())
@@ -113,12 +121,14 @@ final class JobTable {
       return existing.getId();
     }
     JobRecord job = JobRecord.createQueued(submission);
-    TreeSet<String> equalJobIds = reusableJobIdsByResultKey.get(submission.resultKey());
-    if (equalJobIds == null) {
+    Optional<StoredResult> result =
+        listReusableResults(submission).stream()
+            .filter(stored -> !unreadableFileIds.contains(stored.file().id()))
+            .findFirst();
+    if (result.isEmpty()) {
       checkQueueLimits(submission.owner());
     } else {
-      StoredResult result = Objects.requireNonNull(getJob(equalJobIds.first()).result());
-      job = job.finishJob(result, submission.submitTimeMillis());
+      job = job.finishJob(result.get(), submission.submitTimeMillis());
     }
     putJob(job);
     return job.getId();

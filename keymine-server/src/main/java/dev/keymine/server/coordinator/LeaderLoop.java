@@ -9,6 +9,7 @@ import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.FetchMembership;
 import dev.keymine.server.protocol.FetchSpecification;
+import dev.keymine.server.protocol.FindDeletedSnapshots;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.ReportFailure;
 import dev.keymine.server.raft.Leadership;
@@ -55,6 +56,8 @@ final class LeaderLoop implements AutoCloseable {
     router.register(FetchSpecification.class, request -> getRequests().fetchSpecification(request));
     router.register(DeliverResult.class, request -> getRequests().deliverResult(request));
     router.register(ReportFailure.class, request -> getRequests().reportFailure(request));
+    router.register(
+        FindDeletedSnapshots.class, request -> getRequests().findDeletedSnapshots(request));
     thread.start();
   }
 

@@ -167,7 +167,9 @@ final class ReplicatedClusterService implements ClusterService {
             getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
             options,
             submitTimeMillis);
-    String jobId = term.log().submitCommand(new Command.SubmitJob(submission));
+    String jobId =
+        term.log()
+            .submitCommand(new Command.SubmitJob(submission, findUnreadableResults(submission)));
     LOGGER.log(
         Level.INFO,
         "job=%s submitted by %s on snapshot %s".formatted(jobId, caller.name(), snapshotName));
@@ -369,6 +371,22 @@ final class ReplicatedClusterService implements ClusterService {
         restartCount,
         state.getReferencedFiles().stream().mapToLong(FileReference::sizeBytes).sum(),
         shuffledBytes);
+  }
+
+  /** Returns the ids of the equal jobs' result files of which no intact copy is reachable. */
+  private List<String> findUnreadableResults(JobSubmission submission) {
+    List<StoredResult> results = state.readJobs(jobs -> jobs.listReusableResults(submission));
+    List<String> fileIds = new ArrayList<>();
+    for (FileReference file : results.stream().map(StoredResult::file).distinct().toList()) {
+      try {
+        var _ = store.getFiles().getVerifiedPath(file);
+      } catch (KeymineException e) {
+        LOGGER.log(
+            Level.WARNING, "job=%s: no reuse: %s".formatted(submission.id(), e.getMessage()));
+        fileIds.add(file.id());
+      }
+    }
+    return fileIds;
   }
 
   private boolean isAdminToken(String token) {

@@ -87,7 +87,7 @@ final class SnapshotOperations {
     }
   }
 
-  /** A worker that misses the request evicts the shards later, under its disk budget. */
+  /** A worker that misses the request deletes its files when it reconciles its cache. */
   void deleteSnapshot(User caller, String name) {
     String snapshotId = log.submitCommand(new Command.DeleteSnapshot(caller, name));
     for (WorkerRecord worker : state.listWorkers()) {

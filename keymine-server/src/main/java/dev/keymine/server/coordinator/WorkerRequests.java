@@ -10,12 +10,14 @@ import dev.keymine.engine.transport.Transport;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.FetchSpecification;
+import dev.keymine.server.protocol.FindDeletedSnapshots;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.IdentifyWorker;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.ReportFailure;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -62,6 +64,21 @@ final class WorkerRequests {
       registerWorker(registration);
     }
     return directory.answerHeartbeat(heartbeat);
+  }
+
+  /** Reports a deletion only on current state: a deposed leader lacks the newest snapshots. */
+  FindDeletedSnapshots.Reply findDeletedSnapshots(FindDeletedSnapshots request) {
+    if (!listUnknownIds(request.snapshotIds()).isEmpty()) {
+      log.awaitReadBarrier();
+      return new FindDeletedSnapshots.Reply(listUnknownIds(request.snapshotIds()));
+    }
+    return new FindDeletedSnapshots.Reply(List.of());
+  }
+
+  private List<String> listUnknownIds(List<String> snapshotIds) {
+    Set<String> unknownIds = new HashSet<>(snapshotIds);
+    state.listSnapshots().forEach(view -> unknownIds.remove(view.snapshot().id()));
+    return List.copyOf(unknownIds);
   }
 
   JobSpecification fetchSpecification(FetchSpecification request) {

@@ -14,6 +14,7 @@ record WorkerAgent(
     LeaderClient leader,
     MembershipCache membership,
     DriverHost driverHost,
+    CacheReconciler reconciler,
     CheckpointStore checkpoints,
     LongSupplier reservedMemoryBytes) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
@@ -40,6 +41,7 @@ record WorkerAgent(
         reply.finishedJobIds().forEach(checkpoints::remove);
         if (!replyReceived) {
           LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");
+          reconciler.requestRound();
         }
         replyReceived = true;
         failureCount = 0;

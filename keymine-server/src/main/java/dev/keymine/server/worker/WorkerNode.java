@@ -1,8 +1,7 @@
 package dev.keymine.server.worker;
 
 import dev.keymine.common.ComputePool;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.DropSnapshot;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobProgress;
@@ -21,13 +20,7 @@ import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.security.NodeCredentials;
 import dev.keymine.storage.DirectoryDataRoot;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -88,7 +81,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private void startServices(WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
-    lockCacheDirectory(config.engine().cacheDirectory());
+    CacheLock.lockDirectory(config.engine().cacheDirectory(), config.engine().workerId(), lifetime);
     DeferredTransport transport = new DeferredTransport();
     LeaderClient leader = new LeaderClient(transport, config.coordinators().keySet());
     MembershipCache membership = new MembershipCache(leader::call);
@@ -136,12 +129,19 @@ public final class WorkerNode implements AutoCloseable {
             config.transport().idleTimeout()));
     // Closed before the sockets, so that no driver reports the shutdown as its own failure.
     lifetime.addResource(driverHost);
+    CacheReconciler reconciler =
+        new CacheReconciler(
+            leader,
+            engine::listCachedSnapshotIds,
+            snapshotId -> sockets.call(config.transport().nodeId(), new DropSnapshot(snapshotId)));
+    lifetime.addResource(Thread.startVirtualThread(reconciler::runRounds)::interrupt);
     startAgent(
         new WorkerAgent(
             registration.join(),
             leader,
             membership,
             driverHost,
+            reconciler,
             engine.getCheckpoints(),
             context.memory()::getReservedBytes));
   }
@@ -158,26 +158,6 @@ public final class WorkerNode implements AutoCloseable {
       thread.interrupt();
       thread.join();
     });
-  }
-
-  /** A second process would delete the first one's files before the leader could refuse its id. */
-  private void lockCacheDirectory(Path directory) {
-    Path lockFile = directory.toAbsolutePath().resolveSibling(directory.getFileName() + ".lock");
-    try {
-      Files.createDirectories(directory);
-      FileChannel channel =
-          lifetime.addResource(
-              FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-      if (channel.tryLock() == null) {
-        throw new OverlappingFileLockException();
-      }
-    } catch (OverlappingFileLockException e) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT, "Another worker uses the cache directory " + directory, e);
-    } catch (IOException e) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT, "Cannot lock " + lockFile + ": " + e, e);
-    }
   }
 
   private static Explanation explainItem(

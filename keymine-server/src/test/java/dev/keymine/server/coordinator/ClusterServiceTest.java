@@ -37,6 +37,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -56,6 +57,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterServiceTest {
   /** The last row of the second shard is the only one that breaks zip -> city. */
@@ -425,6 +428,80 @@ class ClusterServiceTest {
     assertThat(created.snapshot().countRows()).isEqualTo(5);
     assertThat(newLeader.createSnapshot(ANA, definition, List.of(), "r")).isEqualTo(created);
     assertCompletes(newLeader.submitJob(ANA, "second", JobOptions.DEFAULT, null).id());
+  }
+
+  @Test
+  void searchesAgainIfEveryCopyOfTheStoredResultIsCorrupt() throws IOException {
+    startCluster(1, 2);
+    assertCompletes(submitJob(JobOptions.DEFAULT));
+    for (Path file : listStateFiles("coordinator-0/files")) {
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
+    JobView repeated = assertCompletes(submitJob(JobOptions.DEFAULT));
+    assertThat(repeated.reusedJobId()).isNull();
+    assertThat(assertCompletes(submitJob(JobOptions.DEFAULT)).reusedJobId())
+        .isEqualTo(repeated.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runsJobsOnACopyOfAnotherWorkersCache(boolean ownerRecorded) throws IOException {
+    ClusterService service = startCluster(1, 2);
+    service.deleteJob(ADMIN, assertCompletes(submitJob(JobOptions.DEFAULT)).id());
+    cluster.stopWorker("worker-0");
+    cluster.stopWorker("worker-1");
+    for (Path file : listStateFiles("worker-1")) {
+      Files.delete(file);
+    }
+    assertThat(listStateFiles("worker-0")).isNotEmpty();
+    for (Path file : listStateFiles("worker-0")) {
+      Files.copy(file, directory.resolve("state/worker-1/encoding").resolve(file.getFileName()));
+    }
+    Files.writeString(directory.resolve("state/worker-1.lock"), ownerRecorded ? "worker-0" : "");
+    cluster.startWorker("worker-0");
+    cluster.startWorker("worker-1");
+    assertThat(listStateFiles("worker-1").isEmpty()).isEqualTo(ownerRecorded);
+    assertCompletes(submitJob(JobOptions.DEFAULT));
+  }
+
+  @Test
+  void deletesTheCacheOfASnapshotThatWasDeletedWhileTheWorkerWasDown() throws IOException {
+    ClusterService service = startCluster(1, 2);
+    service.createSnapshot(ADMIN, defineSnapshot("retained", 2), List.of(), null);
+    assertCompletes(service.submitJob(ADMIN, "retained", JobOptions.DEFAULT, null).id());
+    List<Path> retainedFiles = listStateFiles("worker-1");
+    assertCompletes(submitJob(JobOptions.DEFAULT));
+    cluster.stopWorker("worker-1");
+    service.deleteSnapshot(ADMIN, "addresses");
+    List<Path> obsoleteFiles =
+        listStateFiles("worker-1").stream().filter(file -> !retainedFiles.contains(file)).toList();
+    assertThat(obsoleteFiles).isNotEmpty();
+    // The leader's request must fail before the worker has a new address.
+    cluster.stopCoordinator("coordinator-0");
+    cluster.startCoordinator("coordinator-0");
+
+    cluster.startWorker("worker-1");
+    waitUntil(() -> obsoleteFiles.stream().noneMatch(Files::exists));
+    assertThat(retainedFiles).isNotEmpty().allMatch(Files::exists);
+  }
+
+  @Test
+  void refusesAColumnListThatIsLongerThanAnyTable() throws IOException {
+    startCluster(1, 2);
+    List<String> columns = Collections.nCopies(1025, "id");
+    JobOptions options =
+        new JobOptions(-1, 0, columns, List.of(), false, false, Priority.NORMAL, 0);
+    assertCode(() -> submitJob(options), ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  private List<Path> listStateFiles(String path) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("state").resolve(path))) {
+      return paths
+          .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".tmp"))
+          .toList();
+    }
   }
 
   /** Starts a cluster with the snapshot "addresses", whose shards are on the first two workers. */

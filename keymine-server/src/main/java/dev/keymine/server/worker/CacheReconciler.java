@@ -1,0 +1,67 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.protocol.FindDeletedSnapshots;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Deletes the cached values of snapshots whose deletion this worker has missed. */
+final class CacheReconciler {
+  /** Covers a deletion request that was lost while the heartbeats continued. */
+  private static final Duration INTERVAL = Duration.ofMinutes(1);
+
+  private static final System.Logger LOGGER = System.getLogger(CacheReconciler.class.getName());
+
+  private final LeaderClient leader;
+  private final Supplier<Set<String>> listSnapshotIds;
+  private final Consumer<String> dropSnapshot;
+  private final Semaphore requests = new Semaphore(0);
+
+  CacheReconciler(
+      LeaderClient leader, Supplier<Set<String>> listSnapshotIds, Consumer<String> dropSnapshot) {
+    this.leader = leader;
+    this.listSnapshotIds = listSnapshotIds;
+    this.dropSnapshot = dropSnapshot;
+  }
+
+  /** Starts the next round at once, without waiting for it. */
+  void requestRound() {
+    requests.release();
+  }
+
+  /** Runs until the thread is interrupted. */
+  void runRounds() {
+    try {
+      while (true) {
+        var _ = requests.tryAcquire(INTERVAL.toSeconds(), TimeUnit.SECONDS);
+        requests.drainPermits();
+        dropDeletedSnapshots();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void dropDeletedSnapshots() {
+    List<String> snapshotIds = List.copyOf(listSnapshotIds.get());
+    if (snapshotIds.isEmpty()) {
+      return;
+    }
+    try {
+      leader
+          .callUntilAnswered(new FindDeletedSnapshots(snapshotIds))
+          .deletedIds()
+          .forEach(dropSnapshot);
+    } catch (KeymineException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        LOGGER.log(Level.WARNING, "Cannot reconcile the cache: " + e.getMessage());
+      }
+    }
+  }
+}
