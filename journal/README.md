@@ -30,6 +30,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [memory-fairness](memory-fairness.md) | Sharing a worker's memory between users |
 | | [small-jobs](small-jobs.md) | Small jobs on a shared cluster |
 | | [many-workers](many-workers.md) | A thousand workers |
+| | [leader-overload](leader-overload.md) | Keeping the leader responsive under bursts |
 | Clients | [api-client](api-client.md) | The HTTP API and its client |
 | | [startup](startup.md) | Startup time and JVM options |
 | Testing | [planted-table](planted-table.md) | The planted table |
