@@ -14,6 +14,7 @@ final class DecompositionExport {
   private final String sourceName;
   private final Decomposition decomposition;
   private final SqlIdentifiers identifiers;
+  private final IndexLimits limits;
   private final StringBuilder sql = new StringBuilder();
   private final Set<String> usedNames = new HashSet<>();
 
@@ -24,6 +25,7 @@ final class DecompositionExport {
         Decomposition.create(
             reader, options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top());
     identifiers = new SqlIdentifiers(reader.getColumnNames());
+    limits = new IndexLimits(reader.getHeader().columns());
     usedNames.add(SqlIdentifiers.truncate(sourceName, ""));
   }
 
@@ -98,17 +100,18 @@ final class DecompositionExport {
     sql.append("\n-- " + comment + ".\nCREATE TABLE " + SqlIdentifiers.quote(name) + " AS\n")
         .append("  SELECT " + quantifier + quoteColumns(columns) + "\n")
         .append("  FROM " + SqlIdentifiers.quote(sourceName) + ";\n");
-    primaryKey.ifPresent(
-        key -> sql.append(SqlExport.formatKeyConstraint(identifiers, name, "PRIMARY KEY", key)));
+    primaryKey.ifPresent(key ->
+        sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, "PRIMARY KEY", key)));
   }
 
   /** Refers to table {@code index} from the first later table that has its whole key, if any. */
   private void appendForeignKey(List<String> names, int index) {
     List<Decomposition.Table> tables = decomposition.tables();
     BitSet key = tables.get(index).keyColumns();
-    for (int i = index + 1;
-        i < names.size() && key.cardinality() <= SqlIdentifiers.MAX_INDEX_COLUMNS;
-        i++) {
+    if (limits.findExceededLimit(listNames(key)).isPresent()) {
+      return;
+    }
+    for (int i = index + 1; i < names.size(); i++) {
       BitSet columns = i < tables.size() ? tables.get(i).columns() : decomposition.mainColumns();
       if (key.stream().allMatch(columns::get)) {
         sql.append(

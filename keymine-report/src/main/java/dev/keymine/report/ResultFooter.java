@@ -61,15 +61,19 @@ record ResultFooter(
       output.writeInt(block.itemCount());
       output.writeInt(block.crc());
     }
+    // Last, because the files of release 0.1.0 end before it.
+    writeIndexes(
+        output, header.columns().stream().mapToInt(ColumnStatistics::maxValueBytes).toArray());
     return bytes.toByteArray();
   }
 
   /** Decodes {@code bytes}, whose checksum the caller has verified. */
   static ResultFooter decode(byte[] bytes) throws IOException {
     DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
+    List<ColumnStatistics> columns = readList(input, ResultFooter::readColumn);
     ProfileResult header =
         new ProfileResult(
-            readList(input, ResultFooter::readColumn),
+            columns,
             input.readLong(),
             readIndexes(input),
             input.readBoolean(),
@@ -80,12 +84,22 @@ record ResultFooter(
             input.readInt(),
             readList(
                 input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())));
-    return new ResultFooter(
-        header,
-        new ItemCounts(input.readLong(), input.readLong()),
-        input.readUTF(),
+    ItemCounts counts = new ItemCounts(input.readLong(), input.readLong());
+    String checksum = input.readUTF();
+    List<BlockEntry> blocks =
         readList(
-            input, in -> new BlockEntry(in.readLong(), in.readInt(), in.readInt(), in.readInt())));
+            input, in -> new BlockEntry(in.readLong(), in.readInt(), in.readInt(), in.readInt()));
+    if (input.available() > 0) {
+      int[] maxValueBytes = readIndexes(input);
+      for (int i = 0; i < maxValueBytes.length; i++) {
+        ColumnStatistics column = columns.get(i);
+        columns.set(
+            i,
+            new ColumnStatistics(
+                column.name(), column.nullCount(), column.averageValueBytes(), maxValueBytes[i]));
+      }
+    }
+    return new ResultFooter(header, counts, checksum, blocks);
   }
 
   private interface ElementReader<T> {

@@ -12,13 +12,15 @@ final class SqlExport {
     List<Summary.Key> keys = new KeyRanker(reader, _ -> true).findTopKeys(options.getExportCount());
     SqlIdentifiers identifiers = new SqlIdentifiers(reader.getColumnNames());
     Optional<List<String>> primaryKey = KeyRanker.findPrimaryKey(reader, _ -> true);
+    IndexLimits limits = new IndexLimits(reader.getHeader().columns());
     List<String> notes = new ArrayList<>(List.of(Phrases.describeExportedKeys(reader, keys)));
     if (primaryKey.isEmpty() && keys.stream().anyMatch(key -> !key.nullableColumns().isEmpty())) {
       notes.add("No PRIMARY KEY: every key found contains a NULL.");
     }
     StringBuilder sql = new StringBuilder(Phrases.formatExportHeader(reader, "--", notes));
     primaryKey.ifPresent(key ->
-        sql.append(formatKeyConstraint(identifiers, options.tableName(), "PRIMARY KEY", key)));
+        sql.append(
+            formatKeyConstraint(identifiers, limits, options.tableName(), "PRIMARY KEY", key)));
     for (Summary.Key key : keys) {
       if (!key.columns().isEmpty() && !key.columns().equals(primaryKey.orElse(null))) {
         // Plain UNIQUE treats NULLs as distinct, and would enforce less than was verified.
@@ -26,7 +28,8 @@ final class SqlExport {
             !reader.getHeader().nullsDistinct() && !key.nullableColumns().isEmpty();
         String constraint = nullsEqual ? "UNIQUE NULLS NOT DISTINCT" : "UNIQUE";
         sql.append(
-            formatKeyConstraint(identifiers, options.tableName(), constraint, key.columns()));
+            formatKeyConstraint(
+                identifiers, limits, options.tableName(), constraint, key.columns()));
       }
     }
     return sql.toString();
@@ -36,11 +39,16 @@ final class SqlExport {
    * Leaves the constraint unnamed, since the server then chooses a name that is unique and fits.
    */
   static String formatKeyConstraint(
-      SqlIdentifiers identifiers, String tableName, String constraint, List<String> columns) {
-    if (columns.size() > SqlIdentifiers.MAX_INDEX_COLUMNS) {
-      return "-- Omitted, because an index has at most "
-          + SqlIdentifiers.MAX_INDEX_COLUMNS
-          + " columns: "
+      SqlIdentifiers identifiers,
+      IndexLimits limits,
+      String tableName,
+      String constraint,
+      List<String> columns) {
+    Optional<String> exceededLimit = limits.findExceededLimit(columns);
+    if (exceededLimit.isPresent()) {
+      return "-- Omitted, because "
+          + exceededLimit.get()
+          + ": "
           + Names.formatNames(columns)
           + "\n";
     }

@@ -12,9 +12,6 @@ import java.util.stream.Collectors;
 
 /** Quoting for PostgreSQL, which truncates identifiers to 63 bytes. */
 final class SqlIdentifiers {
-  /** The most columns that an index, and so a key constraint, can have. */
-  static final int MAX_INDEX_COLUMNS = 32;
-
   private static final int MAX_IDENTIFIER_BYTES = 63;
 
   private final Map<String, Long> countsByTruncatedName;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -37,6 +38,25 @@ class PostgresExportTest {
             runExport(TestTable.createOrderLines(), ResultFormat.SQL, "t", LIST_CONSTRAINTS)
                 .lines())
         .containsExactly("PRIMARY KEY (\"order\", line)", "UNIQUE NULLS NOT DISTINCT (note)");
+  }
+
+  @Test
+  void omitsConstraintsWhoseIndexRowCouldExceedTheLimit() throws IOException {
+    byte[] noise = new byte[1600];
+    new Random(1).nextBytes(noise);
+    String longValue = HexFormat.of().formatHex(noise);
+    TestTable table = TestTable.parse("id body", "1 short", "2 " + longValue, "3 other");
+    assertThat(runExport(table, ResultFormat.SQL, "t", LIST_CONSTRAINTS).lines())
+        .containsExactly("PRIMARY KEY (id)");
+    assertThat(TestResults.format(ResultFormat.SQL, table.computeResult()))
+        .contains(
+            "-- Omitted, because its values could exceed the 2704 bytes of an index row: body");
+
+    // Each value fits alone, and the pair does not.
+    String first = longValue.substring(0, 1600);
+    String second = longValue.substring(1600);
+    TestTable pairs = TestTable.parse("a b", first + " " + second, first + " x", "y x");
+    assertThat(runExport(pairs, ResultFormat.SQL, "t", LIST_CONSTRAINTS)).isEmpty();
   }
 
   @Test

@@ -166,6 +166,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
     return new ColumnStatistics(
         names.get(column),
         rows.size() - values.size(),
-        values.stream().mapToInt(String::length).average().orElse(0));
+        values.stream().mapToInt(String::length).average().orElse(0),
+        values.stream().mapToInt(String::length).max().orElse(0));
   }
 }

@@ -44,9 +44,7 @@ public final class ColumnNames {
     int[] indexes = new int[expected.size()];
     boolean reordered = !actual.equals(expected);
     if (reordered && !new HashSet<>(actual).equals(new HashSet<>(expected))) {
-      throw new IllegalArgumentException(
-          "the columns differ from the first shard's (missing: %s; unexpected: %s)"
-              .formatted(formatDifference(expected, actual), formatDifference(actual, expected)));
+      throw new IllegalArgumentException(describeMismatch(actual, expected));
     }
     for (int i = 0; i < indexes.length; i++) {
       indexes[i] = reordered ? actual.indexOf(expected.get(i)) : i;
@@ -58,6 +56,11 @@ public final class ColumnNames {
       }
     }
     return indexes;
+  }
+
+  static String describeMismatch(List<String> actual, List<String> expected) {
+    return "the columns differ from the first shard's (missing: %s; unexpected: %s)"
+        .formatted(formatDifference(expected, actual), formatDifference(actual, expected));
   }
 
   private static String formatDifference(List<String> names, List<String> excludedNames) {

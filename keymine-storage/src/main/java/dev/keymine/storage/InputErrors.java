@@ -29,12 +29,12 @@ public final class InputErrors {
   }
 
   /** Throws {@code LIMIT_EXCEEDED} above {@link TableSchema#MAX_COLUMN_COUNT}. */
-  public static void checkColumnCount(Path file, int columnCount) {
+  public static void checkColumnCount(Object source, int columnCount) {
     if (columnCount > TableSchema.MAX_COLUMN_COUNT) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "%s has %d columns, but the limit is %d"
-              .formatted(file, columnCount, TableSchema.MAX_COLUMN_COUNT));
+              .formatted(source, columnCount, TableSchema.MAX_COLUMN_COUNT));
     }
   }
 }

@@ -20,7 +20,8 @@ public record InputOptions(
     Escape escape,
     int skipFooterLineCount,
     @Nullable String encoding,
-    LayoutRows layoutRows) {
+    LayoutRows layoutRows,
+    TableOptions table) {
   public static final InputOptions DEFAULT = new InputOptions(null, null, -1, null);
 
   /** Takes the defaults of the other options. */
@@ -38,7 +39,22 @@ public record InputOptions(
         Escape.NONE,
         0,
         null,
-        LayoutRows.AUTO);
+        LayoutRows.AUTO,
+        TableOptions.DEFAULT);
+  }
+
+  public InputOptions withTable(TableOptions options) {
+    return new InputOptions(
+        delimiter,
+        header,
+        skipLineCount,
+        nullValue,
+        quote,
+        escape,
+        skipFooterLineCount,
+        encoding,
+        layoutRows,
+        options);
   }
 
   /** Returns whether an option has a value that no Parquet file can satisfy. */

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens shard files. The content of a file decides its format, not its name. */
@@ -50,16 +51,14 @@ public final class ShardReaders {
     return ParquetSchemas.readSchema(file);
   }
 
-  /** Returns the Parquet schema that covers both; {@code source} names {@code second} in errors. */
-  public static TableSchema mergeSchemas(TableSchema first, TableSchema second, String source) {
-    try {
-      if (second.csvDialect() != null) {
-        throw new IllegalArgumentException("the format is not Parquet, but the first shard's is");
-      }
-      return ParquetSchemas.mergeSchemas(first, second, source);
-    } catch (IllegalArgumentException e) {
-      throw new KeymineException(ErrorCode.INVALID_INPUT, source + ": " + e.getMessage(), e);
+  /** Returns the columns of a shard of {@code table}; none if it has no header or no content. */
+  static List<String> readColumnNames(Path file, TableSchema table) {
+    CsvDialect dialect = table.csvDialect();
+    if (dialect == null) {
+      return ParquetSchemas.readSchema(file).listNames();
     }
+    // Opening a Parquet shard of a CSV table reports the mismatch.
+    return isParquet(file) ? List.of() : CsvShardReader.readColumnNames(file, dialect);
   }
 
   /** A CSV header may start with "PAR1" too, so a binary byte or the closing magic is required. */

@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableSchema(List<TableColumn> columns, @Nullable CsvDialect csvDialect) {
   public static final int MAX_COLUMN_COUNT = 1024;
+
+  public List<String> listNames() {
+    return columns.stream().map(TableColumn::name).toList();
+  }
 }

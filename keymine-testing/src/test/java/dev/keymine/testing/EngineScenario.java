@@ -18,6 +18,7 @@ import dev.keymine.storage.CsvDialect.LayoutRows;
 import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.TableOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +42,17 @@ record EngineScenario(
     SearchConfig search) {
   static final long MEMORY_BYTES = 256L << 20;
   static final InputOptions CSV_OPTIONS =
-      new InputOptions(",", true, 0, null, Quote.DOUBLE, Escape.NONE, 0, null, LayoutRows.KEEP);
+      new InputOptions(
+          ",",
+          true,
+          0,
+          null,
+          Quote.DOUBLE,
+          Escape.NONE,
+          0,
+          null,
+          LayoutRows.KEEP,
+          TableOptions.DEFAULT);
 
   /** Draws thresholds so small that a table of a few times {@code scale} rows crosses them. */
   static EngineScenario drawScenario(SplittableRandom random, ShuffleMode mode, long scale) {

@@ -6,8 +6,10 @@ import dev.keymine.storage.CsvDialect.Escape;
 import dev.keymine.storage.CsvDialect.LayoutRows;
 import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.TableOptions;
+import java.util.List;
 
-/** How CSV files are read. What is not given is decided from the files. */
+/** How files are read. What is not given is decided from the files. */
 public final class InputOptionsMixin extends OptionGroup {
   private final OptionValue<String> delimiter =
       declareOption(
@@ -64,6 +66,17 @@ public final class InputOptionsMixin extends OptionGroup {
           LayoutRows.class,
           "Whether repeated headers, rows of dashes and empty rows are omitted. Default: auto, which omits empty rows at the end and refuses ambiguous files.");
 
+  private final OptionValue<Boolean> noPartitionColumns =
+      declareFlag(
+          "--no-partition-columns",
+          /* negatable= */ false,
+          "Do not make columns of name=value directories.");
+  private final OptionValue<Boolean> unionByName =
+      declareFlag(
+          "--union-by-name",
+          /* negatable= */ false,
+          "Read a column as NULL in the files that lack it.");
+
   /** Tells the user of lines above the header that were skipped without {@code --skip-lines}. */
   public void reportSkippedLines(int skippedLineCount, JobReporter reporter) {
     if (skipLineCount.find() == null && skippedLineCount > 0) {
@@ -88,6 +101,9 @@ public final class InputOptionsMixin extends OptionGroup {
         escape.getOrDefault(Escape.NONE),
         OptionChecks.getAtLeast("--skip-footer", skipFooterLineCount.find(), 0, 0),
         encoding.find(),
-        layoutRows.getOrDefault(LayoutRows.AUTO));
+        layoutRows.getOrDefault(LayoutRows.AUTO),
+        new TableOptions(
+            noPartitionColumns.getOrDefault(false) ? List.of() : null,
+            unionByName.getOrDefault(false)));
   }
 }

@@ -29,6 +29,7 @@ import dev.keymine.server.coordinator.JobView;
 import dev.keymine.server.json.JobJson;
 import dev.keymine.server.json.JsonObject;
 import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.PartitionDirectories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -149,6 +150,11 @@ public final class ProfileCommand extends BaseCommand {
       List<String> files, int processCount, JobOptions options, JobReporter reporter)
       throws IOException {
     InputOptions input = inputOptions.toInputOptions();
+    if (input.table().partitionColumns() == null) {
+      // The manifest has absolute paths, and does not say which directories the user named.
+      List<String> names = PartitionDirectories.detectNames(arguments.getPatterns(), files);
+      input = input.withTable(input.table().withPartitionColumns(names));
+    }
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
         TemporaryCluster.start(

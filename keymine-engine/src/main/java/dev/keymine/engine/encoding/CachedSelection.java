@@ -45,7 +45,10 @@ record CachedSelection(
       versions.add(column.getVersion());
       descriptions.add(
           new Encoding.Column(
-              column.codeBits(), column.header().nullCount(), column.header().valueBytes()));
+              column.codeBits(),
+              column.header().nullCount(),
+              column.header().valueBytes(),
+              column.header().maxValueBytes()));
     }
     return new Encoding(
         new EncodingId(snapshot.id(), versions).format(),

@@ -35,6 +35,7 @@ record ColumnFile(
       output.writeUTF(header.version().runId());
       output.writeLong(header.nullCount());
       output.writeLong(header.valueBytes());
+      output.writeInt(header.maxValueBytes());
       output.writeBoolean(header.offsetCoded());
       output.writeLong(header.minimum());
       output.writeInt(stored.column().codeBits());
@@ -52,7 +53,12 @@ record ColumnFile(
       ColumnVersion version = new ColumnVersion(input.readInt(), input.readUTF().intern());
       ColumnHeader header =
           new ColumnHeader(
-              version, input.readLong(), input.readLong(), input.readBoolean(), input.readLong());
+              version,
+              input.readLong(),
+              input.readLong(),
+              input.readInt(),
+              input.readBoolean(),
+              input.readLong());
       EncodedColumn column = new EncodedColumn(header, input.readInt());
       columns.put(version, new StoredColumn(column, store, FileTrailer.readBlocks(input)));
     }

@@ -6,12 +6,18 @@ package dev.keymine.engine.encoding;
  * @param offsetCoded whether a value's code is {@code value - minimum + 1}
  */
 public record ColumnHeader(
-    ColumnVersion version, long nullCount, long valueBytes, boolean offsetCoded, long minimum) {
+    ColumnVersion version,
+    long nullCount,
+    long valueBytes,
+    int maxValueBytes,
+    boolean offsetCoded,
+    long minimum) {
   ColumnHeader withRunId(String runId) {
     return new ColumnHeader(
         new ColumnVersion(version.columnIndex(), runId),
         nullCount,
         valueBytes,
+        maxValueBytes,
         offsetCoded,
         minimum);
   }

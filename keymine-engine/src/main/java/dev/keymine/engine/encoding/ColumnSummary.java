@@ -12,6 +12,7 @@ public record ColumnSummary(
     Form form,
     long nullCount,
     long valueBytes,
+    int maxValueBytes,
     long entryCount,
     long entryBytes,
     long maxShardEntryBytes,
@@ -20,7 +21,7 @@ public record ColumnSummary(
     DistinctSketch sketch) {
   static final ColumnSummary EMPTY =
       new ColumnSummary(
-          Form.VALUES, 0, 0, 0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE, DistinctSketch.EMPTY);
+          Form.VALUES, 0, 0, 0, 0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE, DistinctSketch.EMPTY);
 
   /** How a block is staged. A text column moves to the next form when its table is full. */
   public enum Form {
@@ -39,6 +40,7 @@ public record ColumnSummary(
         form.compareTo(other.form) >= 0 ? form : other.form,
         nullCount + other.nullCount,
         valueBytes + other.valueBytes,
+        Math.max(maxValueBytes, other.maxValueBytes),
         entryCount + other.entryCount,
         entryBytes + other.entryBytes,
         Math.max(maxShardEntryBytes, other.maxShardEntryBytes),

@@ -19,7 +19,7 @@ public record Encoding(
   /**
    * An encoded column, all of whose codes are below {@code 1L << codeBits}; {@code codeBits >= 1}.
    */
-  public record Column(int codeBits, long nullCount, long valueBytes) {}
+  public record Column(int codeBits, long nullCount, long valueBytes, int maxValueBytes) {}
 
   public long countSentBytes() {
     return receivedBytesByWorker.values().stream().mapToLong(Long::longValue).sum();

@@ -232,6 +232,7 @@ final class EncodingRun {
               new ColumnVersion(columnIndex, tag.jobId()),
               summary.nullCount(),
               summary.valueBytes(),
+              summary.maxValueBytes(),
               offsetCoded,
               summary.minimum());
       if (offsetCoded) {

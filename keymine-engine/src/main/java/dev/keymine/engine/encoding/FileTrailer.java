@@ -19,7 +19,7 @@ final class FileTrailer {
    * "KMC" and the version. It also covers {@link ValueHasher} and {@link DigitTemplates}, on which
    * the saved dictionaries depend.
    */
-  private static final int FORMAT_VERSION = 0x4b4d4303;
+  private static final int FORMAT_VERSION = 0x4b4d4304;
 
   private static final int SUFFIX_BYTES = 3 * Integer.BYTES;
 

@@ -72,6 +72,7 @@ final class StagedColumn {
         Form.VALUES,
         summary.nullCount(),
         summary.valueBytes(),
+        summary.maxValueBytes(),
         getValues().getCount() - 1,
         entryBytes,
         entryBytes,
@@ -105,7 +106,8 @@ final class StagedColumn {
         form == Form.RAW && getSummary().valueBytes() > unsketchedBytes
             ? DistinctSketch.create(text, count, statistics, hasher)
             : DistinctSketch.EMPTY;
-    addToSummary(form, count, nullCount, valueBytes, Long.MAX_VALUE, Long.MIN_VALUE, sketch);
+    addToSummary(
+        form, count, nullCount, valueBytes, maxLength, Long.MAX_VALUE, Long.MIN_VALUE, sketch);
     if (form == Form.RAW) {
       byte[] data = concatenate(text, count, valueBytes);
       byte[] packedLengths = BitPacking.pack(lengths, count, buffers.scratch);
@@ -142,7 +144,14 @@ final class StagedColumn {
     }
     int valueBytes = (count - nullCount) * Long.BYTES;
     addToSummary(
-        Form.NUMBERS, count, nullCount, valueBytes, minimum, maximum, DistinctSketch.EMPTY);
+        Form.NUMBERS,
+        count,
+        nullCount,
+        valueBytes,
+        Long.BYTES,
+        minimum,
+        maximum,
+        DistinctSketch.EMPTY);
     return packIndexes(Form.NUMBERS, count, valueBytes, buffers);
   }
 
@@ -240,6 +249,7 @@ final class StagedColumn {
       int count,
       int nullCount,
       int valueBytes,
+      int maxValueBytes,
       long minimum,
       long maximum,
       DistinctSketch sketch) {
@@ -250,6 +260,7 @@ final class StagedColumn {
                 form,
                 nullCount,
                 valueBytes,
+                maxValueBytes,
                 count - nullCount,
                 valueBytes,
                 shardBytes,

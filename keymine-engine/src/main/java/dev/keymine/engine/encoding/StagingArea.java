@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.storage.ProjectedShardReader;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardReader;
 import dev.keymine.storage.SplitSizing;
@@ -210,8 +211,7 @@ final class StagingArea implements AutoCloseable {
     tableAccounts.add(tableMemory);
     SplitSizing sizing = chooseSplitSizing(activeScanCount.incrementAndGet());
     Entry entry;
-    try (ShardReader reader =
-        readerFactory.open(context.dataRoot().resolveFile(path), schema, sizing)) {
+    try (ShardReader reader = openShard(path, schema, sizing)) {
       ShardStager stager =
           new ShardStager(
               schema,
@@ -237,6 +237,12 @@ final class StagingArea implements AutoCloseable {
       entries.add(entry);
     }
     return entry;
+  }
+
+  private ShardReader openShard(String path, TableSchema schema, SplitSizing sizing) {
+    Path file = context.dataRoot().resolveFile(path);
+    return ProjectedShardReader.open(
+        file, path, schema, fileSchema -> readerFactory.open(file, fileSchema, sizing));
   }
 
   /** Each open reader keeps a buffer for every split that it has had in flight. */

@@ -100,7 +100,8 @@ final class LatticeSearch {
               nullCount,
               encoded == null
                   ? 0
-                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount)));
+                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount),
+              encoded == null ? 0 : encoded.maxValueBytes()));
     }
     SearchSpace space = knowledge != null ? knowledge.space : levelZeroSpace;
     int[] constants = space == null ? new int[0] : space.constantColumns();

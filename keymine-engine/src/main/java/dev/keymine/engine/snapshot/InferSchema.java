@@ -2,13 +2,17 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.engine.transport.Request;
 import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.SchemaUnion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Infers the schema of a worker's files: of the first CSV file, or of all Parquet files. */
-public record InferSchema(List<String> paths, InputOptions options)
+/**
+ * Infers the schema of a worker's files.
+ *
+ * @param seed the schema of another worker's files, which has decided the format and the dialect
+ */
+public record InferSchema(List<String> paths, InputOptions options, @Nullable SchemaUnion seed)
     implements Request<InferSchema.Result> {
-  /** {@code schema} is null if no file has content. */
-  public record Result(@Nullable TableSchema schema) {}
+  /** {@code union} covers the seed too. It is null without a seed if no file has content. */
+  public record Result(@Nullable SchemaUnion union) {}
 }

@@ -2,6 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.engine.transport.Request;
 import dev.keymine.storage.DataRoot;
+import dev.keymine.storage.TableDirectories;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,6 +36,10 @@ public record ListFiles(List<String> patterns) implements Request<ListFiles.Resu
         paths.putIfAbsent(dataRoot.resolveFile(path), path);
       }
       SnapshotFiles.checkFileCount(paths.size());
+    }
+    // One file that the user names is read as a file, wherever it lies.
+    if (patterns.size() > 1 || !patterns.equals(List.copyOf(paths.values()))) {
+      TableDirectories.checkPlainFiles(paths.keySet());
     }
     return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
   }

@@ -3,6 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.ProjectedShardReader;
 import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.ShardReader;
 import dev.keymine.storage.ShardReaders;
@@ -26,7 +27,12 @@ final class RowLookup {
   }
 
   ReadRow.Result readRow(Path file, Compute compute) {
-    try (ShardReader reader = ShardReaders.open(file, request.schema(), SIZING)) {
+    try (ShardReader reader =
+        ProjectedShardReader.open(
+            file,
+            request.path(),
+            request.schema(),
+            fileSchema -> ShardReaders.open(file, fileSchema, SIZING))) {
       boolean searching = true;
       while (searching) {
         searching = compute.call(() -> searchSplit(reader));

@@ -7,15 +7,11 @@ import dev.keymine.engine.encoding.ScanShard;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
 import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
-import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.storage.TableSchema;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +73,7 @@ public final class SnapshotBuilder {
         hasManifest
             ? SnapshotFiles.checkManifest(calls, definition)
             : SnapshotFiles.listPatterns(calls, definition, coverage);
-    TableSchema schema = inferSchema(calls, pathsByWorker, definition.inputOptions());
+    TableSchema schema = new SchemaInference(calls, pathsByWorker, definition).inferSchema();
     List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
     CharacterSetCheck.checkAgreement(files);
     List<Shard> shards =
@@ -89,40 +85,6 @@ public final class SnapshotBuilder {
       coverage.checkShards(shards);
     }
     return new Snapshot(createSnapshotId(), definition.name(), schema, shards);
-  }
-
-  /** The first file with content decides a CSV schema; Parquet types are merged over all files. */
-  private static TableSchema inferSchema(
-      WorkerCalls calls, Map<String, List<String>> pathsByWorker, InputOptions options) {
-    Function<String, InferSchema.Result> inferOnWorker =
-        workerId ->
-            calls.call(
-                workerId,
-                new InferSchema(Objects.requireNonNull(pathsByWorker.get(workerId)), options));
-    Deque<String> remainingIds = new ArrayDeque<>(pathsByWorker.keySet());
-    TableSchema merged = null;
-    while (merged == null && !remainingIds.isEmpty()) {
-      merged = inferOnWorker.apply(remainingIds.removeFirst()).schema();
-    }
-    if (merged == null) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT,
-          "The table has no columns: %s and any other file have no content%s"
-              .formatted(
-                  pathsByWorker.values().iterator().next().getFirst(),
-                  options.skipLineCount() > 0
-                      ? " after --skip-lines " + options.skipLineCount()
-                      : ""));
-    }
-    if (merged.csvDialect() == null) {
-      for (InferSchema.Result result : WorkerCalls.mapWorkers(remainingIds, inferOnWorker)) {
-        String workerId = remainingIds.removeFirst();
-        if (result.schema() != null) {
-          merged = ShardReaders.mergeSchemas(merged, result.schema(), "a file of " + workerId);
-        }
-      }
-    }
-    return merged;
   }
 
   private static List<ScannedFile> scanFiles(

@@ -7,8 +7,7 @@ import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Checksum;
 import dev.keymine.storage.InputErrors;
-import dev.keymine.storage.ShardReaders;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.SchemaUnion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -65,18 +64,9 @@ public final class SnapshotOperators {
   }
 
   private InferSchema.Result inferSchema(InferSchema request) {
-    TableSchema merged = null;
-    for (String path : request.paths()) {
-      TableSchema schema =
-          ShardReaders.inferSchema(context.dataRoot().resolveFile(path), request.options());
-      if (schema != null) {
-        merged = merged == null ? schema : ShardReaders.mergeSchemas(merged, schema, path);
-        if (merged.csvDialect() != null) {
-          break;
-        }
-      }
-    }
-    return new InferSchema.Result(merged);
+    return new InferSchema.Result(
+        SchemaUnion.inferSchema(
+            request.seed(), context.dataRoot(), request.paths(), request.options()));
   }
 
   private ReadRow.Result readRow(ReadRow request) {

@@ -67,6 +67,7 @@ class EncodingPrimitivesTest {
             ColumnSummary.Form.RAW,
             0,
             30 * shardRowCount,
+            30,
             shardRowCount,
             30 * shardRowCount,
             30 * shardRowCount,
@@ -78,7 +79,7 @@ class EncodingPrimitivesTest {
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
     DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30, new OwnerBalancer(200));
     ColumnHeader header =
-        new ColumnHeader(new ColumnVersion(0, "run"), 0, table.valueBytes(), false, 0);
+        new ColumnHeader(new ColumnVersion(0, "run"), 0, table.valueBytes(), 30, false, 0);
     List<List<DictionaryWave>> rounds = new ArrayList<>();
     new DictionaryScheduler(200, 10L << 30)
         .runRounds(

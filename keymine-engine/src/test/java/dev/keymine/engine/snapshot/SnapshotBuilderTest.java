@@ -20,6 +20,7 @@ import dev.keymine.storage.CsvDialect;
 import dev.keymine.storage.DataRoot;
 import dev.keymine.storage.DirectoryDataRoot;
 import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.ProjectedShardReader;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.ShardReader;
@@ -392,7 +393,11 @@ class SnapshotBuilderTest {
     scanCount.incrementAndGet();
     AtomicLong rowCount = new AtomicLong();
     try (ShardReader reader =
-        ShardReaders.open(root.resolveFile(request.path()), request.schema())) {
+        ProjectedShardReader.open(
+            root.resolveFile(request.path()),
+            request.path(),
+            request.schema(),
+            schema -> ShardReaders.open(root.resolveFile(request.path()), schema))) {
       for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
         split.parse(batch -> rowCount.addAndGet(batch.getRowCount()));
       }

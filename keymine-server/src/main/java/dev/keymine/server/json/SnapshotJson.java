@@ -13,6 +13,7 @@ import dev.keymine.storage.Shard;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.storage.TableColumn;
+import dev.keymine.storage.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +69,9 @@ public final class SnapshotJson {
         .set("escape", input.escape())
         .set("skip_footer", input.skipFooterLineCount())
         .set("encoding", input.encoding())
-        .set("layout_rows", input.layoutRows());
+        .set("layout_rows", input.layoutRows())
+        .set("partition_columns", input.table().partitionColumns())
+        .set("union_by_name", input.table().unionByName());
   }
 
   public static SnapshotDefinition decodeDefinition(JsonObject request) {
@@ -88,6 +91,8 @@ public final class SnapshotJson {
         "skip_footer",
         "encoding",
         "layout_rows",
+        "partition_columns",
+        "union_by_name",
         "readers",
         "request_id");
     return new SnapshotDefinition(
@@ -107,7 +112,12 @@ public final class SnapshotJson {
             request.getEnum("escape", Escape.NONE),
             request.getInt("skip_footer", 0, 0),
             request.findString("encoding"),
-            request.getEnum("layout_rows", LayoutRows.AUTO)));
+            request.getEnum("layout_rows", LayoutRows.AUTO),
+            new TableOptions(
+                request.hasValue("partition_columns")
+                    ? request.getStrings("partition_columns")
+                    : null,
+                request.hasValue("union_by_name") && request.getBoolean("union_by_name"))));
   }
 
   /** Decodes the field {@code shards}. A shard without an id is named after its first location. */

@@ -495,6 +495,14 @@ components:
           enum: [auto, skip, keep, null]
           default: auto
           description: Whether repeated headers, rows of dashes and empty rows are omitted
+        partition_columns:
+          type: [array, "null"]
+          items: {type: string}
+          description: The name=value directories that become columns; [] for none. By default, decided from the paths
+        union_by_name:
+          type: [boolean, "null"]
+          default: false
+          description: Whether a column is NULL in the files that lack it
         readers:
           $ref: "#/components/schemas/Names"
           description: Who may profile it and read its rows and results, beside the owner and admins; * is every user

@@ -59,6 +59,16 @@ public final class CsvShardReader implements ShardReader {
     splitBytes = chooseSplitBytes(body.getMeanLineBytes(), sizing);
   }
 
+  /** Returns the names in the header of {@code file}; none if it has no header or no content. */
+  public static List<String> readColumnNames(Path file, CsvDialect dialect) {
+    if (!dialect.header()) {
+      return List.of();
+    }
+    try (CsvBody body = new CsvBody(file, dialect, 0)) {
+      return ColumnNames.makeUnique(body.getHeader());
+    }
+  }
+
   /** Returns the field index of each column of {@code schema}. A failure closes the file. */
   private int[] matchHeader(List<String> header, TableSchema schema) {
     if (header.isEmpty()) {

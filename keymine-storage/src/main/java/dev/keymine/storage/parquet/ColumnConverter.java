@@ -2,6 +2,7 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.parquet.ValueType.Kind;
 import java.math.BigInteger;
@@ -23,17 +24,21 @@ final class ColumnConverter {
   private final long unitsPerSecond;
   private final long intMask;
 
-  ColumnConverter(ColumnSchema column, ValueType target) {
-    this.column = column;
+  ColumnConverter(ParquetFooter.Leaf leaf, ValueType target) {
+    column = leaf.column();
     this.target = target;
-    source = ValueType.ofColumn(column);
+    // A snapshot of release 0.1.0 records a duration as an integer.
+    source = target.kind() == Kind.DURATION ? leaf.type() : ValueType.ofColumn(column);
     if (!target.equals(target.merge(source))) {
       throw new IllegalArgumentException(
           "column '%s' is %s, expected %s"
               .formatted(column.name(), source.formatName(), target.formatName()));
     }
     scaleFactor = BigInteger.TEN.pow(Math.max(0, target.scale() - source.scale()));
-    unitsPerSecond = BigInteger.TEN.pow(source.scale()).longValue();
+    unitsPerSecond =
+        column.logicalType() instanceof LogicalType.TimestampType type
+            ? Math.powExact(10L, ValueType.getScale(type.unit()))
+            : 1;
     intMask =
         column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()
             ? 0xffffffffL
@@ -170,11 +175,25 @@ final class ColumnConverter {
     return count;
   }
 
+  private static BigInteger parseLittleEndian(byte[] bytes) {
+    byte[] reversed = new byte[bytes.length];
+    for (int i = 0; i < bytes.length; i++) {
+      reversed[i] = bytes[bytes.length - 1 - i];
+    }
+    return new BigInteger(reversed);
+  }
+
   /** Returns big-endian epoch seconds and nanoseconds. */
   private byte[] convertTimestamp(Page page, int index) {
     long seconds;
     long nanos;
-    if (page instanceof Page.ByteArrayPage arrays) {
+    if (column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+      BigInteger value = parseLittleEndian(((Page.ByteArrayPage) page).get(index));
+      BigInteger divisor = BigInteger.valueOf(unitsPerSecond);
+      BigInteger fraction = value.mod(divisor);
+      seconds = value.subtract(fraction).divide(divisor).longValueExact();
+      nanos = fraction.longValue() * (NANOS_PER_SECOND / unitsPerSecond);
+    } else if (page instanceof Page.ByteArrayPage arrays) {
       ByteBuffer int96 = ByteBuffer.wrap(arrays.get(index)).order(ByteOrder.LITTLE_ENDIAN);
       long nanosOfDay = int96.getLong();
       seconds =

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.reader.Dictionary;
 import dev.hardwood.internal.reader.Page;
@@ -9,6 +10,7 @@ import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.EOFException;
 import java.io.IOException;
@@ -38,8 +40,6 @@ final class PageCursor {
   static {
     LIBRARY_LOGGER.setLevel(Level.WARNING);
   }
-
-  private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
 
   private final VerifiedFile file;
   private final ColumnSchema column;
@@ -167,7 +167,7 @@ final class PageCursor {
       int valueCount = header.dictionaryPageHeader().numValues();
       Objects.checkIndex(valueCount, header.uncompressedPageSize() + 1);
       byte[] data =
-          DECOMPRESSORS
+          Decompressors.INSTANCE
               .getDecompressor(metadata.codec())
               .decompress(compressed, header.uncompressedPageSize());
       return Dictionary.parse(data, valueCount, column.type(), column.typeLength());
@@ -176,8 +176,15 @@ final class PageCursor {
 
   private Page decodePage(LocatedHeader located, @Nullable LazyValue<Dictionary> pageDictionary)
       throws IOException {
+    DataPageHeader header = located.header().dataPageHeader();
+    DecompressorFactory decompressors =
+        header != null
+                && header.definitionLevelEncoding() == Encoding.BIT_PACKED
+                && column.maxDefinitionLevel() > 0
+            ? new BitPackedLevels(metadata.codec(), header.numValues(), column.maxDefinitionLevel())
+            : Decompressors.INSTANCE;
     try (Arena arena = Arena.ofConfined()) {
-      return new PageDecoder(metadata, column, DECOMPRESSORS)
+      return new PageDecoder(metadata, column, decompressors)
           .decodePage(
               file.readRange(located.offset(), located.getTotalBytes(), arena),
               pageDictionary == null ? null : pageDictionary.getValue());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups) {
   /** A top-level field; {@code leaf} is null if it is nested. */
-  record Field(String name, @Nullable ColumnSchema leaf) {}
+  record Field(String name, @Nullable Leaf leaf) {}
+
+  /** A column with at most one value in each row. */
+  record Leaf(ColumnSchema column, ValueType type) {}
 
   static ParquetFooter readFooter(VerifiedFile file) throws IOException {
     FileMetaData metadata = ParquetMetadataReader.readMetadata(file);
@@ -35,19 +39,32 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups) {
       throw new IOException("the file has data, but no row groups");
     }
     FileSchema schema = FileSchema.fromSchemaElements(metadata.schema());
+    String arrowSchema = metadata.keyValueMetadata().get(ArrowDurations.METADATA_KEY);
+    Map<List<String>, Integer> durationScales =
+        arrowSchema == null ? Map.of() : ArrowDurations.parseScales(arrowSchema);
     List<Field> fields = new ArrayList<>();
     for (SchemaNode node : schema.getRootNode().children()) {
       fields.add(
           new Field(
               node.name(),
               node instanceof SchemaNode.PrimitiveNode leaf && leaf.maxRepetitionLevel() == 0
-                  ? schema.getColumn(leaf.columnIndex())
+                  ? createLeaf(schema.getColumn(leaf.columnIndex()), durationScales)
                   : null));
     }
     if (fields.isEmpty()) {
       throw new IOException("the schema has no columns");
     }
     return new ParquetFooter(fields, metadata.rowGroups());
+  }
+
+  private static Leaf createLeaf(ColumnSchema column, Map<List<String>, Integer> durationScales) {
+    ValueType type = ValueType.ofColumn(column);
+    Integer scale = durationScales.get(column.fieldPath().elements());
+    return new Leaf(
+        column,
+        scale != null && type.kind() == ValueType.Kind.INT64
+            ? new ValueType(ValueType.Kind.DURATION, 0, scale)
+            : type);
   }
 
   /** Returns whether any bytes lie between the opening magic and the footer. */

@@ -1,6 +1,5 @@
 package dev.keymine.storage.parquet;
 
-import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.ColumnNames;
 import dev.keymine.storage.InputErrors;
 import dev.keymine.storage.TableColumn;
@@ -25,45 +24,36 @@ public final class ParquetSchemas {
   private static List<TableColumn> listColumns(ParquetFooter footer) {
     List<TableColumn> columns = new ArrayList<>();
     for (String name : ColumnNames.makeUnique(footer.getNames())) {
-      ColumnSchema leaf = footer.fields().get(columns.size()).leaf();
+      ParquetFooter.Leaf leaf = footer.fields().get(columns.size()).leaf();
       columns.add(
           leaf == null
               ? new TableColumn(name, "nested", "it is a list, map or struct")
-              : new TableColumn(name, ValueType.ofColumn(leaf).formatName(), null));
+              : new TableColumn(name, leaf.type().formatName(), null));
     }
     return columns;
   }
 
-  /**
-   * Matches columns by name, and gives each a type that covers both of its types.
-   *
-   * @throws IllegalArgumentException if the column names differ
-   */
-  public static TableSchema mergeSchemas(TableSchema first, TableSchema second, String source) {
-    if (first.equals(second)) {
-      return first;
-    }
-    int[] indexes =
-        ColumnNames.matchColumns(
-            second.columns().stream().map(TableColumn::name).toList(), first.columns());
-    List<TableColumn> columns = new ArrayList<>();
-    for (int i = 0; i < indexes.length; i++) {
-      columns.add(mergeColumns(first.columns().get(i), second.columns().get(indexes[i]), source));
-    }
-    return new TableSchema(columns, null);
+  /** Returns whether values of {@code type} are {@link dev.keymine.storage.ColumnValues.Longs}. */
+  public static boolean isFixedWidth(String type) {
+    return ValueType.parseName(type).isFixedWidth();
   }
 
-  private static TableColumn mergeColumns(TableColumn first, TableColumn second, String source) {
+  /** Returns the column whose type covers both. {@code source} names the file of {@code second}. */
+  public static TableColumn mergeColumns(TableColumn first, TableColumn second, String source) {
+    TableColumn.Origin origin =
+        first.origin() == TableColumn.Origin.EVERY_FILE ? second.origin() : first.origin();
     if (first.unsupportedReason() != null || second.unsupportedReason() != null) {
-      return first.unsupportedReason() != null ? first : second;
+      TableColumn column = first.unsupportedReason() != null ? first : second;
+      return new TableColumn(column.name(), column.type(), column.unsupportedReason(), origin);
     }
     ValueType type = ValueType.parseName(first.type()).merge(ValueType.parseName(second.type()));
     return type != null
-        ? new TableColumn(first.name(), type.formatName(), null)
+        ? new TableColumn(first.name(), type.formatName(), null, origin)
         : new TableColumn(
             first.name(),
             "mixed",
             "it is %s in %s and %s in another shard, and these types cannot be compared exactly"
-                .formatted(second.type(), source, first.type()));
+                .formatted(second.type(), source, first.type()),
+            origin);
   }
 }

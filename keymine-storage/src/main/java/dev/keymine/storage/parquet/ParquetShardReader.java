@@ -2,7 +2,6 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.ColumnNames;
 import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.ShardReader;
@@ -63,7 +62,7 @@ public final class ParquetShardReader implements ShardReader {
     ParquetFooter footer = ParquetFooter.readFooter(file);
     int[] fieldIndexes = ColumnNames.matchColumns(footer.getNames(), schema.columns());
     for (TableColumn column : schema.columns()) {
-      ColumnSchema leaf = footer.fields().get(fieldIndexes[converters.size()]).leaf();
+      ParquetFooter.Leaf leaf = footer.fields().get(fieldIndexes[converters.size()]).leaf();
       if (column.unsupportedReason() != null) {
         converters.add(null);
       } else if (leaf == null) {

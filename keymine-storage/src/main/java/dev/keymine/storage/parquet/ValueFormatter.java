@@ -24,6 +24,7 @@ final class ValueFormatter {
       case DECIMAL -> BigDecimal.valueOf(value, type.scale()).toPlainString();
       case FLOAT -> Float.toString(Float.intBitsToFloat((int) value));
       case DOUBLE -> Double.toString(Double.longBitsToDouble(value));
+      case DURATION -> BigDecimal.valueOf(value, type.scale()).toPlainString() + " s";
       case DATE -> LocalDate.ofEpochDay(value).toString();
       case TIME, TIME_UTC, TIMESTAMP, TIMESTAMP_UTC -> {
         long unitsPerSecond = Math.powExact(10L, type.scale());

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.Arrays;
 import java.util.List;
@@ -31,9 +32,10 @@ record ValueType(Kind kind, int precision, int scale) {
     DATE,
     TIME,
     TIME_UTC,
+    DURATION,
     TIMESTAMP,
     TIMESTAMP_UTC,
-    /** Seconds and nanoseconds: INT96, or shards with different units, which can exceed 64 bits. */
+    /** Seconds and nanoseconds: 12-byte values, or shards with different units. */
     WIDE_TIMESTAMP,
     WIDE_TIMESTAMP_UTC,
     TEXT,
@@ -65,6 +67,8 @@ record ValueType(Kind kind, int precision, int scale) {
       case LogicalType.TimeType type ->
           new ValueType(
               type.isAdjustedToUTC() ? Kind.TIME_UTC : Kind.TIME, 0, getScale(type.unit()));
+      case LogicalType.TimestampType type when column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ->
+          of(type.isAdjustedToUTC() ? Kind.WIDE_TIMESTAMP_UTC : Kind.WIDE_TIMESTAMP);
       case LogicalType.TimestampType type ->
           new ValueType(
               type.isAdjustedToUTC() ? Kind.TIMESTAMP_UTC : Kind.TIMESTAMP,
@@ -83,7 +87,7 @@ record ValueType(Kind kind, int precision, int scale) {
     };
   }
 
-  private static int getScale(LogicalType.TimeUnit unit) {
+  static int getScale(LogicalType.TimeUnit unit) {
     return switch (unit) {
       case MILLIS -> 3;
       case MICROS -> 6;
@@ -134,7 +138,9 @@ record ValueType(Kind kind, int precision, int scale) {
     if (areBothIn(other, Kind.INT64, Kind.FLOAT, Kind.DOUBLE)) {
       return of(Kind.DOUBLE);
     }
-    if (areBothIn(other, Kind.TIME) || areBothIn(other, Kind.TIME_UTC)) {
+    if (areBothIn(other, Kind.TIME)
+        || areBothIn(other, Kind.TIME_UTC)
+        || areBothIn(other, Kind.DURATION)) {
       return scale > other.scale ? this : other;
     }
     if (areBothIn(other, Kind.TIMESTAMP, Kind.WIDE_TIMESTAMP)) {

@@ -11,6 +11,7 @@ import dev.keymine.storage.CsvDialect.Quote;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.SplitSizing;
+import dev.keymine.storage.TableOptions;
 import dev.keymine.storage.TableSchema;
 import dev.keymine.storage.TestTables;
 import java.io.IOException;
@@ -186,7 +187,16 @@ class CsvOptionsTest {
   private static InputOptions createOptions(
       Quote quote, Escape escape, int footerLineCount, String encoding, LayoutRows layoutRows) {
     return new InputOptions(
-        ",", true, 0, null, quote, escape, footerLineCount, encoding, layoutRows);
+        ",",
+        true,
+        0,
+        null,
+        quote,
+        escape,
+        footerLineCount,
+        encoding,
+        layoutRows,
+        TableOptions.DEFAULT);
   }
 
   private static List<List<String>> readRows(Path file, InputOptions options) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.DirectoryDataRoot;
+import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardReader;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.SplitSizing;
@@ -152,8 +153,11 @@ class ParquetShardReaderTest {
   void refusesShardWithOtherColumns() throws SQLException {
     Path first = writeParquet("first", "SELECT 1 a, 2 b", "");
     Path second = writeParquet("second", "SELECT 1 a, 2 c", "");
-    assertThatThrownBy(() -> mergeSchemas(first, second))
+    assertThatThrownBy(() -> TestTables.readRows(second, TestTables.inferSchema(first)))
         .hasMessageContaining("missing: 'b'; unexpected: 'c'");
+    assertThat(mergeSchemas(first, second).columns())
+        .extracting(column -> column.unsupportedReason() == null)
+        .containsExactly(true, false, false);
   }
 
   @Test
@@ -193,9 +197,21 @@ class ParquetShardReaderTest {
     assertThat(failureCount).isPositive();
   }
 
+  @Test
+  void readsBitPackedLevelsFromTheMostSignificantBit() {
+    // The levels start with the byte 0x7f.
+    Path file = Path.of("src/test/resources/bitpacked-first-null.parquet");
+    assertThat(TestTables.readRows(file, TestTables.inferSchema(file)))
+        .extracting(List::getFirst)
+        .hasSize(40)
+        .startsWith(null, "0", "1")
+        .endsWith("38");
+  }
+
   private static TableSchema mergeSchemas(Path first, Path second) {
-    return ShardReaders.mergeSchemas(
-        TestTables.inferSchema(first), TestTables.inferSchema(second), "second");
+    return new SchemaUnion(TestTables.inferSchema(first), "first")
+        .merge(new SchemaUnion(TestTables.inferSchema(second), "second"), false)
+        .schema();
   }
 
   private Path writeParquet(String name, String query, String options) throws SQLException {

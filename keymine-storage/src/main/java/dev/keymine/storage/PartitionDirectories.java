@@ -1,0 +1,153 @@
+package dev.keymine.storage;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.TableColumn.Origin;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that Hive-style {@code name=value} directories hold. */
+public final class PartitionDirectories {
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  private static final Pattern ESCAPED_BYTE = Pattern.compile("%(\\p{XDigit}{2})");
+
+  private PartitionDirectories() {}
+
+  /**
+   * Returns the partition columns of the files at {@code paths}, outermost first. As in Spark, a
+   * directory that the user named, and that all files share, is above the table and not a column.
+   *
+   * @param patterns what the user named; empty if the user named each of {@code paths}
+   */
+  public static List<String> detectNames(List<String> patterns, List<String> paths) {
+    Set<String> sharedDirectories = new LinkedHashSet<>(listDirectories(paths.getFirst()));
+    Set<String> directories = new LinkedHashSet<>();
+    for (String path : paths) {
+      List<String> pathDirectories = listDirectories(path);
+      sharedDirectories.retainAll(pathDirectories);
+      directories.addAll(pathDirectories);
+    }
+    for (String pattern : patterns) {
+      sharedDirectories.retainAll(listDirectories(pattern + "/"));
+    }
+    directories.removeAll(sharedDirectories);
+    Set<String> names = new LinkedHashSet<>();
+    for (String directory : directories) {
+      names.add(parseName(directory));
+    }
+    return List.copyOf(names);
+  }
+
+  /** Appends the partition columns to {@code schema}. A column that the files store is kept. */
+  public static TableSchema appendColumns(
+      TableSchema schema, List<String> patterns, List<String> paths, TableOptions options) {
+    List<String> names =
+        options.partitionColumns() != null
+            ? options.partitionColumns()
+            : detectNames(patterns, paths);
+    Map<String, TableColumn> columns = new LinkedHashMap<>();
+    for (TableColumn column : schema.columns()) {
+      columns.put(column.name(), column);
+    }
+    for (String name : names) {
+      TableColumn stored = columns.get(name);
+      if (stored == null) {
+        columns.put(name, createColumn(name, paths, options.unionByName()));
+      } else if (stored.origin() == Origin.SOME_FILES) {
+        throw createAmbiguityError("'" + name + "' is a directory, and a column of some files");
+      }
+    }
+    InputErrors.checkColumnCount("The table", columns.size());
+    return new TableSchema(List.copyOf(columns.values()), schema.csvDialect());
+  }
+
+  private static TableColumn createColumn(String name, List<String> paths, boolean unionByName) {
+    TableColumn column = new TableColumn(name, "text", null, Origin.DIRECTORY);
+    for (String path : paths) {
+      if (findDirectory(path, name) == null) {
+        column = column.markMissing(path, unionByName);
+      }
+    }
+    return column;
+  }
+
+  /**
+   * Returns the checksum of a shard: that of its file and then its partition values, so that equal
+   * files in two partitions are not replicas.
+   */
+  static String qualifyChecksum(String fileChecksum, String path, TableSchema schema) {
+    StringBuilder checksum = new StringBuilder(fileChecksum);
+    for (TableColumn column : schema.columns()) {
+      if (column.origin() == Origin.DIRECTORY) {
+        byte[] value = findValue(path, column.name());
+        checksum.append('/').append(value == null ? "null" : HexFormat.of().formatHex(value));
+      }
+    }
+    return checksum.toString();
+  }
+
+  /** Returns the value of the column {@code name} in the file at {@code path}; null is NULL. */
+  static byte @Nullable [] findValue(String path, String name) {
+    String directory = findDirectory(path, name);
+    String value = directory == null ? NULL_VALUE : directory.substring(directory.indexOf('=') + 1);
+    return value.equals(NULL_VALUE) ? null : unescapeText(value);
+  }
+
+  private static @Nullable String findDirectory(String path, String name) {
+    String found = null;
+    for (String directory : listDirectories(path)) {
+      if (parseName(directory).equals(name)) {
+        if (found != null && !found.equals(directory)) {
+          throw createAmbiguityError(
+              path + " has two values for the partition column '" + name + "'");
+        }
+        found = directory;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the {@code name=value} directories above the file at {@code path}. */
+  private static List<String> listDirectories(String path) {
+    String[] segments = path.split("/", -1);
+    List<String> directories = new ArrayList<>();
+    for (String segment : Arrays.asList(segments).subList(0, segments.length - 1)) {
+      if (segment.equals("..") && !directories.isEmpty()) {
+        directories.removeLast();
+      } else if (!segment.equals(".")) {
+        directories.add(segment);
+      }
+    }
+    directories.removeIf(directory -> directory.indexOf('=') <= 0);
+    return directories;
+  }
+
+  private static String parseName(String directory) {
+    return new String(
+        unescapeText(directory.substring(0, directory.indexOf('='))), StandardCharsets.UTF_8);
+  }
+
+  /** Decodes {@code %XX} as Hive does: {@code +}, and any other {@code %}, are literal. */
+  private static byte[] unescapeText(String text) {
+    return ESCAPED_BYTE
+        .matcher(new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1))
+        .replaceAll(match ->
+            Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(match.group(1)))))
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  private static KeymineException createAmbiguityError(String cause) {
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT, cause + "; pass --no-partition-columns to ignore the directories");
+  }
+}
