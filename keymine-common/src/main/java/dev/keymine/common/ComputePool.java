@@ -1,5 +1,6 @@
 package dev.keymine.common;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,25 +43,43 @@ public final class ComputePool implements AutoCloseable {
   private final Condition taskAvailable = lock.newCondition();
   private final Condition overflowTaskAvailable = lock.newCondition();
 
-  // All fields below, and those of Account and Group, are guarded by lock.
+  // The lock also guards the fields of Account and Group.
+  @GuardedBy("lock")
   private final Map<String, Account> activeAccounts = new HashMap<>();
+
+  @GuardedBy("lock")
   private long virtualTime;
 
   /**
    * The idle accounts that are ahead of {@link #virtualTime}. Otherwise an account that submits one
    * task at a time would always go first, whatever its weight.
    */
+  @GuardedBy("lock")
   private final Map<String, Account> idleAccounts = new HashMap<>();
 
   /** The CPU time that other accounts may still use while they delay a guaranteed one. */
+  @GuardedBy("lock")
   private long creditNanos;
 
+  @GuardedBy("lock")
   private long lastTaskEndNanos = System.nanoTime();
+
+  @GuardedBy("lock")
   private int startedThreadCount;
+
+  @GuardedBy("lock")
   private int idleThreadCount;
+
+  @GuardedBy("lock")
   private int overflowThreadCount;
+
+  @GuardedBy("lock")
   private int overflowTaskCount;
+
+  @GuardedBy("lock")
   private long lastContentionNanos;
+
+  @GuardedBy("lock")
   private boolean closed;
 
   public ComputePool(int threadCount) {
@@ -122,6 +141,7 @@ public final class ComputePool implements AutoCloseable {
     }
   }
 
+  @GuardedBy("lock")
   private void signalOverflowThread() {
     lastContentionNanos = System.nanoTime();
     if (overflowThreadCount < threadCount) {
@@ -135,6 +155,15 @@ public final class ComputePool implements AutoCloseable {
   private void runOverflowTasks() {
     lock.lock();
     try {
+      runWhileContended();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @GuardedBy("lock")
+  private void runWhileContended() {
+    try {
       do {
         if (!tryRunOverflowTask()) {
           var _ = overflowTaskAvailable.awaitNanos(TIME_SLICE_NANOS);
@@ -144,10 +173,10 @@ public final class ComputePool implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       overflowThreadCount--;
-      lock.unlock();
     }
   }
 
+  @GuardedBy("lock")
   private boolean tryRunOverflowTask() {
     long nowNanos = System.nanoTime();
     if (activeAccounts.size() > 1) {
@@ -172,6 +201,7 @@ public final class ComputePool implements AutoCloseable {
    *
    * @param sharesCore whether the task also delays running tasks, and not only queued ones
    */
+  @GuardedBy("lock")
   private boolean tryRunTask(Predicate<Account> eligible, boolean sharesCore) {
     boolean delaysGuaranteed = false;
     for (Account account : activeAccounts.values()) {
@@ -184,6 +214,7 @@ public final class ComputePool implements AutoCloseable {
     return next != null;
   }
 
+  @GuardedBy("lock")
   private @Nullable Account findNextAccount(boolean guaranteedOnly, Predicate<Account> eligible) {
     Account next = null;
     for (Account account : activeAccounts.values()) {
@@ -197,6 +228,7 @@ public final class ComputePool implements AutoCloseable {
     return next;
   }
 
+  @GuardedBy("lock")
   private void updateCredit(Account account, boolean delayedGuaranteed, long taskNanos) {
     if (account.guaranteed) {
       creditNanos =
@@ -209,6 +241,7 @@ public final class ComputePool implements AutoCloseable {
   }
 
   /** Returns the task's duration in nanoseconds. */
+  @GuardedBy("lock")
   private long runNextTask(Account account) {
     Group group = account.readyGroups.removeFirst();
     Runnable task = group.queuedTasks.removeFirst();
@@ -247,6 +280,7 @@ public final class ComputePool implements AutoCloseable {
     return taskNanos;
   }
 
+  @GuardedBy("lock")
   private Account activateAccount(String name, boolean guaranteed) {
     Account account = activeAccounts.get(name);
     if (account == null) {
@@ -257,13 +291,15 @@ public final class ComputePool implements AutoCloseable {
     return account;
   }
 
+  @GuardedBy("lock")
   private void deactivateAccount(String name, Account account) {
     activeAccounts.remove(name);
     if (activeAccounts.isEmpty()) {
       idleAccounts.clear();
     } else {
       idleAccounts.put(name, account);
-      idleAccounts.values().removeIf(idle -> idle.usedTime <= virtualTime);
+      long currentTime = virtualTime;
+      idleAccounts.values().removeIf(idle -> idle.usedTime <= currentTime);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.keymine.engine;
 
+import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOptions;
@@ -8,17 +11,13 @@ import dev.keymine.engine.job.JobProgress;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.search.Explainer;
-import dev.keymine.engine.search.JobDriver;
-import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.engine.transport.InMemoryTransport;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.transport.Transport;
-import dev.keymine.engine.worker.EngineConfig;
-import dev.keymine.engine.worker.WorkerEngine;
 import dev.keymine.storage.DataRoot;
 import dev.keymine.storage.DirectoryDataRoot;
 import dev.keymine.storage.InputOptions;
@@ -164,7 +163,7 @@ public final class LocalEngine implements AutoCloseable {
     JobSpecification specification =
         new JobSpecification(
             createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes);
-    return JobDriver.runJob(workers.getFirst().getContext(), specification, listener, config);
+    return DiscoveryJob.runJob(workers.getFirst().getContext(), specification, listener, config);
   }
 
   private static JobTag createTag() {

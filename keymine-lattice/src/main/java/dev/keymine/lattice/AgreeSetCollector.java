@@ -1,5 +1,6 @@
 package dev.keymine.lattice;
 
+import dev.keymine.common.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +22,7 @@ public final class AgreeSetCollector {
   public boolean add(long[] set) {
     long hash = 0;
     for (long word : set) {
-      hash = (hash ^ word ^ word >>> 29) * 0x9E3779B97F4A7C15L;
+      hash = Hashes.addWord(hash, word);
     }
     return stripes.get((int) (hash >>> -STRIPE_BITS)).add(set, (int) (hash >>> 27));
   }

@@ -2,6 +2,7 @@ package dev.keymine.lattice;
 
 import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
+import dev.keymine.common.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,7 +110,7 @@ public final class CandidateEnumerator {
     for (int i = 0; i < lhs[0].length; i++) {
       long hash = 0;
       for (long[] words : lhs) {
-        hash = (hash ^ words[i] ^ words[i] >>> 29) * 0x9E3779B97F4A7C15L;
+        hash = Hashes.addWord(hash, words[i]);
       }
       int slot = (int) (hash >>> slotShift);
       while (slots[slot] != 0 && !SetList.areEqual(lhs, slots[slot] - 1, i)) {

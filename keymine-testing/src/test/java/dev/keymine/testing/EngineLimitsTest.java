@@ -3,15 +3,15 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.search.SearchConfig;
-import dev.keymine.engine.shuffle.PushBlock;
-import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
-import dev.keymine.engine.worker.EngineConfig;
 import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.Snapshot;
@@ -52,21 +52,11 @@ class EngineLimitsTest {
     List<Path> files =
         GeneratedTables.generateTable(
             root.resolve("table"), "random --rows 40000 --shards 12 " + options);
-    SearchConfig defaults = SearchConfig.DEFAULT;
     SearchConfig config =
-        new SearchConfig(
-            defaults.sampleRowCount(),
-            defaults.candidateBatchSize(),
-            defaults.minWitnessBudget(),
-            defaults.maxWaveBytes(),
-            64,
-            defaults.suspectLimit(),
-            defaults.minPilotBytes(),
-            SearchConfig.ShuffleMode.WIDE,
-            defaults.validation(),
-            defaults.checkpointInterval(),
-            defaults.maxInlineCandidateCount(),
-            defaults.stragglerMargin());
+        SearchConfig.builder()
+            .setMinHeavyRowCount(64)
+            .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+            .build();
 
     JobOutcome outcome = runAndCompare(files, workerCount, 64 * MEBIBYTE, config);
 
@@ -94,21 +84,7 @@ class EngineLimitsTest {
         GeneratedTables.generateTable(
             root.resolve("table"),
             "random --columns 8 --values 4000000 --shards 2 --rows " + rowCount);
-    SearchConfig defaults = SearchConfig.DEFAULT;
-    SearchConfig config =
-        new SearchConfig(
-            defaults.sampleRowCount(),
-            defaults.candidateBatchSize(),
-            defaults.minWitnessBudget(),
-            defaults.maxWaveBytes(),
-            defaults.minHeavyRowCount(),
-            defaults.suspectLimit(),
-            defaults.minPilotBytes(),
-            mode,
-            defaults.validation(),
-            defaults.checkpointInterval(),
-            defaults.maxInlineCandidateCount(),
-            defaults.stragglerMargin());
+    SearchConfig config = SearchConfig.builder().setShuffleMode(mode).build();
 
     JobOutcome outcome = runAndCompare(files, workerCount, memoryBytes, config);
 
@@ -249,21 +225,7 @@ class EngineLimitsTest {
             ? addSkippedRows(receipt, extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0))
             : reply;
       });
-      SearchConfig defaults = SearchConfig.DEFAULT;
-      SearchConfig config =
-          new SearchConfig(
-              defaults.sampleRowCount(),
-              defaults.candidateBatchSize(),
-              defaults.minWitnessBudget(),
-              1L << 35,
-              defaults.minHeavyRowCount(),
-              defaults.suspectLimit(),
-              defaults.minPilotBytes(),
-              defaults.shuffleMode(),
-              defaults.validation(),
-              defaults.checkpointInterval(),
-              defaults.maxInlineCandidateCount(),
-              defaults.stragglerMargin());
+      SearchConfig config = SearchConfig.builder().setMaxWaveBytes(1L << 35).build();
 
       JobOutcome outcome =
           cluster.runJob(

@@ -3,9 +3,9 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.search.SearchConfig.ShuffleMode;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.storage.InputOptions;
@@ -147,7 +147,7 @@ class EnginePropertyTest {
             int level = outcome.result().checkedLevel();
             String description =
                 "%s at level %d%n%s%n%s%n%s"
-                    .formatted(outcome.partialReason(), level, job, scenario, table);
+                    .formatted(outcome.formatPartialReason(), level, job, scenario, table);
             List<String> actual = EngineScenario.listItems(outcome.result());
             List<String> expected = job.listExpectedItems(table);
             assertThat(subtractItems(actual, expected))
@@ -156,10 +156,10 @@ class EnginePropertyTest {
             assertThat(subtractItems(expected, actual))
                 .as("missing items: %s", description)
                 .allMatch(line -> Item.parse(line).lhs().size() > level);
-            assertThat(outcome.partialReason() == null)
+            assertThat(outcome.formatPartialReason() == null)
                 .as(description)
                 .isEqualTo(level == table.columnCount());
-            reasons.add(String.valueOf(outcome.partialReason()));
+            reasons.add(String.valueOf(outcome.formatPartialReason()));
           }
         });
     if (SeedRunner.usesDefaultSeeds()) {
@@ -298,7 +298,7 @@ class EnginePropertyTest {
   private static void checkOutcome(
       JobOutcome outcome, RandomTable table, Job job, String description) throws IOException {
     ProfileResult result = outcome.result();
-    assertThat(outcome.partialReason())
+    assertThat(outcome.formatPartialReason())
         .as(description)
         .isEqualTo(job.getCheckedLevel() < job.columns().size() ? "max_lhs" : null);
     assertThat(result.checkedLevel()).as(description).isEqualTo(job.getCheckedLevel());

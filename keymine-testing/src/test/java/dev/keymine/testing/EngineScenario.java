@@ -3,11 +3,11 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
-import dev.keymine.engine.search.SearchConfig;
-import dev.keymine.engine.search.SearchConfig.ShuffleMode;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.transport.Routing;
-import dev.keymine.engine.validation.ValidationLimits;
-import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.validation.protocol.ValidationLimits;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.FormatOptions;
@@ -61,24 +61,33 @@ record EngineScenario(
     int batchSize = chooseElement(random, 1, 3, 16, defaults.candidateBatchSize());
     int witnessBudget = chooseElement(random, 1, 2, 16, defaults.minWitnessBudget());
     SearchConfig search =
-        new SearchConfig(
-            sampleRowCount,
-            batchSize,
-            witnessBudget,
-            chooseElement(
-                random, 16 * scale, 64 * scale, 256 * scale, 2048 * scale, defaults.maxWaveBytes()),
-            chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()),
-            chooseElement(random, 1, 4, defaults.suspectLimit()),
-            chooseElement(random, 1L, 256L, defaults.minPilotBytes()),
-            mode,
-            new ValidationLimits(
-                chooseElement(random, 2, 16, 4096),
-                chooseElement(random, 2, 4, 32),
-                chooseElement(random, ValidationLimits.Method.values())),
-            chooseElement(random, Duration.ZERO, defaults.checkpointInterval()),
-            witnessBudget <= 2 ? 0 : defaults.maxInlineCandidateCount(),
-            // A negative margin races the last task of every step.
-            sampleRowCount <= 8 ? Duration.ofDays(-1) : defaults.stragglerMargin());
+        SearchConfig.builder()
+            .setSampleRowCount(sampleRowCount)
+            .setCandidateBatchSize(batchSize)
+            .setMinWitnessBudget(witnessBudget)
+            .setMaxWaveBytes(
+                chooseElement(
+                    random,
+                    16 * scale,
+                    64 * scale,
+                    256 * scale,
+                    2048 * scale,
+                    defaults.maxWaveBytes()))
+            .setMinHeavyRowCount(chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()))
+            .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
+            .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
+            .setShuffleMode(mode)
+            .setValidation(
+                new ValidationLimits(
+                    chooseElement(random, 2, 16, 4096),
+                    chooseElement(random, 2, 4, 32),
+                    chooseElement(random, ValidationLimits.Method.values())))
+            .setCheckpointInterval(
+                chooseElement(random, Duration.ZERO, defaults.checkpointInterval()))
+            .setMaxInlineCandidateCount(witnessBudget <= 2 ? 0 : defaults.maxInlineCandidateCount())
+            .setStragglerMargin( // A negative margin races the last task of every step.
+                sampleRowCount <= 8 ? Duration.ofDays(-1) : defaults.stragglerMargin())
+            .build();
     return new EngineScenario(
         random.nextInt(1, 6),
         random.nextInt(1, 8),
@@ -90,20 +99,17 @@ record EngineScenario(
 
   /** Returns thresholds that a table of tens of thousands of rows crosses. */
   static SearchConfig createMediumConfig(ShuffleMode mode) {
-    SearchConfig defaults = SearchConfig.DEFAULT;
-    return new SearchConfig(
-        2048,
-        1 << 14,
-        256,
-        256 << 10,
-        64,
-        256,
-        64 << 10,
-        mode,
-        defaults.validation(),
-        defaults.checkpointInterval(),
-        256,
-        defaults.stragglerMargin());
+    return SearchConfig.builder()
+        .setSampleRowCount(2048)
+        .setCandidateBatchSize(1 << 14)
+        .setMinWitnessBudget(256)
+        .setMaxWaveBytes(256 << 10)
+        .setMinHeavyRowCount(64)
+        .setMaxConflictCount(256)
+        .setMinPilotBytes(64 << 10)
+        .setShuffleMode(mode)
+        .setMaxInlineCandidateCount(256)
+        .build();
   }
 
   @SafeVarargs

@@ -3,8 +3,8 @@ package dev.keymine.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.engine.job.Explanation;
-import dev.keymine.engine.search.SearchConfig.ShuffleMode;
 import dev.keymine.storage.Shard;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.testing.reference.Item;

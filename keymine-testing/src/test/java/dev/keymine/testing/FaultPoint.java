@@ -1,29 +1,29 @@
 package dev.keymine.testing;
 
-import dev.keymine.engine.encoding.EncodingProtocol.AddValues;
-import dev.keymine.engine.encoding.EncodingProtocol.CloseDictionaries;
-import dev.keymine.engine.encoding.EncodingProtocol.EncodeColumns;
-import dev.keymine.engine.encoding.EncodingProtocol.FinishRun;
-import dev.keymine.engine.encoding.EncodingProtocol.OpenRun;
-import dev.keymine.engine.encoding.EncodingProtocol.PrepareShard;
-import dev.keymine.engine.encoding.EncodingProtocol.RegisterTemplates;
-import dev.keymine.engine.encoding.EncodingProtocol.RelayToOwner;
-import dev.keymine.engine.encoding.ScanShard;
-import dev.keymine.engine.search.Checkpoint;
-import dev.keymine.engine.shuffle.CloseExchange;
-import dev.keymine.engine.shuffle.FindRows;
-import dev.keymine.engine.shuffle.OpenExchange;
-import dev.keymine.engine.shuffle.PushBlock;
-import dev.keymine.engine.shuffle.RelayBlocks;
-import dev.keymine.engine.shuffle.SampleRows;
-import dev.keymine.engine.shuffle.SendRows;
-import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.FinishRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.shuffle.protocol.CloseExchange;
+import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.shuffle.protocol.OpenExchange;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.RelayBlocks;
+import dev.keymine.engine.shuffle.protocol.SampleRows;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Routing;
-import dev.keymine.engine.validation.CheckFingerprints;
-import dev.keymine.engine.validation.StoreTask;
-import dev.keymine.engine.validation.ValidateRows;
+import dev.keymine.engine.validation.protocol.CheckFingerprints;
+import dev.keymine.engine.validation.protocol.StoreTask;
+import dev.keymine.engine.validation.protocol.ValidateRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,7 @@ enum FaultPoint {
   EXPLAIN_SEND(SendRows.class, "explain"),
   EXPLAIN_FIND_ROWS(FindRows.class, "explain"),
   EXPLAIN_READ_ROW(ReadRow.class, "explain"),
-  DICTIONARY_FIRST_HOP(RelayToOwner.class, "encode", Routing.TWO_HOP),
+  DICTIONARY_FIRST_HOP(RelayRequest.class, "encode", Routing.TWO_HOP),
   DICTIONARY_SECOND_HOP(AddValues.class, "encode", Routing.TWO_HOP),
   NARROW_FIRST_HOP(RelayBlocks.class, "seed/narrow", Routing.TWO_HOP),
   NARROW_SECOND_HOP(PushBlock.class, "seed/narrow", Routing.TWO_HOP),
@@ -90,7 +90,7 @@ enum FaultPoint {
       return "explain";
     }
     return phase
-        + (stream.suspects() != null
+        + (stream.conflicts() != null
             ? "/suspects"
             : stream.layout().getKeyBits() > 0 ? "/narrow" : "/wide");
   }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.search.SearchConfig;
-import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.transport.Routing;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.storage.Snapshot;

@@ -9,19 +9,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.search.Checkpoint;
-import dev.keymine.engine.search.SearchConfig;
-import dev.keymine.engine.shuffle.CloseExchange;
-import dev.keymine.engine.shuffle.OpenExchange;
-import dev.keymine.engine.shuffle.PushBlock;
-import dev.keymine.engine.shuffle.SendRows;
-import dev.keymine.engine.shuffle.ShuffleOperators;
+import dev.keymine.engine.runtime.RenewLease;
+import dev.keymine.engine.shuffle.protocol.CloseExchange;
+import dev.keymine.engine.shuffle.protocol.OpenExchange;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.validation.CheckFingerprints;
-import dev.keymine.engine.worker.RenewLease;
+import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.storage.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -98,7 +98,7 @@ class FaultScenarioTest {
     JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 2000, CONFIG);
 
     assertThat(trigger.hasFired()).isTrue();
-    assertThat(outcome.partialReason()).isEqualTo("timeout");
+    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
     assertThat(outcome.unreachableShards()).isEqualTo(VICTIM_SHARDS);
     assertThat(outcome.result().checkedLevel())
         .isEqualTo(point == FaultPoint.DICTIONARY ? -1 : point == FaultPoint.SUSPECT_SEND ? 0 : 1);
@@ -326,7 +326,7 @@ class FaultScenarioTest {
 
     JobOutcome outcome = runJob();
 
-    assertThat(outcome.partialReason()).isEqualTo("disk_full");
+    assertThat(outcome.formatPartialReason()).isEqualTo("disk_full");
     assertThat(outcome.result().checkedLevel()).isEqualTo(-1);
     assertWholeLevels(outcome);
   }
@@ -352,13 +352,13 @@ class FaultScenarioTest {
     JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, limitsTime ? 10_000 : 0, CONFIG);
 
     assertThat(blocking).isFalse();
-    assertThat(outcome.partialReason()).isEqualTo("result_too_large");
+    assertThat(outcome.formatPartialReason()).isEqualTo("result_too_large");
     int nextLevel = outcome.result().checkedLevel() + 1;
     assertThat(nextLevel).isGreaterThan(2);
     assertThat(
             cluster
                 .runJob(DRIVER_ID, createTag("next", 1), snapshot, 0, nextLevel, CONFIG)
-                .partialReason())
+                .formatPartialReason())
         .as("a job that asks for just one more level")
         .isEqualTo("result_too_large");
     assertWholeLevels(outcome);
@@ -405,7 +405,7 @@ class FaultScenarioTest {
     JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 6000, SearchConfig.DEFAULT);
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
-    assertThat(outcome.partialReason()).isEqualTo("timeout");
+    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
     assertThat(outcome.result().checkedLevel()).isGreaterThanOrEqualTo(2);
   }
 
@@ -460,7 +460,7 @@ class FaultScenarioTest {
   }
 
   private void assertComplete(JobOutcome outcome) throws IOException {
-    assertThat(outcome.partialReason()).isNull();
+    assertThat(outcome.formatPartialReason()).isNull();
     assertThat(EngineScenario.listItems(outcome.result()))
         .isEqualTo(NearMissTable.listExpectedItems(table));
   }

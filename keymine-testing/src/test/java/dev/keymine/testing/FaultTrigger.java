@@ -1,7 +1,7 @@
 package dev.keymine.testing;
 
-import dev.keymine.engine.shuffle.SendRows;
-import dev.keymine.engine.shuffle.StreamPlan;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.testing.FaultyNetwork.Interceptor;
 import dev.keymine.testing.FaultyNetwork.Message;
 import java.util.concurrent.atomic.AtomicInteger;

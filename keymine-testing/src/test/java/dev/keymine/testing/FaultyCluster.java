@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.DropSnapshot;
-import dev.keymine.engine.encoding.EncodingProtocol;
+import dev.keymine.engine.WorkerEngine;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
@@ -14,17 +17,14 @@ import dev.keymine.engine.job.JobProgress;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.search.JobDriver;
-import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.runtime.FinishJob;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.transport.Routing;
-import dev.keymine.engine.worker.EngineConfig;
-import dev.keymine.engine.worker.FinishJob;
-import dev.keymine.engine.worker.MemoryPool;
-import dev.keymine.engine.worker.WorkerContext;
-import dev.keymine.engine.worker.WorkerEngine;
 import dev.keymine.storage.DirectoryDataRoot;
 import dev.keymine.storage.ShardLocation;
 import dev.keymine.storage.Snapshot;
@@ -235,7 +235,7 @@ final class FaultyCluster implements AutoCloseable {
     JobSpecification specification =
         new JobSpecification(
             tag, snapshot, options, options.timeoutMillis(), resources.driverMemoryBytes);
-    return JobDriver.runJob(getContext(driverId), specification, createListener(), config);
+    return DiscoveryJob.runJob(getContext(driverId), specification, createListener(), config);
   }
 
   /**

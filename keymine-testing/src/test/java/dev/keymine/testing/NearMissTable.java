@@ -2,7 +2,7 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
 import java.time.Duration;
@@ -69,19 +69,13 @@ final class NearMissTable {
   }
 
   static SearchConfig createSearchConfig(SearchConfig.ShuffleMode mode, long maxWaveBytes) {
-    SearchConfig defaults = SearchConfig.DEFAULT;
-    return new SearchConfig(
-        16,
-        defaults.candidateBatchSize(),
-        16,
-        maxWaveBytes,
-        defaults.minHeavyRowCount(),
-        defaults.suspectLimit(),
-        defaults.minPilotBytes(),
-        mode,
-        defaults.validation(),
-        Duration.ZERO,
-        0,
-        defaults.stragglerMargin());
+    return SearchConfig.builder()
+        .setSampleRowCount(16)
+        .setMinWitnessBudget(16)
+        .setMaxWaveBytes(maxWaveBytes)
+        .setShuffleMode(mode)
+        .setCheckpointInterval(Duration.ZERO)
+        .setMaxInlineCandidateCount(0)
+        .build();
   }
 }

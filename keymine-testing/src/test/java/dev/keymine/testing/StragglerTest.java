@@ -4,8 +4,8 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.search.SearchConfig;
 import dev.keymine.storage.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.keymine.cli.cluster;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.server.security.NodeCredentials;
 import dev.keymine.server.worker.WorkerConfig;
 import dev.keymine.server.worker.WorkerNode;

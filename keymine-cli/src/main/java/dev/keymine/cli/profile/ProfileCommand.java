@@ -126,7 +126,7 @@ public final class ProfileCommand extends BaseCommand {
               System.getProperty("user.name"),
               options,
               outcome.partialReason() == null ? JobState.COMPLETE : JobState.PARTIAL,
-              outcome.partialReason(),
+              outcome.formatPartialReason(),
               /* message= */ null,
               /* queuePosition= */ 0,
               reader.getCheckedLevel(),

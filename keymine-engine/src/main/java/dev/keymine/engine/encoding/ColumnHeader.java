@@ -12,7 +12,7 @@ public record ColumnHeader(
     int maxValueBytes,
     boolean offsetCoded,
     long minimum) {
-  ColumnHeader withRunId(String runId) {
+  public ColumnHeader withRunId(String runId) {
     return new ColumnHeader(
         new ColumnVersion(version.columnIndex(), runId),
         nullCount,

@@ -13,9 +13,9 @@ import java.util.TreeMap;
  *
  * @param versions by column index
  */
-record EncodingId(String snapshotId, List<ColumnVersion> versions) {
+public record EncodingId(String snapshotId, List<ColumnVersion> versions) {
   /** Parses the result of {@link #format}. */
-  static EncodingId parse(String text) {
+  public static EncodingId parse(String text) {
     int separatorIndex = text.lastIndexOf('/');
     String[] fields = text.substring(separatorIndex + 1).split(":", -1);
     Map<Integer, ColumnVersion> versions = new TreeMap<>();
@@ -29,7 +29,7 @@ record EncodingId(String snapshotId, List<ColumnVersion> versions) {
   }
 
   /** Returns the snapshot's id, followed by each run's id and the bitset of its columns. */
-  String format() {
+  public String format() {
     Map<String, BitSet> columnsByRunId = new TreeMap<>();
     for (ColumnVersion version : versions) {
       columnsByRunId.computeIfAbsent(version.runId(), _ -> new BitSet()).set(version.columnIndex());

@@ -14,7 +14,11 @@ import java.util.stream.Stream;
  * @param maxLhs the largest LHS size, or -1 for no limit
  * @param timeoutMillis from submit, or 0 for none
  * @param columns the columns to profile, or empty for all
- * @param reducerCount 0 to choose by data size
+ * @param reducerCount the value of {@code --reducers}, or 0 to choose the count of each shuffle by
+ *     its size. A fixed count spreads even a small table over that many workers, and stops the
+ *     driver from retaining it. It is off by default, because each reducer costs every sender a
+ *     connection and messages, which a small shuffle does not repay. Set it to measure skew or many
+ *     connections on a small table (journal/many-workers.md).
  */
 public record JobOptions(
     int maxLhs,

@@ -7,11 +7,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a search ended.
  *
- * @param partialReason null if the result is complete; otherwise {@code max_lhs}, {@code timeout},
- *     {@code result_too_large}, {@code out_of_memory} or {@code disk_full}
+ * @param partialReason null if the result is complete
  */
 public record JobOutcome(
-    @Nullable String partialReason,
+    @Nullable PartialReason partialReason,
     List<String> unreachableShards,
     ProfileResult result,
-    JobStatistics statistics) {}
+    JobStatistics statistics) {
+  /** Returns the API name of {@link #partialReason}, or null if the result is complete. */
+  public @Nullable String formatPartialReason() {
+    return partialReason == null ? null : partialReason.getApiName();
+  }
+}

@@ -2,7 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.storage.Shard;

@@ -3,7 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.ScanShard;
+import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
 import dev.keymine.engine.transport.Transport;

@@ -2,9 +2,9 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.transport.Acknowledgement;
 import dev.keymine.engine.transport.RequestRouter;
-import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.storage.Checksum;
 import dev.keymine.storage.InputErrors;
 import dev.keymine.storage.SchemaUnion;

@@ -19,7 +19,10 @@ public enum Routing {
 
   private static final int MAX_DIRECT_WORKER_COUNT = 128;
 
-  /** The pool does not account for connections and requests in flight, so they must stay small. */
+  /**
+   * The least memory pool for each peer at which many workers connect directly. The pool does not
+   * account for connections and requests in flight.
+   */
   private static final long MIN_DIRECT_BYTES_PER_PEER = 1 << 20;
 
   public boolean usesRelays(int workerCount, long workerMemoryBytes) {

@@ -1,7 +1,13 @@
 package dev.keymine.engine.validation;
 
-import dev.keymine.engine.shuffle.Exchange;
-import dev.keymine.engine.shuffle.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.validation.join.HashJoiner;
+import dev.keymine.engine.validation.join.JoinPlan;
+import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.engine.validation.trie.GroupSplitter;
+import dev.keymine.engine.validation.trie.PairScanner;
+import dev.keymine.engine.validation.trie.Workspace;
 import dev.keymine.lattice.Item;
 import java.util.Arrays;
 
@@ -9,8 +15,8 @@ import java.util.Arrays;
  * The resources of one round of validation. A small memory pool gets smaller chunks, and then fewer
  * threads.
  *
- * @param filterBits the index size of the joins' {@link RefutationFilter}, or 0 for no joins
- * @param cacheBits the index size of the {@link AgreeSetCache}
+ * @param filterBits the index size of the joins' {@code RefutationFilter}, or 0 for no joins
+ * @param cacheBits the index size of the {@code AgreeSetCache}
  * @param forkBytes the most bytes that forked tasks hold together
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
@@ -126,7 +132,9 @@ record RoundBudget(
     }
     double freedBytes =
         Math.max(
-            0, Exchange.MEMORY_FACTOR * layout.getByteCount() - layout.getWordCount() * Long.BYTES);
+            0,
+            RecordLayout.MEMORY_FACTOR * layout.getByteCount()
+                - layout.getWordCount() * Long.BYTES);
     return (long) (rowCount * Math.max(0, GroupSplitter.BYTES_PER_ROW - freedBytes));
   }
 }

@@ -1,12 +1,15 @@
 package dev.keymine.engine.validation;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.shuffle.StreamInput;
-import dev.keymine.engine.worker.JobRegistry;
-import dev.keymine.engine.worker.Memory;
-import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.Memory;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.engine.validation.protocol.StoreTask;
+import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +25,13 @@ final class TaskStore {
   private static final class Slot implements JobRegistry.Resource {
     private final Memory memory;
 
-    // Guarded by this.
+    @GuardedBy("this")
     private @Nullable StoreTask newest;
+
+    @GuardedBy("this")
     private long reservedBytes;
+
+    @GuardedBy("this")
     private boolean released;
 
     Slot(Memory memory) {

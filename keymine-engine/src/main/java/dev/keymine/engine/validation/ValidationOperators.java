@@ -2,10 +2,16 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
-import dev.keymine.engine.shuffle.Exchange;
-import dev.keymine.engine.shuffle.ShuffleOperators;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.worker.Exchange;
+import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.transport.RequestRouter;
-import dev.keymine.engine.worker.WorkerContext;
+import dev.keymine.engine.validation.count.ViolationCounter;
+import dev.keymine.engine.validation.fingerprint.FingerprintChecker;
+import dev.keymine.engine.validation.protocol.CheckFingerprints;
+import dev.keymine.engine.validation.protocol.CountViolations;
+import dev.keymine.engine.validation.protocol.StoreTask;
+import dev.keymine.engine.validation.protocol.ValidateRows;
 import java.util.List;
 
 /** The reducer's side of validation. */
@@ -46,7 +52,7 @@ public final class ValidationOperators {
                   exchange,
                   input,
                   request.recordCounts()[input.streamIndex()],
-                  request.suspectLimit(),
+                  request.maxConflictCount(),
                   compute);
             });
     return new CheckFingerprints.Reply(conflicts);
@@ -59,7 +65,7 @@ public final class ValidationOperators {
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
             .getPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
-    return ValidationRound.validatePartitions(
+    return RoundRunner.validatePartitions(
         task, partitions, request.finished(), context.getMemory(request.tag()), compute);
   }
 }

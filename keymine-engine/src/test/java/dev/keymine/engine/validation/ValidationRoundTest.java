@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
-import dev.keymine.engine.worker.MemoryPool;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.engine.validation.trie.RandomStream;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -55,7 +58,7 @@ class ValidationRoundTest {
         MemoryPool memory = new MemoryPool(1L << stream.random.nextInt(24, 30));
 
         ValidateRows.Reply reply =
-            ValidationRound.validatePartitions(
+            RoundRunner.validatePartitions(
                 task, records, new boolean[PARTITION_COUNT], memory, compute);
 
         assertThat(memory.getReservedBytes()).isZero();

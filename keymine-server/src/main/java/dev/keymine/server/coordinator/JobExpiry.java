@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.PartialReason;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.server.protocol.ResultSummary;
@@ -19,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Ends jobs whose timeout has passed without a result from a driver. */
 final class JobExpiry {
   private static final int MAX_CONCURRENT_COUNT = 8;
-  private static final String TIMEOUT_REASON = "timeout";
+
   private static final System.Logger LOGGER = System.getLogger(JobExpiry.class.getName());
 
   private final ClusterState state;
@@ -57,7 +58,7 @@ final class JobExpiry {
       ResultSummary found = interim.summary();
       ResultSummary summary =
           new ResultSummary(
-              TIMEOUT_REASON,
+              PartialReason.TIMEOUT.getApiName(),
               unreachableShards,
               found.checkedLevel(),
               found.keyCount(),
@@ -74,7 +75,7 @@ final class JobExpiry {
     Snapshot snapshot = state.getSnapshot(job.submission().snapshotName()).snapshot();
     JobOutcome outcome =
         new JobOutcome(
-            TIMEOUT_REASON,
+            PartialReason.TIMEOUT,
             unreachableShards,
             createEmptyResult(snapshot, job.submission().options()),
             JobViews.createEmptyStatistics(snapshot.countRows()));

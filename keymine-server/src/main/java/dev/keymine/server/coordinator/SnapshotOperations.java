@@ -2,7 +2,7 @@ package dev.keymine.server.coordinator;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.encoding.DropSnapshot;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;

@@ -23,7 +23,7 @@ public record ResultSummary(
   public static ResultSummary writeResult(JobOutcome outcome, OutputStream output) {
     try (ResultReader reader = ResultFile.write(outcome.result(), output)) {
       return new ResultSummary(
-          outcome.partialReason(),
+          outcome.formatPartialReason(),
           outcome.unreachableShards(),
           reader.getCheckedLevel(),
           reader.getCounts().keyCount(),

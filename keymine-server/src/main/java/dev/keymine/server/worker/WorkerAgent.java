@@ -2,7 +2,7 @@ package dev.keymine.server.worker;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.search.CheckpointStore;
+import dev.keymine.engine.discovery.CheckpointStore;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;

@@ -2,7 +2,7 @@ package dev.keymine.server.worker;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.server.network.TransportConfig;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -1,16 +1,16 @@
 package dev.keymine.server.worker;
 
 import dev.keymine.common.ComputePool;
-import dev.keymine.engine.encoding.DropSnapshot;
+import dev.keymine.engine.WorkerEngine;
+import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.Explanation;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobProgress;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.search.Explainer;
-import dev.keymine.engine.search.JobDriver;
+import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.transport.RequestRouter;
-import dev.keymine.engine.worker.WorkerContext;
-import dev.keymine.engine.worker.WorkerEngine;
 import dev.keymine.server.network.SocketTransport;
 import dev.keymine.server.protocol.DeferredTransport;
 import dev.keymine.server.protocol.ExplainItem;
@@ -38,7 +38,7 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Returns once the port is open. The worker registers as soon as the cluster has a leader. */
   public static WorkerNode start(WorkerConfig config, NodeCredentials credentials) {
-    return start(config, credentials, JobDriver::runJob);
+    return start(config, credentials, DiscoveryJob::runJob);
   }
 
   /** Starts a worker whose drivers run {@code runner} instead of the search. */

@@ -9,18 +9,18 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOptions.Priority;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.search.Checkpoint;
-import dev.keymine.engine.search.JobDriver;
-import dev.keymine.engine.search.SearchConfig;
+import dev.keymine.engine.runtime.FinishJob;
+import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.snapshot.SnapshotDefinition;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
-import dev.keymine.engine.worker.FinishJob;
-import dev.keymine.engine.worker.WorkerContext;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
@@ -309,7 +309,7 @@ class ClusterServiceTest {
     Set<Thread> driverThreads = ConcurrentHashMap.newKeySet();
     cluster.setRunner((context, specification, listener) -> {
       driverThreads.add(Thread.currentThread());
-      return JobDriver.runJob(context, specification, listener);
+      return DiscoveryJob.runJob(context, specification, listener);
     });
     service.deleteSnapshot(ADMIN, "addresses");
     for (int i = 0; i < 30; i++) {
@@ -338,7 +338,7 @@ class ClusterServiceTest {
       listener
           .listLiveWorkers()
           .forEach(worker -> drainingByWorker.put(worker.workerId(), worker.draining()));
-      return JobDriver.runJob(context, specification, listener);
+      return DiscoveryJob.runJob(context, specification, listener);
     });
     for (boolean draining : List.of(true, false)) {
       service.setWorkerDraining(ADMIN, "worker-1", draining);
@@ -352,22 +352,20 @@ class ClusterServiceTest {
   void keepsCheckpointsUntilTheJobIsFinal() throws Exception {
     ClusterService service = startCluster(1, 2);
     SearchConfig checkpointEveryPivot =
-        new SearchConfig(
-            64,
-            64,
-            64,
-            1 << 20,
-            64,
-            64,
-            1 << 20,
-            SearchConfig.ShuffleMode.CHEAPEST,
-            SearchConfig.DEFAULT.validation(),
-            Duration.ZERO,
-            SearchConfig.DEFAULT.maxInlineCandidateCount(),
-            SearchConfig.DEFAULT.stragglerMargin());
+        SearchConfig.builder()
+            .setSampleRowCount(64)
+            .setCandidateBatchSize(64)
+            .setMinWitnessBudget(64)
+            .setMaxWaveBytes(1 << 20)
+            .setMinHeavyRowCount(64)
+            .setMaxConflictCount(64)
+            .setMinPilotBytes(1 << 20)
+            .setShuffleMode(SearchConfig.ShuffleMode.CHEAPEST)
+            .setCheckpointInterval(Duration.ZERO)
+            .build();
     cluster.setRunner((context, specification, listener) -> {
       JobOutcome outcome =
-          JobDriver.runJob(
+          DiscoveryJob.runJob(
               orderFinishAfterSave(context), specification, listener, checkpointEveryPivot);
       startedDrivers.add(specification.tag());
       if (specification.tag().epoch() == 1) {
@@ -392,7 +390,7 @@ class ClusterServiceTest {
     CompletableFuture<WorkerContext> driverContext = new CompletableFuture<>();
     cluster.setRunner((context, specification, listener) -> {
       driverContext.complete(context);
-      return JobDriver.runJob(context, specification, listener);
+      return DiscoveryJob.runJob(context, specification, listener);
     });
     assertCompletes(submitJob(JobOptions.DEFAULT));
     // The scan of one worker waits until its compute threads are released. The blockers belong to
@@ -564,7 +562,7 @@ class ClusterServiceTest {
         interruptCount.incrementAndGet();
         throw e;
       }
-      return JobDriver.runJob(context, specification, listener);
+      return DiscoveryJob.runJob(context, specification, listener);
     });
   }
 

@@ -2,7 +2,7 @@ package dev.keymine.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.engine.encoding.DropSnapshot;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;

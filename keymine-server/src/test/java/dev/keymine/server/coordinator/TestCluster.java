@@ -2,8 +2,8 @@ package dev.keymine.server.coordinator;
 
 import static dev.keymine.server.Conditions.waitUntil;
 
-import dev.keymine.engine.search.JobDriver;
-import dev.keymine.engine.worker.EngineConfig;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.server.network.TransportConfig;
 import dev.keymine.server.security.CredentialsGenerator;
 import dev.keymine.server.security.NodeCredentials;
@@ -32,7 +32,7 @@ final class TestCluster implements AutoCloseable {
   private final List<CoordinatorConfig.Member> members = new ArrayList<>();
   private final Map<String, CoordinatorNode> coordinators = new TreeMap<>();
   private final Map<String, WorkerNode> workers = new TreeMap<>();
-  private volatile JobRunner runner = JobDriver::runJob;
+  private volatile JobRunner runner = DiscoveryJob::runJob;
 
   TestCluster(Path directory, int coordinatorCount, int workerCount) throws IOException {
     this.directory = directory;

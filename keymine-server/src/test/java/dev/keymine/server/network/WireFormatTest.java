@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
-import dev.keymine.engine.encoding.EncodingProtocol.GetTemplateBases;
-import dev.keymine.engine.encoding.EncodingProtocol.OwnerReply;
-import dev.keymine.engine.encoding.EncodingProtocol.PackedLongs;
-import dev.keymine.engine.encoding.EncodingProtocol.RelayRequest;
-import dev.keymine.engine.encoding.EncodingProtocol.TemplateIndexes;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.transport.ByteSlice;
@@ -283,7 +283,8 @@ final class WireFormatTest {
             tag,
             "worker-1",
             new GetTemplateBases(
-                tag, List.of(new TemplateIndexes(new ColumnVersion(3, "run"), indexes))));
+                tag, List.of(new TemplateIndexes(new ColumnVersion(3, "run"), indexes))),
+            false);
     OwnerReply reply = new OwnerReply(List.of(indexes));
     RequestCodec codec = RequestCodec.forType(RelayRequest.class);
     FrameEncoder encoder = new FrameEncoder();

@@ -3,7 +3,9 @@ package dev.keymine.testing.analysts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.LocalEngine;
-import dev.keymine.engine.encoding.EncodingProtocol;
+import dev.keymine.engine.WorkerEngine;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
@@ -11,13 +13,11 @@ import dev.keymine.engine.job.JobProgress;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.search.JobDriver;
-import dev.keymine.engine.shuffle.PushBlock;
-import dev.keymine.engine.shuffle.SendRows;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.transport.Request;
 import dev.keymine.engine.transport.Transport;
-import dev.keymine.engine.worker.EngineConfig;
-import dev.keymine.engine.worker.WorkerEngine;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.storage.DirectoryDataRoot;
@@ -112,7 +112,7 @@ class SmallJobTest {
               .map(worker -> worker.withDraining(worker.workerId().equals(drainingId)))
               .toList();
       JobOutcome outcome =
-          JobDriver.runJob(
+          DiscoveryJob.runJob(
               engine.getWorkers().getFirst().getContext(),
               new JobSpecification(
                   new JobTag("job", 1, "ana", JobOptions.Priority.NORMAL),

@@ -1,0 +1,121 @@
+package dev.keymine.engine;
+
+import dev.keymine.common.ComputePool;
+import dev.keymine.engine.discovery.CheckpointStore;
+import dev.keymine.engine.encoding.worker.EncodingOperators;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.runtime.FinishJob;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.engine.runtime.ReadUsage;
+import dev.keymine.engine.runtime.RenewLease;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.worker.ShuffleOperators;
+import dev.keymine.engine.snapshot.SnapshotOperators;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.engine.validation.ValidationOperators;
+import dev.keymine.storage.DataRoot;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** All operators of one worker, independent of the transport. */
+public final class WorkerEngine implements AutoCloseable {
+  /**
+   * A job's state is released after this long without a request, since its driver is then gone.
+   * Waves and encoding runs renew it, and a successor may need the memory.
+   */
+  private static final Duration JOB_LEASE = Duration.ofSeconds(30);
+
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
+  private static final long PROCESS_ID = ThreadLocalRandom.current().nextLong();
+
+  private final WorkerContext context;
+  private final EncodingOperators encodings;
+  private final CheckpointStore checkpoints;
+  private final Thread expiryThread;
+
+  public WorkerEngine(EngineConfig config, Transport transport, DataRoot dataRoot) {
+    context =
+        new WorkerContext(
+            config,
+            transport,
+            dataRoot,
+            new ComputePool(config.threadCount()),
+            new MemoryPool(config.memoryBytes()),
+            new JobRegistry());
+    encodings = new EncodingOperators(context);
+    checkpoints = new CheckpointStore(context);
+    expiryThread = Thread.startVirtualThread(this::expireState);
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    new SnapshotOperators(context).registerHandlers(router);
+    encodings.registerHandlers(router);
+    new ShuffleOperators(context, encodings).registerHandlers(router);
+    new ValidationOperators(context).registerHandlers(router);
+    checkpoints.registerHandlers(router);
+    router.register(ReadUsage.class, this::readUsage);
+    router.register(RenewLease.class, this::renewLease);
+    router.register(FinishJob.class, this::finishJob);
+  }
+
+  public WorkerContext getContext() {
+    return context;
+  }
+
+  public CheckpointStore getCheckpoints() {
+    return checkpoints;
+  }
+
+  /** Returns the snapshots of which this worker has encoded columns or saved dictionaries. */
+  public Set<String> listCachedSnapshotIds() {
+    return encodings.listCachedSnapshotIds();
+  }
+
+  public WorkerCapacity getCapacity() {
+    return new WorkerCapacity(
+        context.config().workerId(),
+        context.config().threadCount(),
+        context.config().memoryBytes());
+  }
+
+  @Override
+  public void close() {
+    expiryThread.interrupt();
+    encodings.close();
+    context.computePool().close();
+  }
+
+  private ReadUsage.Reply readUsage(ReadUsage request) {
+    context.jobs().admitJob(request.tag());
+    long cpuNanos =
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    return new ReadUsage.Reply(PROCESS_ID, cpuNanos, context.memory().takePeakBytes());
+  }
+
+  private Acknowledgement renewLease(RenewLease request) {
+    context.jobs().admitJob(request.tag());
+    return Acknowledgement.INSTANCE;
+  }
+
+  private Acknowledgement finishJob(FinishJob request) {
+    context.jobs().finishJob(request.tag());
+    if (request.removeCheckpoint()) {
+      checkpoints.remove(request.tag().jobId());
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private void expireState() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
+      context.jobs().expireJobs(JOB_LEASE);
+      checkpoints.expireCheckpoints();
+    }
+  }
+}

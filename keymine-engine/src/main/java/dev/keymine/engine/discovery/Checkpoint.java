@@ -1,0 +1,82 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.LhsStatistics;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a search. It states facts about the snapshot's values, so it is valid under any
+ * encoding and any epoch. The items are not stored, because the agree sets determine them.
+ *
+ * @param validatedLevels by pivot bit, the largest LHS size whose candidates all hold; empty until
+ *     the columns are reduced
+ * @param unprobedColumns the columns that further probes for near-duplicates may use
+ */
+public record Checkpoint(
+    SearchSpace space,
+    long[][] agreeSets,
+    List<Item> verifiedItems,
+    int[] validatedLevels,
+    List<LhsStatistics> lhsStatistics,
+    ColumnSet unprobedColumns) {
+  /** Stores a checkpoint on a worker. */
+  public record Save(JobTag tag, Checkpoint checkpoint) implements Request<Acknowledgement> {}
+
+  /**
+   * Asks a worker for its checkpoint of a job, or with {@code progressOnly} for its progress alone.
+   */
+  public record Load(JobTag tag, boolean progressOnly) implements Request<Stored> {}
+
+  /** The reply to {@link Load}; {@code progress} is -1 if the worker has no checkpoint. */
+  public record Stored(long progress, @Nullable Checkpoint checkpoint) {}
+
+  /** Returns a number that grows as the search advances. */
+  long measureProgress() {
+    long stepCount =
+        Arrays.stream(validatedLevels).asLongStream().sum()
+            + space.getBitCount()
+            - unprobedColumns.size();
+    return stepCount * Short.MAX_VALUE + Math.min(verifiedItems.size(), Short.MAX_VALUE - 1);
+  }
+
+  boolean hasReducedColumns() {
+    return validatedLevels.length > 0;
+  }
+
+  static Checkpoint capture(SearchState state, int[] validatedLevels) {
+    return new Checkpoint(
+        state.space,
+        state.cover.getSets().toArrays(),
+        List.copyOf(state.getVerifiedItems()),
+        validatedLevels,
+        List.copyOf(state.getLhsStatistics().values()),
+        state.unprobedColumns);
+  }
+
+  SearchState restoreState(ClusterSession session, long memoryBytes) {
+    SearchState restored = new SearchState(session, space, hasReducedColumns(), memoryBytes);
+    restored.cover.addAll(agreeSets, session.compute);
+    verifiedItems.forEach(restored::addVerified);
+    restored.unprobedColumns = unprobedColumns;
+    for (LhsStatistics statistics : lhsStatistics) {
+      restored.recordDistinctCount(
+          space.getEmptySet().with(statistics.classIndexes()),
+          statistics.distinctCount(),
+          statistics.exact());
+    }
+    return restored;
+  }
+
+  long getSizeBytes() {
+    return (long) Long.BYTES
+        * agreeSets.length
+        * (agreeSets[0].length + 16L * verifiedItems.size());
+  }
+}

@@ -1,0 +1,303 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.driver.JobStatisticsCollector;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.storage.TableColumn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search of one job, which can be stopped at any moment and then yields what it has verified.
+ *
+ * <p>All levels are searched together, pivot by pivot, because going level by level repeats the
+ * shuffles. Only if that does not fit the time or the memory are the levels finished one at a time.
+ */
+final class LatticeSearch {
+  /** The share of the time left after level 1 after which whole levels are secured. */
+  private static final double ALL_LEVELS_TIME_SHARE = 0.3;
+
+  /**
+   * The share of the time left after level 1 after which a search that was mostly done is resumed.
+   */
+  private static final double SINGLE_LEVEL_TIME_SHARE = 0.5;
+
+  private final ClusterSession session;
+  private final Shuffler shuffler;
+  private final Checkpointer checkpointer;
+  private final int[] selectedColumns;
+  private final long memoryBytes;
+  private final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+
+  /** The deepest level that the job asks for. */
+  private final int targetLevel;
+
+  private @Nullable SearchSpace levelZeroSpace;
+  private @Nullable Checkpoint levelOneCheckpoint;
+
+  /** What is known before the columns are reduced. */
+  private @Nullable SearchState seedState;
+
+  private @Nullable SearchState state;
+  private @Nullable PivotResults results;
+  private List<LhsStatistics> lhsStatistics = List.of();
+
+  private boolean allLevelsTooLarge;
+
+  LatticeSearch(ClusterSession session, JobSpecification specification) {
+    this.session = session;
+    shuffler = new Shuffler(session, this::saveProgress);
+    checkpointer = new Checkpointer(session);
+    selectedColumns = session.options.selectColumns(session.snapshot.schema());
+    memoryBytes = specification.driverMemoryBytes();
+    timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
+    int maxLhs = session.options.maxLhs();
+    targetLevel = maxLhs < 0 || maxLhs >= selectedColumns.length ? PivotResults.ALL_LEVELS : maxLhs;
+  }
+
+  /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
+  void run() {
+    session.phases.startPhase("encode");
+    session.table.awaitEncoding();
+    if (session.rowCount > 1) {
+      session.table.runOnOneEncoding(() -> {
+        runOnEncoding();
+        return this;
+      });
+    }
+    session.phases.startPhase("");
+  }
+
+  boolean isLimitedByMaxLhs() {
+    return targetLevel != PivotResults.ALL_LEVELS;
+  }
+
+  boolean hasReachedTarget() {
+    return getCheckedLevel() == targetLevel;
+  }
+
+  /** Returns the verified items. The search must have stopped. */
+  ProfileResult getResult() {
+    List<ColumnStatistics> columns = new ArrayList<>();
+    Encoding encoding = session.table.findEncoding();
+    for (TableColumn column : session.snapshot.schema().columns()) {
+      Encoding.Column encoded = encoding == null ? null : encoding.columns().get(columns.size());
+      long nullCount = encoded == null ? 0 : encoded.nullCount();
+      columns.add(
+          new ColumnStatistics(
+              column.name(),
+              nullCount,
+              encoded == null
+                  ? 0
+                  : (double) encoded.valueBytes() / Math.max(1, session.rowCount - nullCount),
+              encoded == null ? 0 : encoded.maxValueBytes()));
+    }
+    SearchSpace space = state != null ? state.space : levelZeroSpace;
+    int[] constants = space == null ? new int[0] : space.constantColumns();
+    List<ItemBlock> blocks = results == null ? List.of() : results.listBlocks();
+    if (session.rowCount <= 1 && encoding != null) {
+      ColumnSet empty = ColumnSet.empty(1);
+      constants = selectedColumns;
+      blocks = List.of(Item.toBlock(1, List.of(new Item(empty, empty.with(ItemBlock.KEY_BIT)))));
+    }
+    return new ProfileResult(
+        columns,
+        session.rowCount,
+        selectedColumns,
+        session.options.keysOnly(),
+        session.options.nullsDistinct(),
+        constants,
+        space == null ? List.of(new int[0]) : space.classes(),
+        blocks,
+        Math.min(getCheckedLevel(), selectedColumns.length),
+        lhsStatistics);
+  }
+
+  private int getCheckedLevel() {
+    if (session.rowCount <= 1 && session.table.findEncoding() != null) {
+      return targetLevel;
+    }
+    return Math.min(
+        targetLevel, results != null ? results.getCheckedLevel() : levelZeroSpace != null ? 0 : -1);
+  }
+
+  private void runOnEncoding() {
+    session.phases.startPhase("seed");
+    shuffler.retainSmallTable(selectedColumns);
+    RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
+    Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;
+    if (checkpoint != null) {
+      session.statistics.addCount("checkpoints_restored", 1);
+      restoreCheckpoint(checkpoint);
+    }
+    if (state == null) {
+      if (seedState == null) {
+        seedState = new SampleSeeder(session, sample).createState(selectedColumns, memoryBytes);
+      }
+      ColumnMerger merger = new ColumnMerger(session, sample, shuffler, seedState, memoryBytes);
+      levelZeroSpace = merger.findConstants();
+      if (targetLevel == 0) {
+        return;
+      }
+      state = merger.mergeEquivalentColumns();
+      results = new PivotResults(state, session.options.keysOnly(), memoryBytes, null);
+      levelOneCheckpoint = createCheckpoint();
+    }
+    session.phases.startPhase("search");
+    try {
+      searchLevels(sample);
+    } catch (ResultTooLargeException e) {
+      rankItems(sample);
+      throw e;
+    }
+    rankItems(sample);
+  }
+
+  private void searchLevels(RowSample sample) {
+    try {
+      probeNearDuplicates(sample);
+      if (!allLevelsTooLarge && !searchAllLevels(sample)) {
+        searchSingleLevels(sample);
+      }
+    } catch (ResultTooLargeException e) {
+      // The agree sets and the items of deeper levels give way to the next whole level.
+      PivotResults previous = Objects.requireNonNull(results);
+      restoreCheckpoint(Objects.requireNonNull(levelOneCheckpoint));
+      Objects.requireNonNull(results).adoptWholeLevels(previous);
+      allLevelsTooLarge = true;
+
+      probeNearDuplicates(sample);
+    }
+    searchSingleLevels(sample);
+  }
+
+  /** Every band needs the near-duplicates, so no share of the timeout interrupts the probes. */
+  private void probeNearDuplicates(RowSample sample) {
+    if (!hasReachedTarget()) {
+      new RegionSearch(session, Objects.requireNonNull(state), sample, shuffler)
+          .probeNearDuplicates();
+    }
+  }
+
+  private void searchSingleLevels(RowSample sample) {
+    while (!hasReachedTarget()) {
+      searchBand(getCheckedLevel() + 1, sample);
+    }
+  }
+
+  /**
+   * Searches all levels together, and returns false if the time is better spent on single levels.
+   */
+  private boolean searchAllLevels(RowSample sample) {
+    if (timeoutNanos == 0) {
+      searchBand(targetLevel, sample);
+      return true;
+    }
+    long searchStartNanos = System.nanoTime();
+    if (runUntil(searchStartNanos, ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, sample))) {
+      return true;
+    }
+    PivotResults pivots = Objects.requireNonNull(results);
+    // The first half of the pivots is usually cheap, so mostly done means past two thirds of them.
+    if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
+      return false;
+    }
+    runUntil(searchStartNanos, SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(sample));
+    searchBand(targetLevel, sample);
+    return true;
+  }
+
+  /** Runs {@code work} until a share of the time that was left at {@code fromNanos} has passed. */
+  private boolean runUntil(long fromNanos, double timeShare, Runnable work) {
+    long availableNanos = startNanos + timeoutNanos - fromNanos;
+    return Deadlines.runWithin(
+        Duration.ofNanos(fromNanos + (long) (timeShare * availableNanos) - System.nanoTime()),
+        work);
+  }
+
+  private void searchBand(int level, RowSample sample) {
+    try {
+      searchPivots(level, sample);
+    } finally {
+      shuffler.discardPrefetch();
+    }
+  }
+
+  private void searchPivots(int level, RowSample sample) {
+    PivotResults pivots = Objects.requireNonNull(results);
+    RegionSearch search =
+        new RegionSearch(session, Objects.requireNonNull(state), sample, shuffler);
+    session.statistics.addCount("bands", 1);
+    search.grantProbeCredit();
+    double recentSeconds = 0;
+    for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
+      if (pivots.getStoredLevel(pivot) < level) {
+        long pivotStartNanos = System.nanoTime();
+        pivots.advancePivot(pivot, level, search);
+        saveProgress();
+        recentSeconds += ((System.nanoTime() - pivotStartNanos) / 1e9 - recentSeconds) / 4;
+        double remainingSeconds =
+            level == targetLevel ? recentSeconds * (pivots.getPivotCount() - pivot) : -1;
+        session.statistics.setSearchProgress(
+            new JobStatisticsCollector.SearchProgress(
+                pivot,
+                pivots.getPivotCount(),
+                Math.min(getCheckedLevel(), selectedColumns.length),
+                pivots.countItems(),
+                remainingSeconds));
+      }
+    }
+  }
+
+  private void rankItems(RowSample sample) {
+    if (!session.listener.needsRanking()) {
+      return;
+    }
+    session.phases.startPhase("rank");
+    SearchState known = Objects.requireNonNull(state);
+    FingerprintValidator narrow =
+        new RegionSearch(session, known, sample, shuffler).getFingerprintValidator();
+    lhsStatistics =
+        LhsRanker.rankLeftHandSides(
+            session, known, sample, narrow, Objects.requireNonNull(results).listBlocks());
+  }
+
+  private void saveProgress() {
+    if (state != null || seedState != null) {
+      checkpointer.saveIfDue(this::createCheckpoint);
+    }
+  }
+
+  private Checkpoint createCheckpoint() {
+    return state == null
+        ? Checkpoint.capture(Objects.requireNonNull(seedState), new int[0])
+        : Checkpoint.capture(state, Objects.requireNonNull(results).copyValidatedLevels());
+  }
+
+  private void restoreCheckpoint(Checkpoint checkpoint) {
+    SearchState restored = checkpoint.restoreState(session, memoryBytes);
+    if (!checkpoint.hasReducedColumns()) {
+      seedState = restored;
+      return;
+    }
+    results =
+        new PivotResults(
+            restored, session.options.keysOnly(), memoryBytes, checkpoint.validatedLevels());
+    state = restored;
+    levelOneCheckpoint = checkpoint;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ColumnWeights;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The columns that the lattice is built on. Bit 0 is the row identity, and the others are classes
+ * of equivalent columns, from the least to the most selective. The pivot of an LHS is its highest
+ * bit.
+ *
+ * @param classes by bit, table indexes
+ * @param selectivityBits by bit, an estimate of -log2 of the chance that two rows agree
+ * @param uniqueColumns the bits on which no two rows agree
+ * @param constantColumns table indexes of the columns that were removed as constant
+ */
+public record SearchSpace(
+    List<int[]> classes,
+    double[] selectivityBits,
+    ColumnWeights weights,
+    ColumnSet uniqueColumns,
+    int[] constantColumns) {
+  int getBitCount() {
+    return classes.size();
+  }
+
+  ColumnSet getEmptySet() {
+    return ColumnSet.empty(classes.size());
+  }
+
+  /** Returns all bits, the key bit included. */
+  ColumnSet getUniverse() {
+    return getEmptySet().with(IntStream.range(0, classes.size()).toArray());
+  }
+
+  /** Returns {@code columns} and the lower columns that one of them determines by itself. */
+  ColumnSet computeClosure(ColumnSet columns) {
+    ColumnSet closure = columns;
+    for (int bit : columns.toArray()) {
+      closure = closure.union(weights.closures().get(bit));
+    }
+    return closure;
+  }
+
+  /** Returns the table index of the narrowest member of each class of {@code columns}. */
+  int[] getRepresentatives(ColumnSet columns, Encoding encoding) {
+    int[] representatives = columns.toArray();
+    for (int i = 0; i < representatives.length; i++) {
+      int[] members = classes.get(representatives[i]);
+      representatives[i] = members[0];
+      for (int member : members) {
+        if (encoding.columns().get(member).codeBits()
+            < encoding.columns().get(representatives[i]).codeBits()) {
+          representatives[i] = member;
+        }
+      }
+    }
+    return representatives;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Turns sets of search columns into the keys and records of the current encoding. */
+final class StreamFactory {
+  /** Bits beyond those at which one collision is expected among all pairs of rows. */
+  private static final int FINGERPRINT_MARGIN_BITS = 4;
+
+  private final ClusterSession session;
+  private final SearchSpace space;
+  private final SplittableRandom seeds = new SplittableRandom(1);
+
+  StreamFactory(ClusterSession session, SearchSpace space) {
+    this.session = session;
+    this.space = space;
+  }
+
+  int[] getColumnIndexes(ColumnSet columns) {
+    return space.getRepresentatives(columns, session.table.getEncoding());
+  }
+
+  /** Returns a key that only routes rows. */
+  ShuffleKey createRouteKey(ColumnSet columns) {
+    return createKey(columns, session.context.config().hashBits(), false);
+  }
+
+  /** Returns a key that is sent: the codes if they are short or {@code exact}, or else a hash. */
+  ShuffleKey createFingerprint(ColumnSet columns, boolean exact) {
+    int pairCountBits = 2 * (Long.SIZE - Long.numberOfLeadingZeros(session.rowCount)) - 1;
+    int bits = Math.ceilDiv(pairCountBits + FINGERPRINT_MARGIN_BITS, Byte.SIZE) * Byte.SIZE;
+    return createKey(
+        columns, Math.min(bits, session.context.config().hashBits()), exact || columns.size() == 1);
+  }
+
+  RecordLayout createLayout(int keyBits, ColumnSet columns) {
+    int[] columnIndexes = getColumnIndexes(columns);
+    return RecordLayout.create(keyBits, columnIndexes, session.table.getCodeBits(columnIndexes));
+  }
+
+  /** Returns the columns of a wide record: all but those whose equality {@code route} settles. */
+  ColumnSet getWideColumns(ColumnSet route) {
+    return space
+        .getUniverse()
+        .without(ItemBlock.KEY_BIT)
+        .minus(space.uniqueColumns())
+        .minus(space.computeClosure(route))
+        .union(route);
+  }
+
+  StreamPlan createWideStream(
+      ColumnSet route,
+      ShuffleKey key,
+      List<BucketFilter> scope,
+      StreamPlan.@Nullable ConflictingFingerprints conflicts) {
+    return new StreamPlan(
+        key,
+        createLayout(0, getWideColumns(route)),
+        scope,
+        session.options.nullsDistinct(),
+        0,
+        conflicts);
+  }
+
+  private ShuffleKey createKey(ColumnSet columns, int hashBits, boolean preferExact) {
+    int[] columnIndexes = getColumnIndexes(columns);
+    int[] codeBits = session.table.getCodeBits(columnIndexes);
+    int totalBits = 0;
+    for (int bits : codeBits) {
+      totalBits += bits;
+    }
+    return new ShuffleKey(
+        columnIndexes,
+        codeBits,
+        totalBits <= (preferExact ? Long.SIZE : hashBits) ? totalBits : hashBits,
+        seeds.nextLong());
+  }
+}

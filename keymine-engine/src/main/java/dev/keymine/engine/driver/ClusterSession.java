@@ -1,0 +1,63 @@
+package dev.keymine.engine.driver;
+
+import dev.keymine.common.Compute;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOptions;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.storage.Snapshot;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What one driver uses to run one job: the job's description, and a service for each concern. */
+public final class ClusterSession {
+  public final WorkerContext context;
+  public final JobTag tag;
+  public final Snapshot snapshot;
+  public final long rowCount;
+  public final JobOptions options;
+  public final SearchConfig config;
+  public final JobListener listener;
+
+  public final Compute compute;
+  public final JobLog log;
+  public final JobStatisticsCollector statistics;
+  public final WorkerSet workers;
+  public final WorkerClient client;
+  public final JobLeases leases;
+  public final PhaseTracker phases;
+  public final EncodedTable table;
+
+  private final AtomicLong lastTaskId = new AtomicLong();
+
+  /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
+  ClusterSession(
+      WorkerContext context,
+      JobSpecification specification,
+      SearchConfig config,
+      JobListener listener,
+      boolean waitsForShards) {
+    this.context = context;
+    tag = specification.tag();
+    snapshot = specification.snapshot();
+    rowCount = snapshot.countRows();
+    options = specification.options();
+    this.config = config;
+    this.listener = listener;
+
+    WorkerMonitor monitor = new WorkerMonitor(context.transport());
+    compute = context.getCompute(tag);
+    log = new JobLog(tag.jobId());
+    statistics = new JobStatisticsCollector(rowCount, listener);
+    workers = new WorkerSet(context.config(), tag, listener, monitor);
+    client = new WorkerClient(context, monitor);
+    leases = new JobLeases(tag, context.config().workerId(), monitor, client);
+    phases = new PhaseTracker(this, monitor);
+    table = new EncodedTable(this, waitsForShards);
+  }
+
+  /** Returns an id that is higher than all earlier ones of this driver. */
+  public long createTaskId() {
+    return lastTaskId.incrementAndGet();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.keymine.engine.driver;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Runs blocking work for a limited time. */
+public final class Deadlines {
+  private Deadlines() {}
+
+  /**
+   * Runs {@code work} on a virtual thread, interrupts it after {@code timeout}, and returns whether
+   * it finished. In either case, and if the caller is interrupted, the work has stopped on return.
+   */
+  public static boolean runWithin(Duration timeout, Runnable work) {
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    Thread thread =
+        Thread.ofVirtual().uncaughtExceptionHandler((_, e) -> failure.set(e)).start(work);
+    boolean expired = false;
+    boolean cancelled = false;
+    while (thread.isAlive()) {
+      try {
+        expired |= !thread.join(expired || cancelled ? Duration.ofMillis(100) : timeout);
+      } catch (InterruptedException e) {
+        cancelled = true;
+      }
+      thread.interrupt();
+    }
+    if (cancelled) {
+      Thread.currentThread().interrupt();
+      throw new KeymineException(ErrorCode.CANCELLED, "The job was interrupted");
+    }
+    Throwable thrown = failure.get();
+    if (thrown == null
+        || (expired && KeymineException.from(thrown).getCode() == ErrorCode.CANCELLED)) {
+      return thrown == null;
+    }
+    throw thrown instanceof RuntimeException unchecked ? unchecked : KeymineException.from(thrown);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.keymine.engine.driver;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.run.EncodingDriver;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.Request;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A driver's handle on the encoded snapshot. {@link #awaitEncoding} encodes it, and {@link
+ * #retryAttempt} encodes again what a fault has lost. No other method of a session starts an
+ * encoding run.
+ */
+public final class EncodedTable {
+  public final ShardHolders holders;
+
+  private final ClusterSession session;
+  private final RetryPolicy retryPolicy;
+  private final boolean waitsForShards;
+  private @Nullable Encoding encoding;
+
+  /** Whether no fault has occurred since the workers confirmed that they have {@link #encoding}. */
+  private boolean confirmed;
+
+  /** Whether the job is held for an absent worker, and not for a changed file. */
+  private boolean heldForWorkers;
+
+  EncodedTable(ClusterSession session, boolean waitsForShards) {
+    this.session = session;
+    this.waitsForShards = waitsForShards;
+    retryPolicy = new RetryPolicy(session.statistics, session.log);
+    holders = new ShardHolders(session.snapshot);
+  }
+
+  /**
+   * Blocks until every shard is encoded on a live worker. Without a cached encoding, this reads and
+   * encodes the whole table.
+   */
+  public void awaitEncoding() {
+    retryAttempt(this::getEncoding);
+  }
+
+  /**
+   * Runs {@code attempt} until it succeeds. After each fault, the shards that were lost are encoded
+   * again first, and the job is held while a shard has no reachable copy.
+   *
+   * @throws EncodingReplacedException if the codes have changed; see {@link #runOnOneEncoding}
+   */
+  public <T> T retryAttempt(Supplier<T> attempt) {
+    return retryPolicy.retryAttempt(
+        () -> {
+          if (!confirmed) {
+            ensureEncoded(session.workers.refreshMembers());
+          }
+          return attempt.get();
+        },
+        this::holdJob,
+        () -> {
+          confirmed = false;
+          session.workers.pingSilentWorkers();
+        });
+  }
+
+  /**
+   * Runs {@code work}, and runs it again whenever a fault replaces the encoding, since the codes
+   * that it has read are then invalid.
+   */
+  public <T> T runOnOneEncoding(Supplier<T> work) {
+    while (true) {
+      try {
+        return work.get();
+      } catch (EncodingReplacedException e) {
+        session.statistics.addCount("encodings_replaced", 1);
+      }
+    }
+  }
+
+  /** Returns the encoding. {@link #awaitEncoding} must have returned. */
+  public Encoding getEncoding() {
+    return Objects.requireNonNull(encoding);
+  }
+
+  /** Returns the encoding, or null if the job stopped before it had one. */
+  public @Nullable Encoding findEncoding() {
+    return encoding;
+  }
+
+  /** Returns the width in bits of the codes of each of {@code columnIndexes}. */
+  public int[] getCodeBits(int[] columnIndexes) {
+    int[] codeBits = new int[columnIndexes.length];
+    for (int i = 0; i < codeBits.length; i++) {
+      codeBits[i] = getEncoding().columns().get(columnIndexes[i]).codeBits();
+    }
+    return codeBits;
+  }
+
+  /** Sends each worker a request about its shards, until all have answered. */
+  public <R> List<R> callShardHolders(Function<int[], Request<R>> createRequest) {
+    return retryAttempt(() -> {
+      Map<String, int[]> shardIndexesByWorker = holders.getShardIndexesByWorker();
+      return session.client.callAll(
+          List.copyOf(shardIndexesByWorker.keySet()),
+          workerId ->
+              createRequest.apply(Objects.requireNonNull(shardIndexesByWorker.get(workerId))));
+    });
+  }
+
+  private void holdJob(ShardsUnreachableException failure) {
+    if (!waitsForShards) {
+      throw new KeymineException(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "No reachable copy of shards " + failure.getShardIds(),
+          failure);
+    }
+    heldForWorkers =
+        !coversAllShards(session.workers.getMembers())
+            || !coversAllShards(session.workers.listReachableWorkers());
+    session.statistics.setUnreachableShards(failure.getShardIds());
+  }
+
+  private boolean coversAllShards(List<WorkerCapacity> candidates) {
+    Set<String> workerIds = new HashSet<>();
+    candidates.forEach(worker -> workerIds.add(worker.workerId()));
+    return session.snapshot.shards().stream()
+        .allMatch(shard ->
+            shard.locations().stream()
+                .anyMatch(location -> workerIds.contains(location.workerId())));
+  }
+
+  private void ensureEncoded(List<WorkerCapacity> workers) {
+    // Encoding again can take minutes, and the leader would replace a driver that stays held.
+    if (heldForWorkers && coversAllShards(workers)) {
+      heldForWorkers = false;
+      session.statistics.setUnreachableShards(List.of());
+    }
+    Encoding previous = encoding;
+    Encoding current =
+        EncodingDriver.ensureEncoded(
+            session.client.getTransport(),
+            session.context.config().workerId(),
+            session.tag,
+            session.snapshot,
+            workers);
+    holders.assignShards(current.shardWorkerIds());
+    current.receivedBytesByWorker().forEach(session.statistics::countReceivedBytes);
+    encoding = current;
+    confirmed = true;
+    session.statistics.setUnreachableShards(List.of());
+    if (previous != null && !previous.id().equals(current.id())) {
+      throw new EncodingReplacedException();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.keymine.engine.driver;
+
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.runtime.WorkerContext;
+
+/** Runs one job of any kind, from the worker that hosts its driver. */
+public final class JobDriver {
+  private JobDriver() {}
+
+  /**
+   * Runs a job of {@code kind} until it ends. Faults are retried, and an interrupt cancels it.
+   *
+   * @throws KeymineException if the job fails, is cancelled, or has a newer driver
+   */
+  public static <R> R runJob(
+      WorkerContext context,
+      JobSpecification specification,
+      JobListener listener,
+      SearchConfig config,
+      JobKind<R> kind) {
+    ClusterSession session =
+        new ClusterSession(context, specification, config, listener, kind.waitsForShards());
+    boolean hasResult = false;
+    try {
+      R result = kind.computeResult(session, specification);
+      hasResult = true;
+      return result;
+    } finally {
+      // Without a result, the checkpoints stay for the next driver.
+      session.leases.releaseAll(hasResult && !listener.removesCheckpoints());
+    }
+  }
+}

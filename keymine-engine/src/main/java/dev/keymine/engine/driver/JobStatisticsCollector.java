@@ -1,0 +1,172 @@
+package dev.keymine.engine.driver;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobProgress;
+import dev.keymine.engine.job.JobStatistics;
+import dev.keymine.engine.runtime.ReadUsage;
+import dev.keymine.lattice.ItemCounts;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Collects a job's statistics, and reports its progress. Thread-safe. */
+public final class JobStatisticsCollector {
+  private final long rowCount;
+  private final JobListener listener;
+
+  @GuardedBy("this")
+  private final Map<String, Long> counters = new TreeMap<>();
+
+  @GuardedBy("this")
+  private final Map<String, Long> receivedBytesByWorker = new TreeMap<>();
+
+  @GuardedBy("this")
+  private final Map<Long, Long> cpuNanosByProcess = new HashMap<>();
+
+  @GuardedBy("this")
+  private final List<JobStatistics.Phase> phases = new ArrayList<>();
+
+  @GuardedBy("this")
+  private long shuffleCount;
+
+  @GuardedBy("this")
+  private long shuffledBytes;
+
+  @GuardedBy("this")
+  private long validatedCandidateCount;
+
+  @GuardedBy("this")
+  private String phase = "";
+
+  @GuardedBy("this")
+  private long phaseStartNanos;
+
+  @GuardedBy("this")
+  private long phaseStartBytes;
+
+  @GuardedBy("this")
+  private List<String> unreachableShards = List.of();
+
+  @GuardedBy("this")
+  private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
+
+  public record SearchProgress(
+      int finishedPivotCount,
+      int pivotCount,
+      int checkedLevel,
+      ItemCounts counts,
+      double remainingSeconds) {}
+
+  JobStatisticsCollector(long rowCount, JobListener listener) {
+    this.rowCount = rowCount;
+    this.listener = listener;
+  }
+
+  public synchronized void addCount(String name, long amount) {
+    counters.put(name, counters.getOrDefault(name, 0L) + amount);
+  }
+
+  /** Runs {@code work}, and adds its duration to the counter {@code name}. */
+  public <T> T measureTime(String name, Supplier<T> work) {
+    long startNanos = System.nanoTime();
+    T result = work.get();
+    addCount(name, (System.nanoTime() - startNanos) / 1000);
+    return result;
+  }
+
+  public synchronized void countShuffle() {
+    shuffleCount++;
+    reportProgress();
+  }
+
+  public synchronized void countCandidates(long count) {
+    validatedCandidateCount += count;
+  }
+
+  public synchronized void countReceivedBytes(String workerId, long bytes) {
+    shuffledBytes += bytes;
+    receivedBytesByWorker.put(workerId, getReceivedBytes(workerId) + bytes);
+  }
+
+  public synchronized long getReceivedBytes(String workerId) {
+    return receivedBytesByWorker.getOrDefault(workerId, 0L);
+  }
+
+  synchronized long getShuffledBytes() {
+    return shuffledBytes;
+  }
+
+  public synchronized List<String> getUnreachableShards() {
+    return unreachableShards;
+  }
+
+  synchronized void setUnreachableShards(List<String> shardIds) {
+    if (!shardIds.equals(unreachableShards)) {
+      unreachableShards = shardIds;
+      reportProgress();
+    }
+  }
+
+  public synchronized void setSearchProgress(SearchProgress progress) {
+    search = progress;
+    reportProgress();
+  }
+
+  /** Ends the current phase, if any, and starts the phase {@code name}, unless that is empty. */
+  public synchronized void startPhase(String name, Collection<ReadUsage.Reply> usages) {
+    long cpuNanos = 0;
+    long peakMemoryBytes = 0;
+    for (ReadUsage.Reply usage : usages) {
+      Long previous = cpuNanosByProcess.put(usage.processId(), usage.cpuNanos());
+      cpuNanos += previous == null ? 0 : usage.cpuNanos() - previous;
+      peakMemoryBytes = Math.max(peakMemoryBytes, usage.peakMemoryBytes());
+    }
+    long now = System.nanoTime();
+    if (!phase.isEmpty()) {
+      phases.add(
+          new JobStatistics.Phase(
+              phase,
+              (now - phaseStartNanos) / 1e9,
+              cpuNanos / 1e9,
+              peakMemoryBytes,
+              shuffledBytes - phaseStartBytes));
+    }
+    phase = name;
+    phaseStartNanos = now;
+    phaseStartBytes = shuffledBytes;
+    reportProgress();
+  }
+
+  public synchronized JobStatistics getStatistics() {
+    return new JobStatistics(
+        rowCount,
+        shuffleCount,
+        shuffledBytes,
+        validatedCandidateCount,
+        new TreeMap<>(receivedBytesByWorker),
+        List.copyOf(phases),
+        new TreeMap<>(counters));
+  }
+
+  @GuardedBy("this")
+  private void reportProgress() {
+    if (!phase.isEmpty()) {
+      listener.reportProgress(
+          new JobProgress(
+              phase,
+              unreachableShards,
+              search.finishedPivotCount,
+              search.pivotCount,
+              search.checkedLevel,
+              search.counts.keyCount(),
+              search.counts.dependencyCount(),
+              search.remainingSeconds,
+              getStatistics()));
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.keymine.engine.encoding;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** A chunk of an encoded shard. */
+public record Chunk(int shardIndex, EncodedShard shard, int chunkIndex) {
+  public static List<Chunk> listChunks(int[] shardIndexes, IntFunction<EncodedShard> getShard) {
+    List<Chunk> chunks = new ArrayList<>();
+    for (int shardIndex : shardIndexes) {
+      EncodedShard shard = getShard.apply(shardIndex);
+      for (int i = 0; i < shard.getChunkCount(); i++) {
+        chunks.add(new Chunk(shardIndex, shard, i));
+      }
+    }
+    return chunks;
+  }
+
+  public int getRowCount() {
+    return shard.getRowCount(chunkIndex);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.keymine.engine.encoding.dictionary;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.DictionaryPass;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PartitionLookup;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
+import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.values.LookupBuffers;
+import dev.keymine.engine.encoding.values.NumberRanges;
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.runtime.Memory;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The templates and dictionary partitions that one worker owns in one run. Thread-safe. */
+public final class DictionaryOwner {
+  private static final long MAX_TEMPLATE_TABLE_BYTES = 64 << 20;
+
+  private final OpenRun run;
+  private final int ownerIndex;
+  private final boolean saving;
+  private final Memory pool;
+  private final LookupBuffers.Pool buffers;
+  private final int threadCount;
+  private final ValueHasher hasher;
+  private final SavedDictionaries saved;
+  private final MemoryAccount templateMemory;
+  private final Set<ColumnVersion> savedTemplates = ConcurrentHashMap.newKeySet();
+
+  @GuardedBy("this")
+  private final Map<ColumnVersion, TemplateTable> templatesByVersion = new HashMap<>();
+
+  @GuardedBy("this")
+  private final Map<Long, DictionaryPartitions> partitionsByPass = new HashMap<>();
+
+  @GuardedBy("this")
+  private boolean closed;
+
+  public DictionaryOwner(
+      WorkerContext context,
+      OpenRun run,
+      ValueHasher hasher,
+      LookupBuffers.Pool buffers,
+      SavedDictionaries saved) {
+    this.run = run;
+    this.hasher = hasher;
+    this.saved = saved;
+    ownerIndex = run.ownerIds().indexOf(context.config().workerId());
+    saving = run.savesDictionaries() && context.config().persistCache();
+    pool = context.getMemory(run.tag());
+    this.buffers = buffers;
+    threadCount = context.config().threadCount();
+    templateMemory = new MemoryAccount(pool);
+  }
+
+  public OwnerReply handleRequest(OwnerRequest request) {
+    return new OwnerReply(
+        switch (request) {
+          case AddTemplates add ->
+              Futures.mapConcurrently(add.columns(), threadCount, this::addTemplates);
+          case GetTemplateBases get -> get.columns().stream().map(this::getTemplateBases).toList();
+          case AddValues add ->
+              Futures.mapConcurrently(add.lookups(), threadCount, this::addValues);
+        });
+  }
+
+  private PackedLongs addTemplates(TemplateRanges request) {
+    TemplateTable table = getTemplates(request.version());
+    Function<LookupBuffers, PackedLongs> task =
+        _ -> {
+          if (isFromEarlierRun(request.version())) {
+            table.restoreOnce(() -> saved.readPartition(request.version(), 0, 0));
+          }
+          int[] indexes = table.register(ValueBuffer.unpack(request.templates()), request.bounds());
+          if (indexes == null) {
+            saved.dropSnapshot(run.snapshotId());
+            throw new KeymineException(
+                ErrorCode.STATE_LOST,
+                "The sealed templates of " + request.version() + " lack a value");
+          }
+          return PackedLongs.pack(indexes);
+        };
+    return MemoryAccount.retryWhileExhausted(() -> buffers.callOnComputeThread(task));
+  }
+
+  private PackedLongs getTemplateBases(TemplateIndexes request) {
+    ColumnVersion version = request.version();
+    TemplateTable table = getTemplates(version);
+    if (table.sealTemplates() == NumberRanges.TOO_WIDE) {
+      return PackedLongs.pack(new long[0]);
+    }
+    if (saving && !isFromEarlierRun(version) && savedTemplates.add(version)) {
+      saved.saveDictionary(
+          run.snapshotId(),
+          new SavedDictionary(version, null, new int[] {0}),
+          _ -> new SavedDictionaries.Partition(table.packTemplates(), table.copyBounds()));
+    }
+    return PackedLongs.pack(table.getBases(request.indexes().unpack()));
+  }
+
+  private boolean isFromEarlierRun(ColumnVersion version) {
+    return !version.runId().equals(run.tag().jobId());
+  }
+
+  private synchronized TemplateTable getTemplates(ColumnVersion version) {
+    checkOpen();
+    long maxBytes =
+        isFromEarlierRun(version)
+            ? Long.MAX_VALUE
+            : Math.min(pool.getCapacityBytes() / 32, MAX_TEMPLATE_TABLE_BYTES);
+    return templatesByVersion.computeIfAbsent(
+        version, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
+  }
+
+  private PackedLongs addValues(PartitionLookup lookup) {
+    return getPartitions(lookup.pass())
+        .addValues(
+            lookup.partitionIndex(),
+            lookup.savedRunId(),
+            scratch -> lookup.values().decompress(scratch.values),
+            (indexes, scratch) ->
+                new PackedLongs(
+                    indexes.length,
+                    BitPacking.pack(indexes, indexes.length, scratch.getLongs(indexes.length))));
+  }
+
+  public void closePass(ColumnPlan.PassPlan plan) {
+    DictionaryPartitions partitions = getPartitions(plan.pass());
+    if (saving) {
+      long[] ownerIndexes = plan.ownerIndexes().unpack();
+      partitions.saveAndClose(
+          plan,
+          IntStream.range(0, ownerIndexes.length)
+              .filter(i -> ownerIndexes[i] == ownerIndex)
+              .toArray());
+    } else {
+      partitions.close();
+    }
+  }
+
+  /** Returns a pass's partitions. A closed pass stays in the map, so that it cannot be reopened. */
+  public synchronized DictionaryPartitions getPartitions(DictionaryPass pass) {
+    checkOpen();
+    return partitionsByPass.computeIfAbsent(
+        pass.getKey(),
+        _ ->
+            new DictionaryPartitions(
+                run.snapshotId(), pass, hasher, buffers, new MemoryAccount(pool), saved));
+  }
+
+  @GuardedBy("this")
+  private void checkOpen() {
+    if (closed) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "The dictionaries of " + run.tag().jobId() + " have been released");
+    }
+  }
+
+  public synchronized void close() {
+    closed = true;
+    partitionsByPass.values().forEach(DictionaryPartitions::close);
+    templatesByVersion.clear();
+    templateMemory.close();
+  }
+}

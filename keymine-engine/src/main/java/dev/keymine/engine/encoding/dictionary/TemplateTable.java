@@ -1,0 +1,119 @@
+package dev.keymine.engine.encoding.dictionary;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.values.NumberRanges;
+import dev.keymine.engine.encoding.values.PackedValues;
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.encoding.values.ValueTable;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Merges digit templates and their number ranges, and then assigns their codes. Thread-safe. */
+public final class TemplateTable {
+  private final ValueHasher hasher;
+
+  @GuardedBy("this")
+  private final ValueTable templates;
+
+  @GuardedBy("this")
+  private final NumberRanges ranges = new NumberRanges();
+
+  @GuardedBy("this")
+  private boolean overflowed;
+
+  @GuardedBy("this")
+  private long @Nullable [] bases;
+
+  @GuardedBy("this")
+  private long maxCode;
+
+  public TemplateTable(ValueHasher hasher, long maxBytes, LongConsumer memory) {
+    this.hasher = hasher;
+    templates = new ValueTable(hasher, maxBytes, memory);
+  }
+
+  /**
+   * Merges templates with their alternating minimum and maximum numbers, and returns their indexes.
+   * The indexes are undefined if the table overflows.
+   */
+  public synchronized int[] add(ValueBuffer added, long[] bounds) {
+    if (bases != null) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The templates are sealed");
+    }
+    int count = added.getCount();
+    int[] hashes = new int[count];
+    int[] indexes = new int[count];
+    if (!overflowed) {
+      hasher.hashAll(added.getValues(), count, hashes);
+      templates.addAll(added.getValues(), count, hashes, indexes);
+      ranges.ensureCapacity(templates.getSize());
+    }
+    for (int i = 0; i < count && !overflowed; i++) {
+      if (indexes[i] == ValueTable.ABSENT) {
+        overflowed = true;
+      } else {
+        ranges.add(indexes[i], bounds[2 * i], bounds[2 * i + 1]);
+      }
+    }
+    return indexes;
+  }
+
+  /** As {@link #add}, but once sealed it returns null unless all ranges have codes already. */
+  synchronized int @Nullable [] register(ValueBuffer added, long[] bounds) {
+    if (bases == null) {
+      return add(added, bounds);
+    }
+    int count = added.getCount();
+    int[] hashes = new int[count];
+    int[] indexes = new int[count];
+    hasher.hashAll(added.getValues(), count, hashes);
+    boolean covered = templates.findAll(added.getValues(), count, hashes, indexes);
+    for (int i = 0; covered && i < count; i++) {
+      covered = ranges.contains(indexes[i], bounds[2 * i], bounds[2 * i + 1]);
+    }
+    return covered || overflowed ? indexes : null;
+  }
+
+  /** Fills an empty table with saved templates and seals it, which gives them the same codes. */
+  synchronized void restoreOnce(Supplier<SavedDictionaries.Partition> readSaved) {
+    if (bases == null) {
+      SavedDictionaries.Partition saved = readSaved.get();
+      var _ = add(ValueBuffer.unpack(saved.values()), saved.bounds());
+      var _ = sealTemplates();
+    }
+  }
+
+  public synchronized PackedValues packTemplates() {
+    return templates.getEntries().pack();
+  }
+
+  public synchronized long[] copyBounds() {
+    return ranges.copyBounds(templates.getSize());
+  }
+
+  /**
+   * Returns the largest code, or {@link NumberRanges#TOO_WIDE} if the column needs a dictionary.
+   */
+  synchronized long sealTemplates() {
+    if (bases == null) {
+      bases = new long[templates.getSize()];
+      maxCode = overflowed ? NumberRanges.TOO_WIDE : ranges.assignBases(bases);
+    }
+    return maxCode;
+  }
+
+  synchronized long[] getBases(long[] indexes) {
+    if (bases == null) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The templates are not sealed");
+    }
+    long[] selected = new long[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      selected[i] = bases[(int) indexes[i]];
+    }
+    return selected;
+  }
+}

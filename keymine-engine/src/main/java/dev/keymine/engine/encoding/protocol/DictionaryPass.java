@@ -1,0 +1,82 @@
+package dev.keymine.engine.encoding.protocol;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/**
+ * One hash range of a column's dictionary. Its partitions are in their owners' memory together.
+ *
+ * @param partitionCount in each pass
+ * @param expectedEntryCount for which a partition allocates room at first
+ * @param expectedValueBytes the bytes of those entries
+ * @param partitionBytes the most memory that a partition is planned to need
+ */
+public record DictionaryPass(
+    int columnIndex,
+    int passIndex,
+    int passCount,
+    int partitionCount,
+    long expectedEntryCount,
+    long expectedValueBytes,
+    long partitionBytes) {
+  public static DictionaryPass readFrom(DataInputStream input) throws IOException {
+    return new DictionaryPass(
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong());
+  }
+
+  public void writeTo(DataOutputStream output) throws IOException {
+    output.writeInt(columnIndex);
+    output.writeInt(passIndex);
+    output.writeInt(passCount);
+    output.writeInt(partitionCount);
+    output.writeLong(expectedEntryCount);
+    output.writeLong(expectedValueBytes);
+    output.writeLong(partitionBytes);
+  }
+
+  public DictionaryPass withPassIndex(int index) {
+    return new DictionaryPass(
+        columnIndex,
+        index,
+        passCount,
+        partitionCount,
+        expectedEntryCount,
+        expectedValueBytes,
+        partitionBytes);
+  }
+
+  /** Returns the partition of a hash, or {@code partitionCount} if it belongs to another pass. */
+  public int getPartitionIndex(long hash) {
+    long index =
+        (((hash >>> 32) * countAllPartitions()) >>> 32) - (long) passIndex * partitionCount;
+    return index >= 0 && index < partitionCount ? (int) index : partitionCount;
+  }
+
+  /** Returns the code of the value with {@code entryIndex}, counted from 1, in a partition. */
+  public long getCode(int partitionIndex, long entryIndex) {
+    return (entryIndex - 1) * countAllPartitions()
+        + (long) passIndex * partitionCount
+        + partitionIndex
+        + 1;
+  }
+
+  public boolean isLast() {
+    return passIndex == passCount - 1;
+  }
+
+  /** Identifies this pass within a run. The keys of a column's passes are consecutive. */
+  public long getKey() {
+    return ((long) columnIndex << 32) | passIndex;
+  }
+
+  private long countAllPartitions() {
+    return (long) passCount * partitionCount;
+  }
+}

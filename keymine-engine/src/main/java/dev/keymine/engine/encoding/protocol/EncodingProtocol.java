@@ -1,0 +1,255 @@
+package dev.keymine.engine.encoding.protocol;
+
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.values.ColumnSummary;
+import dev.keymine.engine.encoding.values.CompressedValues;
+import dev.keymine.engine.encoding.values.PackedValues;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.RelayRouter;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.TableSchema;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of an encoding run. Except in {@link EncodeSnapshot}, a {@code tag} is that of the
+ * run, which belongs to no single job. Every request is idempotent.
+ */
+public final class EncodingProtocol {
+  private EncodingProtocol() {}
+
+  /** A request that {@link RelayRequest} can carry. */
+  public sealed interface Relayable extends RelayRouter.Payload {}
+
+  /** The reply to a {@link Relayable} request. */
+  public sealed interface RelayableReply {}
+
+  /**
+   * Makes a relay forward {@code request} to {@code targetId}.
+   *
+   * @param onGrid true on a route of the two-hop grid, and false on a route around a cut link
+   */
+  public record RelayRequest(JobTag tag, String targetId, Relayable request, boolean onGrid)
+      implements Request<RelayableReply> {
+    /** Returns a router whose relayed requests carry {@code tag}. */
+    public static RelayRouter createRouter(
+        WorkerContext context, JobTag tag, List<String> relayIds) {
+      return new RelayRouter(
+          context.transport(),
+          context.config().workerId(),
+          relayIds,
+          (targetId, payload, onGrid) ->
+              new RelayRequest(tag, targetId, (Relayable) payload, onGrid));
+    }
+  }
+
+  /** Asks which encoded columns of a snapshot a worker has. */
+  public record ListColumns(String snapshotId) implements Request<CachedColumns>, Relayable {}
+
+  /** The columns, and whether a failed run has left staged shards. */
+  public record CachedColumns(List<CachedColumn> columns, boolean hasStagedShards)
+      implements RelayableReply {}
+
+  /** Releases the staged shards of a run that failed after it had stored all columns. */
+  public record DiscardStagedShards(String snapshotId) implements Request<Acknowledgement> {}
+
+  public record CachedColumn(EncodedColumn column, List<Integer> shardIndexes) {}
+
+  /**
+   * Joins the receiver's run for the snapshot, starting one if needed, and waits for it.
+   *
+   * @param driverId the sender, which reaches every holder in {@code liveWorkers}
+   * @param hasCachedColumns whether the sender has found any
+   */
+  public record EncodeSnapshot(
+      JobTag tag,
+      String driverId,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers,
+      boolean hasCachedColumns)
+      implements Request<RunOutcome> {}
+
+  /**
+   * An encoding, or else what prevented it.
+   *
+   * @param failure the message of an {@code UNAVAILABLE}; thrown, it would blame the run's
+   *     controller
+   * @param declined true only in {@link #DECLINED}
+   */
+  public record RunOutcome(
+      @Nullable Encoding encoding,
+      List<String> unreachableShardIds,
+      @Nullable String failure,
+      boolean declined) {
+    /**
+     * The receiver has no route to a holder that the driver reaches, so the driver should control
+     * the run.
+     */
+    public static final RunOutcome DECLINED =
+        new RunOutcome(null, List.of(), "The run's controller cannot reach every holder", true);
+
+    public RunOutcome(
+        @Nullable Encoding encoding, List<String> unreachableShardIds, @Nullable String failure) {
+      this(encoding, unreachableShardIds, failure, false);
+    }
+  }
+
+  /**
+   * Creates the state of a run. No other request does.
+   *
+   * @param ownerIds the dictionary owners, to which owner indexes refer
+   * @param workerCount the owners and the holders of shards
+   * @param relayIds the workers to try as relays if a link is cut
+   * @param savesDictionaries false if there is one shard, whose loss would leave nothing to reuse
+   */
+  public record OpenRun(
+      JobTag tag,
+      String snapshotId,
+      List<String> ownerIds,
+      int workerCount,
+      List<String> relayIds,
+      boolean savesDictionaries)
+      implements Request<OpenedRun>, Relayable {}
+
+  /** The random id of a run's state on one worker, and what that worker has saved. */
+  public record OpenedRun(long stateId, List<SavedDictionary> dictionaries)
+      implements RelayableReply {}
+
+  /**
+   * The partitions of one pass that a worker has saved. They contain the values of all shards.
+   *
+   * @param pass null for a column's templates, which are partition 0
+   */
+  public record SavedDictionary(
+      ColumnVersion version, @Nullable DictionaryPass pass, int[] partitionIndexes) {}
+
+  /**
+   * Allows the state with {@code stateId} to assign codes. A state that a repeated {@link OpenRun}
+   * has created in place of a lost one has another id, so it never gives a value a second code.
+   *
+   * @param reusedVersions those that must not be evicted during the run
+   */
+  public record ActivateRun(JobTag tag, long stateId, Set<ColumnVersion> reusedVersions)
+      implements Request<RunStatus>, Relayable {}
+
+  /** Renews the lease of a run, or fails with {@code STATE_LOST}. */
+  public record GetRunStatus(JobTag tag) implements Request<RunStatus>, Relayable {}
+
+  public record RunStatus(long receivedBytes) implements RelayableReply {}
+
+  /** Releases the state of a run and, if it is {@code complete}, its staged shards. */
+  public record FinishRun(JobTag tag, boolean complete) implements Request<RunStatus>, Relayable {}
+
+  /**
+   * Applies {@code activation}, and stages columns of a shard unless they are staged already, or
+   * fails with {@code SHARD_UNAVAILABLE}.
+   */
+  public record PrepareShard(
+      JobTag tag,
+      int shardIndex,
+      Shard shard,
+      String path,
+      TableSchema schema,
+      int[] columnIndexes,
+      ActivateRun activation)
+      implements Request<ShardSummary>, Relayable {}
+
+  /** The summaries of the requested columns, and the time of the scan, or 0 if it is unknown. */
+  public record ShardSummary(List<ColumnSummary> columns, double scanNanosPerByte)
+      implements RelayableReply {}
+
+  /** Makes a shard's worker send its templates to their owners. */
+  public record RegisterTemplates(JobTag tag, int shardIndex, List<ColumnPlan.TemplatePlan> plans)
+      implements Request<StepResult>, Relayable {}
+
+  /**
+   * Encodes columns of a shard, and stores those that are then finished in one file. A column whose
+   * templates turn out to need a dictionary is left out.
+   */
+  public record EncodeColumns(JobTag tag, int shardIndex, int stepIndex, List<ColumnPlan> plans)
+      implements Request<StepResult>, Relayable {}
+
+  /**
+   * The end of a step on one shard.
+   *
+   * @param columns those that the step has stored
+   * @param ownerUnreachable whether it failed because no route led to an owner
+   */
+  public record StepResult(List<EncodedColumn> columns, boolean ownerUnreachable)
+      implements RelayableReply {}
+
+  /** A request of a shard's holder to one owner, about several columns or partitions. */
+  public sealed interface OwnerRequest extends Request<OwnerReply>, Relayable {}
+
+  /** One result for each column or partition of the request. */
+  public record OwnerReply(List<PackedLongs> results) implements RelayableReply {}
+
+  /** Merges templates, and returns their indexes. */
+  public record AddTemplates(JobTag tag, List<TemplateRanges> columns) implements OwnerRequest {}
+
+  /** Templates of a column, with the minimum and the maximum number of each. */
+  public record TemplateRanges(ColumnVersion version, PackedValues templates, long[] bounds) {}
+
+  /**
+   * Seals the templates of columns, and returns the code bases of the given ones, or none for a
+   * column that needs a dictionary instead.
+   */
+  public record GetTemplateBases(JobTag tag, List<TemplateIndexes> columns)
+      implements OwnerRequest {}
+
+  public record TemplateIndexes(ColumnVersion version, PackedLongs indexes) {}
+
+  /** Returns the index of each value in its dictionary partition, adding those that are new. */
+  public record AddValues(JobTag tag, List<PartitionLookup> lookups) implements OwnerRequest {}
+
+  /**
+   * Values of one dictionary partition.
+   *
+   * @param savedRunId the run that saved the partition, which is then read-only, or null
+   */
+  public record PartitionLookup(
+      DictionaryPass pass,
+      int partitionIndex,
+      @Nullable String savedRunId,
+      CompressedValues values) {}
+
+  /** Saves and releases the receiver's partitions of passes that all shards have finished. */
+  public record CloseDictionaries(JobTag tag, List<ColumnPlan.PassPlan> plans)
+      implements Request<RunStatus>, Relayable {}
+
+  /** Starts a background copy of the encoded form of the shard file with {@code checksum}. */
+  public record CopyShard(String encodingId, int shardIndex, String checksum, String sourceWorkerId)
+      implements Request<Acknowledgement> {}
+
+  /** Reads a part of the file that contains one column of a shard. */
+  public record ReadColumnFile(
+      String snapshotId, int shardIndex, ColumnVersion version, long position)
+      implements Request<FilePart> {}
+
+  public record FilePart(byte[] data, boolean last) {}
+
+  /** Bit-packed integers. */
+  public record PackedLongs(int count, byte[] block) {
+    public static PackedLongs pack(long[] values) {
+      return new PackedLongs(values.length, BitPacking.pack(values, values.length));
+    }
+
+    public static PackedLongs pack(int[] values) {
+      return new PackedLongs(
+          values.length, BitPacking.pack(values, values.length, new long[values.length]));
+    }
+
+    public long[] unpack() {
+      return BitPacking.unpack(block, count);
+    }
+  }
+}

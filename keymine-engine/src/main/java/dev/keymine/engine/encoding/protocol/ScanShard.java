@@ -1,0 +1,22 @@
+package dev.keymine.engine.encoding.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.TextEvidence;
+
+/**
+ * Parses one shard file, and keeps its staged columns on the worker for the first job. Malformed
+ * content fails with {@code INVALID_INPUT}, and an unreadable file with {@code SHARD_UNAVAILABLE}.
+ *
+ * @param path relative to the worker's data root
+ */
+public record ScanShard(JobTag tag, String path, TableSchema schema)
+    implements Request<ScanShard.Result> {
+  /** The manifest entry of the file, and the evidence of its character set. */
+  public record Result(long sizeBytes, String checksum, long rowCount, TextEvidence textEvidence) {
+    public Result(long sizeBytes, String checksum, long rowCount) {
+      this(sizeBytes, checksum, rowCount, TextEvidence.NONE);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.dictionary.DictionaryTable;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
+import dev.keymine.engine.encoding.protocol.DictionaryPass;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.values.ColumnSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Decides the partitions, owners and passes of dictionaries, so that each pass fits in memory. */
+public final class DictionaryPlanner {
+  /** A partition of this size stays in the CPU cache while one task fills it. */
+  private static final long TARGET_PARTITION_BYTES = 1 << 20;
+
+  /** The largest planned partition, which keeps its arrays far below the limit of 2^31 elements. */
+  private static final long MAX_PARTITION_BYTES = 512 << 20;
+
+  /**
+   * The smallest planned message to an owner. In a smaller one, the fixed cost exceeds the cost of
+   * its bytes.
+   */
+  private static final long MIN_MESSAGE_BYTES = 16 << 10;
+
+  /** A column uses another owner for each multiple of this, however small its messages become. */
+  private static final long MAX_OWNER_BYTES = 32 << 20;
+
+  /** How far owners may exceed their budget when they take over lost partitions. */
+  private static final double MAX_OVERCOMMIT = 1.5;
+
+  /** The most partitions, and so network traffic, of a fast owner, relative to the mean. */
+  private static final double MAX_OWNER_RATIO = 1.25;
+
+  private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
+  private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 4;
+
+  private final int workerCount;
+  private final long budgetBytes;
+  private final OwnerBalancer balancer;
+  private int nextOwnerIndex;
+
+  /** The partitions of a pass that one owner has saved. */
+  record SavedPass(DictionaryPass pass, int ownerIndex, int[] partitionIndexes) {}
+
+  public DictionaryPlanner(int workerCount, long workerMemoryBytes, OwnerBalancer balancer) {
+    this.workerCount = workerCount;
+    this.balancer = balancer;
+    budgetBytes = getBudgetBytes(workerMemoryBytes);
+  }
+
+  static long getBudgetBytes(long workerMemoryBytes) {
+    return Math.max(1, workerMemoryBytes / 3);
+  }
+
+  /** Returns the most memory that each owner needs for one of {@code passes}. */
+  static long[] countOwnerBytes(List<PassPlan> passes, int ownerCount) {
+    long[] maxBytes = new long[ownerCount];
+    for (PassPlan plan : passes) {
+      long[] bytes = new long[ownerCount];
+      for (long ownerIndex : plan.ownerIndexes().unpack()) {
+        bytes[(int) ownerIndex] += plan.pass().partitionBytes();
+      }
+      Arrays.setAll(maxBytes, i -> Math.max(maxBytes[i], bytes[i]));
+    }
+    return maxBytes;
+  }
+
+  /** Returns the owners in turn. */
+  int selectNextOwner() {
+    int ownerIndex = nextOwnerIndex;
+    nextOwnerIndex = (ownerIndex + 1) % workerCount;
+    return ownerIndex;
+  }
+
+  /** Returns the passes of a new dictionary. */
+  public List<PassPlan> planDictionary(ColumnHeader header, ColumnSummary column) {
+    // A table's byte array may be one third empty.
+    long allDistinctBytes =
+        1
+            + column.entryBytes() * 3 / 2
+            + column.entryCount() * DictionaryTable.ENTRY_OVERHEAD_BYTES;
+    long distinctCount = column.estimateDistinctCount();
+    long tableBytes =
+        1
+            + column.estimateDistinctBytes() * 3 / 2
+            + distinctCount * DictionaryTable.ENTRY_OVERHEAD_BYTES;
+    long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
+    long requiredOwnerCount =
+        Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);
+    int ownerCount = Math.clamp(Math.max(requiredOwnerCount, messageCount), 1, workerCount);
+    int passCount =
+        Math.toIntExact(Math.ceilDiv(Math.ceilDiv(tableBytes, ownerCount), budgetBytes));
+    long ownerBytes = tableBytes / ownerCount / passCount;
+    long preferredPerOwner =
+        Math.clamp(
+            Math.min(
+                allDistinctBytes / ownerCount / passCount / TARGET_PARTITION_BYTES,
+                messageCount / ownerCount / passCount),
+            1,
+            Math.max(
+                PREFERRED_MAX_PARTITION_COUNT / ownerCount, PREFERRED_MAX_PARTITIONS_PER_OWNER));
+    long partitionsPerOwner =
+        Math.max(preferredPerOwner, Math.ceilDiv(ownerBytes, MAX_PARTITION_BYTES));
+    int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);
+    // Without a sketch, the bound counts a value once for each shard that has it.
+    long expectedEntryCount = column.sketch().estimateLikelyBound() / passCount / partitionCount;
+    double meanValueBytes = (double) column.entryBytes() / Math.max(1, column.entryCount());
+    int maxCountPerOwner =
+        (int) (partitionsPerOwner * Math.min(MAX_OWNER_RATIO, (double) budgetBytes / ownerBytes));
+    PackedLongs owners =
+        PackedLongs.pack(
+            ownerCount == workerCount && maxCountPerOwner > partitionsPerOwner
+                ? balancer.assignPartitions(partitionCount, maxCountPerOwner)
+                : assignEvenly(partitionCount, ownerCount));
+    List<PassPlan> passes = new ArrayList<>();
+    for (int passIndex = 0; passIndex < passCount; passIndex++) {
+      DictionaryPass pass =
+          new DictionaryPass(
+              header.version().columnIndex(),
+              passIndex,
+              passCount,
+              partitionCount,
+              expectedEntryCount,
+              (long) (expectedEntryCount * meanValueBytes),
+              ownerBytes / partitionsPerOwner);
+      passes.add(new PassPlan(header, pass, owners, null, new long[0]));
+    }
+    return passes;
+  }
+
+  /**
+   * Returns the passes of a dictionary that reuses the {@code saved} partitions of the version in
+   * {@code header}, or none if nothing is saved or the owners lack the memory. If a partition is
+   * lost, the passes have the new version of {@code runId}.
+   */
+  List<PassPlan> planFromSaved(ColumnHeader header, String runId, List<SavedPass> saved) {
+    if (saved.isEmpty()) {
+      return List.of();
+    }
+    DictionaryPass layout = saved.getFirst().pass();
+    int[][] ownerIndexes = new int[layout.passCount()][layout.partitionCount()];
+    BitSet[] savedPartitions = new BitSet[layout.passCount()];
+    Arrays.setAll(savedPartitions, _ -> new BitSet());
+    for (SavedPass part : saved) {
+      for (int partitionIndex : part.partitionIndexes()) {
+        ownerIndexes[part.pass().passIndex()][partitionIndex] = part.ownerIndex();
+        savedPartitions[part.pass().passIndex()].set(partitionIndex);
+      }
+    }
+    boolean complete =
+        Arrays.stream(savedPartitions)
+            .allMatch(set -> set.cardinality() == layout.partitionCount());
+    List<PassPlan> passes = new ArrayList<>();
+    for (int passIndex = 0; passIndex < layout.passCount(); passIndex++) {
+      assignLostPartitions(ownerIndexes[passIndex], savedPartitions[passIndex]);
+      passes.add(
+          new PassPlan(
+              complete ? header : header.withRunId(runId),
+              layout.withPassIndex(passIndex),
+              PackedLongs.pack(ownerIndexes[passIndex]),
+              header.version().runId(),
+              savedPartitions[passIndex].toLongArray()));
+    }
+    long maxBytes = Arrays.stream(countOwnerBytes(passes, workerCount)).max().orElseThrow();
+    return maxBytes <= MAX_OVERCOMMIT * budgetBytes ? passes : List.of();
+  }
+
+  private int[] assignEvenly(int partitionCount, int ownerCount) {
+    int[] ownerIndexes = new int[partitionCount];
+    Arrays.setAll(
+        ownerIndexes, i -> i < ownerCount ? selectNextOwner() : ownerIndexes[i - ownerCount]);
+    return ownerIndexes;
+  }
+
+  /** Gives each partition that is not saved to the next owner that has the fewest. */
+  private void assignLostPartitions(int[] ownerIndexes, BitSet savedPartitions) {
+    int[] partitionCounts = new int[workerCount];
+    savedPartitions.stream().forEach(i -> partitionCounts[ownerIndexes[i]]++);
+    for (int i = savedPartitions.nextClearBit(0);
+        i < ownerIndexes.length;
+        i = savedPartitions.nextClearBit(i + 1)) {
+      int minCount = Arrays.stream(partitionCounts).min().orElseThrow();
+      do {
+        ownerIndexes[i] = selectNextOwner();
+      } while (partitionCounts[ownerIndexes[i]] > minCount);
+      partitionCounts[ownerIndexes[i]]++;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Groups the dictionaries of a run into batches, and runs as many at a time as fit the owners'
+ * memory. A batch ends with a barrier, and is the work that a fault can lose.
+ */
+public final class DictionaryScheduler {
+  /**
+   * The most batches that run at once. With 2, the workers have the second to encode while the
+   * first waits at its barrier.
+   */
+  private static final int MAX_CONCURRENT_BATCH_COUNT = 2;
+
+  /** Columns share a batch while a shard has at most this many bytes of values in them. */
+  private static final long MAX_BATCH_SHARD_BYTES = 32 << 20;
+
+  private static final int PERMIT_COUNT = 1024;
+
+  private final int ownerCount;
+  private final long budgetBytes;
+  private final Semaphore memoryPermits = new Semaphore(PERMIT_COUNT, true);
+  private final Semaphore batchPermits = new Semaphore(MAX_CONCURRENT_BATCH_COUNT, true);
+
+  /**
+   * The passes of one column.
+   *
+   * @param shardBytes the most bytes that one shard looks up
+   */
+  public record Column(List<PassPlan> passes, long shardBytes) {}
+
+  /** Columns of one pass each, or one column whose passes run in order. */
+  private static final class Group {
+    final List<PassPlan> plans = new ArrayList<>();
+    final long[] bytesByOwner;
+    final CompletableFuture<Void> started = new CompletableFuture<>();
+    long shardBytes;
+
+    Group(int ownerCount) {
+      bytesByOwner = new long[ownerCount];
+    }
+
+    List<List<PassPlan>> listBatches() {
+      return isSequential() ? plans.stream().map(List::of).toList() : List.of(plans);
+    }
+
+    boolean isSequential() {
+      return plans.getFirst().pass().passCount() > 1;
+    }
+  }
+
+  public DictionaryScheduler(int ownerCount, long workerMemoryBytes) {
+    this.ownerCount = ownerCount;
+    budgetBytes = DictionaryPlanner.getBudgetBytes(workerMemoryBytes);
+  }
+
+  /**
+   * Passes each batch to {@code encodeBatch} and then to {@code closeBatch}, during which the next
+   * batch already runs. Concurrent calls share the memory budget.
+   */
+  public void runBatches(
+      List<Column> columns,
+      Consumer<List<PassPlan>> encodeBatch,
+      Consumer<List<PassPlan>> closeBatch) {
+    List<Group> groups = groupColumns(columns);
+    Futures.runForEach(
+        IntStream.range(0, groups.size()).boxed().toList(),
+        // With no network to overlap, large columns run one after another and reuse their memory.
+        ownerCount == 1 ? 1 : 2 * MAX_CONCURRENT_BATCH_COUNT,
+        index -> {
+          if (index > 0) {
+            Futures.await(groups.get(index - 1).started);
+          }
+          Group group = groups.get(index);
+          Futures.runWithPermits(
+              memoryPermits, countPermits(group), () -> runGroup(group, encodeBatch, closeBatch));
+        });
+  }
+
+  private void runGroup(
+      Group group, Consumer<List<PassPlan>> encodeBatch, Consumer<List<PassPlan>> closeBatch) {
+    for (List<PassPlan> batch : group.listBatches()) {
+      Futures.runWithPermits(
+          batchPermits,
+          1,
+          () -> {
+            group.started.complete(null);
+            encodeBatch.accept(batch);
+          });
+      closeBatch.accept(batch);
+    }
+  }
+
+  private int countPermits(Group group) {
+    double share = (double) Arrays.stream(group.bytesByOwner).max().orElseThrow() / budgetBytes;
+    return (int) Math.ceil(Math.min(share, 1) * PERMIT_COUNT);
+  }
+
+  /** Returns the groups, with the smallest columns first. */
+  private List<Group> groupColumns(List<Column> columns) {
+    List<Column> sorted = new ArrayList<>(columns);
+    sorted.sort((a, b) -> Long.compare(a.shardBytes(), b.shardBytes()));
+    List<Group> groups = new ArrayList<>();
+    for (Column column : sorted) {
+      long[] bytesByOwner = DictionaryPlanner.countOwnerBytes(column.passes(), ownerCount);
+      int index = 0;
+      while (index < groups.size() && !hasRoom(groups.get(index), column, bytesByOwner)) {
+        index++;
+      }
+      if (index == groups.size()) {
+        groups.add(new Group(ownerCount));
+      }
+      Group group = groups.get(index);
+      group.plans.addAll(column.passes());
+      group.shardBytes += column.shardBytes();
+      Arrays.setAll(group.bytesByOwner, i -> group.bytesByOwner[i] + bytesByOwner[i]);
+    }
+    return groups;
+  }
+
+  private boolean hasRoom(Group group, Column column, long[] bytesByOwner) {
+    boolean fits =
+        column.passes().size() == 1
+            && !group.isSequential()
+            && group.shardBytes + column.shardBytes() <= MAX_BATCH_SHARD_BYTES;
+    for (int i = 0; fits && i < ownerCount; i++) {
+      fits = group.bytesByOwner[i] + bytesByOwner[i] <= budgetBytes;
+    }
+    return fits;
+  }
+}

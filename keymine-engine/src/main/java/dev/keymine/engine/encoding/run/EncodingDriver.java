@@ -1,0 +1,63 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeSnapshot;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.Snapshot;
+import java.util.List;
+
+/** The driver side of the encoding. */
+public final class EncodingDriver {
+  private EncodingDriver() {}
+
+  /**
+   * Returns an encoding whose shards are all on live workers, after one round trip if they have one
+   * cached. Jobs that call it concurrently for one snapshot share one run.
+   *
+   * @param driverId the calling worker, which relays for workers whose link is cut
+   * @throws ShardsUnreachableException if a shard has no good copy on a live worker
+   * @throws KeymineException with {@code UNAVAILABLE}, {@code STATE_LOST} or {@code
+   *     MEMORY_EXHAUSTED} if the caller should call again later
+   */
+  public static Encoding ensureEncoded(
+      Transport transport,
+      String driverId,
+      JobTag tag,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers) {
+    EncodingInventory inventory =
+        EncodingInventory.collectInventory(transport::call, snapshot, liveWorkers);
+    Encoding encoding = inventory.selectColumns().findCompleteEncoding();
+    if (encoding == null) {
+      // Drivers that see the same holders choose the same controller.
+      List<String> holderIds = inventory.listHolders();
+      String controllerId =
+          holderIds.get(Math.floorMod(snapshot.id().hashCode(), holderIds.size()));
+      EncodeSnapshot request =
+          new EncodeSnapshot(
+              tag, driverId, snapshot, inventory.listLiveWorkers(), inventory.hasColumns());
+      RunOutcome outcome = transport.call(controllerId, request);
+      if (outcome.declined()) {
+        outcome = transport.call(driverId, request);
+      }
+      String failure = outcome.failure();
+      if (failure != null) {
+        throw new KeymineException(ErrorCode.UNAVAILABLE, failure);
+      }
+      encoding = outcome.encoding();
+      if (encoding == null) {
+        throw new ShardsUnreachableException(outcome.unreachableShardIds());
+      }
+    } else {
+      inventory.discardStagedShards(transport);
+    }
+    inventory.startReplication(transport, encoding);
+    return encoding;
+  }
+}

@@ -1,0 +1,297 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CopyShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.DiscardStagedShards;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.Snapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+
+/** Which copies of a snapshot's shards are reachable, and which encoded columns they have. */
+final class EncodingInventory {
+  /** The number of workers that one process calls at a time. */
+  static final int CALL_CONCURRENCY = 256;
+
+  private static final String RUN_ID_PREFIX = "encoding-";
+  private static final int GENERATION_DIGIT_COUNT = 8;
+
+  private final Snapshot snapshot;
+
+  /** The copies of all shards are numbered consecutively. This has each shard's first number. */
+  private final int[] firstCopyIndexes;
+
+  // Written under this lock while the replies arrive, and used by one thread afterwards.
+  private final Map<String, WorkerCapacity> liveWorkers = new TreeMap<>();
+  private final Map<ColumnVersion, Holdings> holdingsByVersion = new HashMap<>();
+  private final BitSet excludedCopies = new BitSet();
+  private final List<String> stagingWorkerIds = new ArrayList<>();
+
+  /** A version of a column, and the copies of shards that have it. */
+  private record Holdings(EncodedColumn column, BitSet copies) {}
+
+  /** Creates an inventory without columns. */
+  EncodingInventory(Snapshot snapshot, List<WorkerCapacity> workers) {
+    this.snapshot = snapshot;
+    workers.forEach(worker -> liveWorkers.put(worker.workerId(), worker));
+    firstCopyIndexes = new int[snapshot.shards().size()];
+    for (int i = 1; i < firstCopyIndexes.length; i++) {
+      firstCopyIndexes[i] =
+          firstCopyIndexes[i - 1] + snapshot.shards().get(i - 1).locations().size();
+    }
+  }
+
+  /** Asks every live holder. One that is {@code UNAVAILABLE} no longer counts as live. */
+  static EncodingInventory collectInventory(
+      BiFunction<String, ListColumns, CachedColumns> callWorker,
+      Snapshot snapshot,
+      List<WorkerCapacity> workers) {
+    EncodingInventory inventory = new EncodingInventory(snapshot, workers);
+    Futures.runForEach(
+        inventory.listHolders(),
+        CALL_CONCURRENCY,
+        workerId -> {
+          try {
+            inventory.addColumns(
+                workerId, callWorker.apply(workerId, new ListColumns(snapshot.id())));
+          } catch (KeymineException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+              throw e;
+            }
+            inventory.excludeWorker(workerId);
+          }
+        });
+    return inventory;
+  }
+
+  private synchronized void addColumns(String workerId, CachedColumns reply) {
+    if (reply.hasStagedShards()) {
+      stagingWorkerIds.add(workerId);
+    }
+    for (CachedColumn cached : reply.columns()) {
+      // A cache that was copied from another worker has shards that the manifest places elsewhere.
+      List<Integer> shardIndexes =
+          cached.shardIndexes().stream().filter(i -> hasCopy(i, workerId)).toList();
+      if (shardIndexes.isEmpty()) {
+        continue;
+      }
+      Holdings holdings =
+          holdingsByVersion.merge(
+              cached.column().getVersion(),
+              new Holdings(cached.column(), new BitSet()),
+              (earlier, _) ->
+                  new Holdings(earlier.column().merge(cached.column()), earlier.copies()));
+      shardIndexes.forEach(i -> holdings.copies().set(getCopyIndex(i, workerId)));
+    }
+  }
+
+  private boolean hasCopy(int shardIndex, String workerId) {
+    return snapshot.shards().get(shardIndex).locations().stream()
+        .anyMatch(location -> location.workerId().equals(workerId));
+  }
+
+  /** Returns the number of the first copy of a shard on {@code workerId}. */
+  private int getCopyIndex(int shardIndex, String workerId) {
+    List<ShardLocation> locations = snapshot.shards().get(shardIndex).locations();
+    int index = 0;
+    while (!locations.get(index).workerId().equals(workerId)) {
+      index++;
+    }
+    return firstCopyIndexes[shardIndex] + index;
+  }
+
+  private int getCopyIndex(int shardIndex, ShardLocation location) {
+    return firstCopyIndexes[shardIndex]
+        + snapshot.shards().get(shardIndex).locations().indexOf(location);
+  }
+
+  synchronized void excludeWorker(String workerId) {
+    liveWorkers.remove(workerId);
+  }
+
+  /** Stops using a copy whose file is not the one in the manifest. */
+  synchronized void excludeCopy(int shardIndex, ShardLocation location) {
+    excludedCopies.set(getCopyIndex(shardIndex, location));
+  }
+
+  boolean hasColumns() {
+    return !holdingsByVersion.isEmpty();
+  }
+
+  List<WorkerCapacity> listLiveWorkers() {
+    return List.copyOf(liveWorkers.values());
+  }
+
+  /** Returns the live workers that have a shard file, sorted by id. */
+  List<String> listHolders() {
+    Set<String> holderIds = new TreeSet<>();
+    for (int shardIndex = 0; shardIndex < firstCopyIndexes.length; shardIndex++) {
+      listLiveLocations(shardIndex).forEach(location -> holderIds.add(location.workerId()));
+    }
+    return List.copyOf(holderIds);
+  }
+
+  private List<ShardLocation> listLiveLocations(int shardIndex) {
+    List<ShardLocation> locations = new ArrayList<>(snapshot.shards().get(shardIndex).locations());
+    locations.removeIf(location ->
+        !liveWorkers.containsKey(location.workerId())
+            || excludedCopies.get(getCopyIndex(shardIndex, location)));
+    return locations;
+  }
+
+  /** Returns a random id that sorts after those of all runs whose columns are cached. */
+  String createRunId() {
+    int generation = 0;
+    for (ColumnVersion version : holdingsByVersion.keySet()) {
+      int start = RUN_ID_PREFIX.length();
+      generation =
+          Math.max(
+              generation,
+              1 + HexFormat.fromHexDigits(version.runId(), start, start + GENERATION_DIGIT_COUNT));
+    }
+    HexFormat hex = HexFormat.of();
+    return RUN_ID_PREFIX
+        + hex.toHexDigits(generation)
+        + hex.toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+
+  /**
+   * Selects for each column the version that most shards have, the newest among equals, and then
+   * for each shard a copy that has most of those versions.
+   *
+   * @throws ShardsUnreachableException if a shard has no live copy
+   */
+  CachedSelection selectColumns() {
+    List<List<ShardLocation>> candidates = listCandidates();
+    Collection<Holdings> versions = selectVersions(candidates);
+    for (int i = 0; i < candidates.size(); i++) {
+      int shardIndex = i;
+      ToIntFunction<ShardLocation> countColumns =
+          location -> countColumns(versions, shardIndex, location);
+      int maxCount = candidates.get(i).stream().mapToInt(countColumns).max().orElseThrow();
+      candidates.get(i).removeIf(location -> countColumns.applyAsInt(location) < maxCount);
+    }
+    List<ShardLocation> locations =
+        ShardAssignment.orderByLoad(snapshot, candidates).stream().map(List::getFirst).toList();
+    Map<Integer, CachedSelection.Column> columns = new HashMap<>();
+    for (Holdings holdings : versions) {
+      BitSet missingShards = findMissingShards(holdings, i -> List.of(locations.get(i)));
+      if (missingShards.cardinality() < locations.size()) {
+        columns.put(
+            holdings.column().getVersion().columnIndex(),
+            new CachedSelection.Column(holdings.column(), missingShards));
+      }
+    }
+    return new CachedSelection(snapshot, locations, columns);
+  }
+
+  private List<List<ShardLocation>> listCandidates() {
+    List<List<ShardLocation>> candidates = new ArrayList<>();
+    List<String> unreachableIds = new ArrayList<>();
+    for (Shard shard : snapshot.shards()) {
+      candidates.add(listLiveLocations(candidates.size()));
+      if (candidates.getLast().isEmpty()) {
+        unreachableIds.add(shard.id());
+      }
+    }
+    if (!unreachableIds.isEmpty()) {
+      throw new ShardsUnreachableException(unreachableIds);
+    }
+    return candidates;
+  }
+
+  private Collection<Holdings> selectVersions(List<List<ShardLocation>> candidates) {
+    List<Holdings> oldestFirst = new ArrayList<>(holdingsByVersion.values());
+    oldestFirst.sort(
+        (a, b) -> a.column().getVersion().runId().compareTo(b.column().getVersion().runId()));
+    Map<Integer, Holdings> selected = new HashMap<>();
+    Map<Integer, Integer> minMissingCounts = new HashMap<>();
+    for (Holdings holdings : oldestFirst) {
+      int columnIndex = holdings.column().getVersion().columnIndex();
+      int missingCount = findMissingShards(holdings, candidates::get).cardinality();
+      if (minMissingCounts.merge(columnIndex, missingCount, Math::min) == missingCount) {
+        selected.put(columnIndex, holdings);
+      }
+    }
+    return selected.values();
+  }
+
+  private BitSet findMissingShards(
+      Holdings holdings, IntFunction<List<ShardLocation>> getLocations) {
+    BitSet missing = new BitSet();
+    missing.set(0, firstCopyIndexes.length);
+    for (int shardIndex = 0; shardIndex < firstCopyIndexes.length; shardIndex++) {
+      for (ShardLocation location : getLocations.apply(shardIndex)) {
+        if (holdings.copies().get(getCopyIndex(shardIndex, location.workerId()))) {
+          missing.clear(shardIndex);
+        }
+      }
+    }
+    return missing;
+  }
+
+  private int countColumns(Collection<Holdings> versions, int shardIndex, ShardLocation location) {
+    int copyIndex = getCopyIndex(shardIndex, location.workerId());
+    int count = 0;
+    for (Holdings holdings : versions) {
+      count += holdings.copies().get(copyIndex) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Asks the live holders that lack columns of a shard to copy them, without waiting for that. */
+  void startReplication(Transport transport, Encoding encoding) {
+    List<Holdings> versions = new ArrayList<>();
+    for (ColumnVersion version : EncodingId.parse(encoding.id()).versions()) {
+      Holdings holdings = holdingsByVersion.get(version);
+      if (holdings != null) {
+        versions.add(holdings);
+      }
+    }
+    for (int shardIndex = 0; shardIndex < snapshot.shards().size(); shardIndex++) {
+      String sourceId = encoding.shardWorkerIds().get(shardIndex);
+      String checksum = snapshot.shards().get(shardIndex).checksum();
+      for (ShardLocation location : listLiveLocations(shardIndex)) {
+        if (!location.workerId().equals(sourceId)
+            && countColumns(versions, shardIndex, location) < encoding.columns().size()) {
+          var _ =
+              transport.send(
+                  location.workerId(),
+                  new CopyShard(encoding.id(), shardIndex, checksum, sourceId));
+        }
+      }
+    }
+  }
+
+  /** Releases the staged shards that failed runs have left, without waiting for that. */
+  void discardStagedShards(Transport transport) {
+    for (String workerId : stagingWorkerIds) {
+      var _ = transport.send(workerId, new DiscardStagedShards(snapshot.id()));
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.OffsetPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
+import dev.keymine.engine.encoding.values.ColumnSummary;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.transport.RelayRouter;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Controls one attempt to encode a snapshot. Any failure ends it. The workers keep the columns that
+ * they have stored, and the next run, under any controller, encodes the rest.
+ */
+final class EncodingRun {
+  /** A small snapshot has few owners, since each costs every holder a connection. */
+  private static final long SNAPSHOT_BYTES_PER_OWNER = 4 << 20;
+
+  private static final int MIN_PREFERRED_OWNER_COUNT = 4;
+
+  private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
+
+  private final RelayRouter router;
+  private final int callConcurrency;
+  private final Snapshot snapshot;
+  private final EncodingInventory inventory;
+  private final JobTag tag;
+  private final RunParticipants participants;
+  private final OwnerBalancer balancer;
+  private final DictionaryPlanner planner;
+  private final DictionaryScheduler scheduler;
+
+  /** By column, of the shards that encode it. Guarded by itself while replies arrive. */
+  private final ColumnSummary[] summaries;
+
+  EncodingRun(
+      WorkerContext context,
+      RelayRouter router,
+      JobTag requester,
+      Snapshot snapshot,
+      EncodingInventory inventory) {
+    this.router = router;
+    callConcurrency = context.config().getCallConcurrency();
+    this.snapshot = snapshot;
+    this.inventory = inventory;
+    tag = new JobTag(inventory.createRunId(), 0, requester.user(), requester.priority());
+    List<WorkerCapacity> owners = selectOwners(snapshot, inventory);
+    participants =
+        new RunParticipants(
+            router,
+            tag,
+            owners.stream().map(WorkerCapacity::workerId).toList(),
+            inventory.listHolders());
+    long minMemoryBytes = owners.stream().mapToLong(WorkerCapacity::memoryBytes).min().orElse(0);
+    balancer = new OwnerBalancer(owners.size());
+    planner = new DictionaryPlanner(owners.size(), minMemoryBytes, balancer);
+    scheduler = new DictionaryScheduler(owners.size(), minMemoryBytes);
+    summaries = new ColumnSummary[snapshot.schema().columns().size()];
+  }
+
+  /**
+   * Returns the dictionary owners: holders that are not draining, and further workers only while
+   * the dictionaries might not fit.
+   */
+  private static List<WorkerCapacity> selectOwners(Snapshot snapshot, EncodingInventory inventory) {
+    Set<String> holderIds = new HashSet<>(inventory.listHolders());
+    List<WorkerCapacity> candidates =
+        new ArrayList<>(WorkerCapacity.excludeDraining(inventory.listLiveWorkers()));
+    Collections.rotate(candidates, snapshot.id().hashCode());
+    candidates.sort(Comparator.comparing(worker -> !holderIds.contains(worker.workerId())));
+    long sizeBytes = snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum();
+    long preferredCount = Math.max(MIN_PREFERRED_OWNER_COUNT, sizeBytes / SNAPSHOT_BYTES_PER_OWNER);
+    long missingBytes = sizeBytes / 4;
+    List<WorkerCapacity> selected = new ArrayList<>();
+    for (WorkerCapacity worker : candidates) {
+      if ((holderIds.contains(worker.workerId()) && selected.size() < preferredCount)
+          || missingBytes > 0
+          || selected.isEmpty()) {
+        selected.add(worker);
+        missingBytes -= DictionaryPlanner.getBudgetBytes(worker.memoryBytes());
+      }
+    }
+    return selected;
+  }
+
+  Encoding execute() {
+    try {
+      ReusePlan reuse = prepareShards(participants.openRun(snapshot));
+      if (!reuse.getSelection().columns().isEmpty()) {
+        System.getLogger(EncodingRun.class.getName())
+            .log(
+                LOG_LEVEL,
+                "Encoding of snapshot {0} resumes: {1}",
+                snapshot.name(),
+                reuse.describePlan());
+      }
+      StepRunner steps = new StepRunner(tag, participants, reuse, callConcurrency);
+      encodeColumns(reuse, steps);
+      return reuse.getSelection().createEncoding(steps.getColumns(), participants.finishRun());
+    } catch (RuntimeException | Error e) {
+      participants.abortRun();
+      if (e instanceof KeymineException failure) {
+        throw participants.findCause(failure);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns a worker that made {@link #execute} fail because its links are cut. */
+  @Nullable String findIsolatedWorker() {
+    return participants.findIsolatedWorker();
+  }
+
+  /** Returns whether {@link #execute} has reached every worker once. */
+  boolean hasOpened() {
+    return participants.isOpen();
+  }
+
+  /** Stages the columns that each shard must encode, and plans again if one cannot. */
+  private ReusePlan prepareShards(List<List<SavedDictionary>> dictionariesByOwner) {
+    Set<Integer> rejectedColumns = new HashSet<>();
+    while (true) {
+      ReusePlan reuse =
+          new ReusePlan(
+              tag.jobId(),
+              inventory.selectColumns(),
+              dictionariesByOwner,
+              planner,
+              rejectedColumns);
+      Set<String> activeIds = ConcurrentHashMap.newKeySet();
+      balancer.clearShards();
+      Arrays.fill(summaries, ColumnSummary.EMPTY);
+      List<Integer> shardIndexes = IntStream.range(0, snapshot.shards().size()).boxed().toList();
+      boolean feasible =
+          !Futures.mapConcurrently(
+                  shardIndexes, callConcurrency, i -> prepareShard(reuse, i, activeIds))
+              .contains(false);
+      for (ColumnPlan plan : reuse.getDirectPlans()) {
+        // A shard that is staged with less memory than before may have no templates.
+        if (summaries[plan.getColumnIndex()].form() == ColumnSummary.Form.RAW) {
+          rejectedColumns.add(plan.getColumnIndex());
+          feasible = false;
+        }
+      }
+      if (feasible) {
+        participants.activateOthers(activeIds, reuse.getReusedVersions());
+        return reuse;
+      }
+    }
+  }
+
+  /** Returns false, and excludes the shard's copy, if its file is not the manifest's. */
+  private boolean prepareShard(ReusePlan reuse, int shardIndex, Set<String> activeIds) {
+    int[] columnIndexes =
+        IntStream.range(0, summaries.length)
+            .filter(i -> reuse.getPendingShards(i).get(shardIndex))
+            .toArray();
+    if (columnIndexes.length == 0) {
+      return true;
+    }
+    Shard shard = snapshot.shards().get(shardIndex);
+    ShardLocation location = reuse.getSelection().locations().get(shardIndex);
+    try {
+      ShardSummary summary =
+          router.call(
+              location.workerId(),
+              new PrepareShard(
+                  tag,
+                  shardIndex,
+                  shard,
+                  location.path(),
+                  snapshot.schema(),
+                  columnIndexes,
+                  participants.createActivation(location.workerId(), reuse.getReusedVersions())));
+      activeIds.add(location.workerId());
+      int ownerIndex = participants.findOwnerIndex(location.workerId());
+      if (ownerIndex >= 0) {
+        balancer.addShard(ownerIndex, shard.rowCount(), summary.scanNanosPerByte());
+      }
+      synchronized (summaries) {
+        for (int i = 0; i < columnIndexes.length; i++) {
+          summaries[columnIndexes[i]] = summaries[columnIndexes[i]].merge(summary.columns().get(i));
+        }
+      }
+      return true;
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw e;
+      }
+      System.getLogger(EncodingRun.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "Shard {0} on {1}: {2}",
+              shard.id(),
+              location.workerId(),
+              e.getMessage());
+      inventory.excludeCopy(shardIndex, location);
+      return false;
+    }
+  }
+
+  /** Chooses each fresh column's kind of code, and writes the codes that the shards lack. */
+  private void encodeColumns(ReusePlan reuse, StepRunner steps) {
+    List<ColumnPlan> directPlans = new ArrayList<>(reuse.getDirectPlans());
+    List<List<PassPlan>> dictionaries = new ArrayList<>(reuse.getDictionaryPlans());
+    for (int columnIndex : reuse.getFreshColumns()) {
+      ColumnSummary summary = summaries[columnIndex];
+      long range = summary.entryCount() == 0 ? 0 : summary.maximum() - summary.minimum();
+      boolean offsetCoded =
+          summary.form() == ColumnSummary.Form.NUMBERS
+              && Long.compareUnsigned(range, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0;
+      ColumnHeader header =
+          new ColumnHeader(
+              new ColumnVersion(columnIndex, tag.jobId()),
+              summary.nullCount(),
+              summary.valueBytes(),
+              summary.maxValueBytes(),
+              offsetCoded,
+              summary.minimum());
+      if (offsetCoded) {
+        directPlans.add(new OffsetPlan(header));
+      } else if (summary.form() == ColumnSummary.Form.TEMPLATES) {
+        directPlans.add(new TemplatePlan(header, planner.selectNextOwner()));
+      } else {
+        dictionaries.add(planner.planDictionary(header, summary));
+      }
+    }
+    // The direct columns need only CPU and disk, which the dictionaries leave idle in part.
+    Futures.runForEach(
+        List.<Runnable>of(
+            () -> encodeDictionaries(dictionaries, steps),
+            () -> encodeDirectColumns(directPlans, steps)),
+        2,
+        Runnable::run);
+  }
+
+  private void encodeDirectColumns(List<ColumnPlan> plans, StepRunner steps) {
+    List<TemplatePlan> templates = new ArrayList<>();
+    for (ColumnPlan plan : plans) {
+      if (plan instanceof TemplatePlan template) {
+        templates.add(template);
+      }
+    }
+    steps.registerTemplates(templates);
+    steps.encodeColumns(plans);
+    List<List<PassPlan>> tooWide = new ArrayList<>();
+    for (TemplatePlan plan : templates) {
+      if (steps.isAbsent(plan.getColumnIndex())) {
+        tooWide.add(planner.planDictionary(plan.header(), summaries[plan.getColumnIndex()]));
+      }
+    }
+    encodeDictionaries(tooWide, steps);
+  }
+
+  private void encodeDictionaries(List<List<PassPlan>> dictionaries, StepRunner steps) {
+    List<DictionaryScheduler.Column> columns = new ArrayList<>();
+    for (List<PassPlan> passes : dictionaries) {
+      long shardBytes = summaries[passes.getFirst().getColumnIndex()].maxShardEntryBytes();
+      columns.add(new DictionaryScheduler.Column(passes, shardBytes));
+    }
+    scheduler.runBatches(columns, steps::encodeColumns, participants::closeDictionaries);
+  }
+}

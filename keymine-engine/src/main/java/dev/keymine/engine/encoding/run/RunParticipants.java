@@ -1,0 +1,210 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ActivateRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.FinishRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetRunStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenedRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.Relayable;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.RelayRouter;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.storage.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers of one encoding run, as its controller sees them. Until the run is finished it renews
+ * their leases, and interrupts the thread that created it if one of them fails.
+ */
+final class RunParticipants {
+  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  private final RelayRouter router;
+  private final JobTag tag;
+  private final List<String> ownerIds;
+  private final Set<String> holderIds;
+
+  /** The dictionary owners and the shards' holders. */
+  private final List<String> workerIds;
+
+  private final Map<String, OpenedRun> openedRuns = new ConcurrentHashMap<>();
+  private final Thread runThread = Thread.currentThread();
+  private final Thread leaseThread = Thread.ofVirtual().unstarted(this::renewLeases);
+  private volatile @Nullable KeymineException renewalFailure;
+  private volatile @Nullable String isolatedWorkerId;
+
+  RunParticipants(RelayRouter router, JobTag tag, List<String> ownerIds, List<String> holderIds) {
+    this.router = router;
+    this.tag = tag;
+    this.ownerIds = ownerIds;
+    this.holderIds = Set.copyOf(holderIds);
+    workerIds = Stream.concat(ownerIds.stream(), holderIds.stream()).distinct().toList();
+  }
+
+  /** Creates the run's state on every worker, and returns what each owner has saved. */
+  List<List<SavedDictionary>> openRun(Snapshot snapshot) {
+    OpenRun request =
+        new OpenRun(
+            tag,
+            snapshot.id(),
+            ownerIds,
+            workerIds.size(),
+            router.getRelayIds(),
+            snapshot.shards().size() > 1);
+    runForWorkers(workerId -> {
+      try {
+        openedRuns.put(workerId, router.callOnAnyRoute(workerId, request));
+      } catch (KeymineException e) {
+        // The next inventory finds a lost holder, but it does not ask the other workers.
+        if (e.getCode() == ErrorCode.UNAVAILABLE && !holderIds.contains(workerId)) {
+          isolatedWorkerId = workerId;
+        }
+        throw e;
+      }
+    });
+    leaseThread.start();
+    return ownerIds.stream().map(id -> getOpenedRun(id).dictionaries()).toList();
+  }
+
+  /** Returns the index of an owner, or -1 for another worker. */
+  int findOwnerIndex(String workerId) {
+    return ownerIds.indexOf(workerId);
+  }
+
+  ActivateRun createActivation(String workerId, Set<ColumnVersion> reusedVersions) {
+    return new ActivateRun(tag, getOpenedRun(workerId).stateId(), reusedVersions);
+  }
+
+  /** Activates the workers other than {@code activeIds}. */
+  void activateOthers(Set<String> activeIds, Set<ColumnVersion> reusedVersions) {
+    Futures.runForEach(
+        workerIds.stream().filter(id -> !activeIds.contains(id)).toList(),
+        EncodingInventory.CALL_CONCURRENCY,
+        workerId -> router.call(workerId, createActivation(workerId, reusedVersions)));
+  }
+
+  boolean isOpen() {
+    return openedRuns.size() == workerIds.size();
+  }
+
+  /** Runs a step on a holder, and returns the columns that it has stored. */
+  <Q extends Request<StepResult> & Relayable> List<EncodedColumn> runStep(
+      String workerId, Q request) {
+    StepResult result = router.call(workerId, request);
+    if (result.ownerUnreachable()) {
+      // This fails if the owner is at fault.
+      checkWorkers();
+      isolatedWorkerId = workerId;
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Worker " + workerId + " has no route to a dictionary owner");
+    }
+    return result.columns();
+  }
+
+  void closeDictionaries(List<ColumnPlan.PassPlan> plans) {
+    Map<String, List<ColumnPlan.PassPlan>> plansByOwner = new HashMap<>();
+    for (ColumnPlan.PassPlan plan : plans) {
+      for (long ownerIndex : Arrays.stream(plan.ownerIndexes().unpack()).distinct().toArray()) {
+        plansByOwner
+            .computeIfAbsent(ownerIds.get((int) ownerIndex), _ -> new ArrayList<>())
+            .add(plan);
+      }
+    }
+    Futures.runForEach(
+        List.copyOf(plansByOwner.entrySet()),
+        EncodingInventory.CALL_CONCURRENCY,
+        entry -> router.call(entry.getKey(), new CloseDictionaries(tag, entry.getValue())));
+  }
+
+  /** Returns a worker that made the run fail, and would make the next run fail too. */
+  @Nullable String findIsolatedWorker() {
+    return isolatedWorkerId;
+  }
+
+  /**
+   * Returns the failure of a lease renewal if that interrupted the run, or else {@code failure}.
+   */
+  KeymineException findCause(KeymineException failure) {
+    return Objects.requireNonNullElse(renewalFailure, failure);
+  }
+
+  /**
+   * Releases the state and the staged shards of a complete run, since the search needs their
+   * memory. Returns the bytes that each worker has received.
+   */
+  Map<String, Long> finishRun() {
+    leaseThread.interrupt();
+    Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
+    runForWorkers(workerId -> {
+      RunStatus status = tryReleaseState(workerId, true);
+      if (status != null) {
+        receivedBytes.put(workerId, status.receivedBytes());
+      } else {
+        Thread.startVirtualThread(() -> tryReleaseState(workerId, true));
+      }
+    });
+    return new TreeMap<>(receivedBytes);
+  }
+
+  void abortRun() {
+    leaseThread.interrupt();
+    Thread.startVirtualThread(() -> runForWorkers(workerId -> tryReleaseState(workerId, false)));
+  }
+
+  /** Returns null if the request fails. The worker then releases the state when the lease ends. */
+  private @Nullable RunStatus tryReleaseState(String workerId, boolean complete) {
+    try {
+      return router.call(workerId, new FinishRun(tag, complete));
+    } catch (KeymineException e) {
+      return null;
+    }
+  }
+
+  private OpenedRun getOpenedRun(String workerId) {
+    return Objects.requireNonNull(openedRuns.get(workerId));
+  }
+
+  private void runForWorkers(Consumer<String> action) {
+    Futures.runForEach(workerIds, EncodingInventory.CALL_CONCURRENCY, action);
+  }
+
+  private void checkWorkers() {
+    runForWorkers(workerId -> router.call(workerId, new GetRunStatus(tag)));
+  }
+
+  private void renewLeases() {
+    try {
+      while (true) {
+        Futures.sleep(LEASE_RENEWAL_INTERVAL);
+        checkWorkers();
+      }
+    } catch (KeymineException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        renewalFailure = e;
+        runThread.interrupt();
+      }
+    }
+  }
+}

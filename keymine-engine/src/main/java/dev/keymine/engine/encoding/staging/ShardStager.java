@@ -1,0 +1,236 @@
+package dev.keymine.engine.encoding.staging;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Parses one shard file on all compute threads, and stages its columns. Used once. */
+public final class ShardStager {
+  public static final int MAX_BLOCK_ROW_COUNT = 8192;
+
+  private static final int MAX_CHUNK_ROW_COUNT = 32_768;
+  private static final int MAX_CHUNK_COLUMN_BYTES = 2 << 20;
+
+  /** Shards are cut into about this many chunks or more, so that all threads have work. */
+  private static final int TARGET_CHUNK_COUNT = 64;
+
+  private final TableSchema schema;
+  private final BlockStore store;
+  private final MemoryAccount tableMemory;
+  private final Map<Integer, StagedColumn> columns = new HashMap<>();
+  private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, List<StagedRows>> rowRangesBySplit =
+      Collections.synchronizedMap(new TreeMap<>());
+  private final LongAdder computeNanos = new LongAdder();
+  private final Object readLock = new Object();
+
+  /** Joins the batches of one split into row ranges. */
+  private final class RowRangeBuilder {
+    final List<StagedRows> finishedRanges = new ArrayList<>();
+    private final List<StagedBlock[]> batches = new ArrayList<>();
+    private final int maxRowCount;
+
+    RowRangeBuilder(int maxRowCount) {
+      this.maxRowCount = maxRowCount;
+    }
+
+    void addBatch(StagedBlock[] blocks) {
+      if (StagedRows.countRows(batches) + blocks[0].rowCount() > maxRowCount) {
+        finishRun();
+      }
+      batches.add(blocks);
+    }
+
+    void finishRun() {
+      if (!batches.isEmpty()) {
+        finishedRanges.add(StagedRows.storeBlocks(batches, store));
+        batches.clear();
+      }
+    }
+  }
+
+  ShardStager(
+      TableSchema schema,
+      int[] columnIndexes,
+      ValueHasher hasher,
+      BlockStore store,
+      MemoryAccount tableMemory,
+      long tableBudgetBytes,
+      BooleanSupplier budgetExhausted) {
+    this.schema = schema;
+    this.store = store;
+    this.tableMemory = tableMemory;
+    long maxTableBytes = tableBudgetBytes / 2 / Math.max(1, schema.columns().size());
+    for (int columnIndex : columnIndexes) {
+      columns.put(
+          columnIndex, new StagedColumn(hasher, tableMemory, maxTableBytes, budgetExhausted));
+    }
+  }
+
+  /** Stages all splits. {@code splitPermits} bounds the splits in memory on this worker. */
+  StagedShard stageShard(ShardReader reader, Compute compute, Semaphore splitPermits) {
+    List<Integer> lanes = IntStream.rangeClosed(0, compute.getThreadCount()).boxed().toList();
+    Futures.runForEach(
+        lanes,
+        lanes.size(),
+        _ -> {
+          boolean hasSplit = true;
+          while (hasSplit) {
+            hasSplit =
+                Futures.callWithPermits(splitPermits, 1, () -> stageNextSplit(reader, compute));
+          }
+        });
+    List<StagedRows> rowRanges = new ArrayList<>();
+    rowRangesBySplit.values().forEach(rowRanges::addAll);
+    long rowCount = 0;
+    for (StagedRows rows : rowRanges) {
+      rowCount += rows.rowCount();
+    }
+    return new StagedShard(
+        new ScanShard.Result(
+            reader.getSizeBytes(), reader.getChecksum(), rowCount, reader.getTextEvidence()),
+        columns,
+        groupIntoChunks(rowRanges, rowCount),
+        store,
+        tableMemory,
+        columns.size() < schema.columns().size()
+            ? 0
+            : computeNanos.doubleValue()
+                / compute.getThreadCount()
+                / Math.max(1, reader.getSizeBytes()));
+  }
+
+  private boolean stageNextSplit(ShardReader reader, Compute compute) {
+    ShardReader.Split split;
+    synchronized (readLock) {
+      split = reader.readSplit();
+    }
+    if (split == null) {
+      return false;
+    }
+    // A small shard's runs are no larger than its chunks.
+    RowRangeBuilder rowRanges =
+        new RowRangeBuilder(
+            split.getIndex() < TARGET_CHUNK_COUNT
+                ? EncodedShard.MIN_CHUNK_ROW_COUNT
+                : MAX_BLOCK_ROW_COUNT);
+    compute.runAll(
+        1,
+        _ -> {
+          long startNanos = System.nanoTime();
+          split.parse(batch -> stageBatch(batch, rowRanges));
+          rowRanges.finishRun();
+          computeNanos.add(System.nanoTime() - startNanos);
+        });
+    rowRangesBySplit.put(split.getIndex(), rowRanges.finishedRanges);
+    return true;
+  }
+
+  private void stageBatch(RowBatch batch, RowRangeBuilder rowRanges) {
+    int rowCount = batch.getRowCount();
+    int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
+    StagingBuffers buffers = idleBuffers.poll();
+    if (buffers == null || buffers.indexes.length < blockRowCount) {
+      buffers = new StagingBuffers(Math.min(2 * blockRowCount, MAX_BLOCK_ROW_COUNT));
+    }
+    int columnCount = schema.columns().size();
+    StagedBlock[][] runs =
+        new StagedBlock[Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT)][columnCount];
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      StagedColumn column = columns.get(columnIndex);
+      ColumnValues values = column == null ? null : readColumn(batch, columnIndex);
+      for (int runIndex = 0; runIndex < runs.length; runIndex++) {
+        int from = runIndex * MAX_BLOCK_ROW_COUNT;
+        int to = Math.min(rowCount, from + MAX_BLOCK_ROW_COUNT);
+        runs[runIndex][columnIndex] =
+            column == null || values == null
+                ? StagedBlock.createOmitted(to - from)
+                : column.stageBlock(
+                    from == 0 ? values : sliceValues(values, from, to), to - from, buffers);
+      }
+    }
+    for (StagedBlock[] blocks : runs) {
+      rowRanges.addBatch(blocks);
+    }
+    idleBuffers.add(buffers);
+  }
+
+  private ColumnValues readColumn(RowBatch batch, int columnIndex) {
+    if (schema.columns().get(columnIndex).unsupportedReason() == null) {
+      return batch.getColumn(columnIndex);
+    }
+    int rowCount = batch.getRowCount();
+    boolean[] nulls = new boolean[rowCount];
+    Arrays.fill(nulls, true);
+    return new ColumnValues.Longs(new long[rowCount], nulls);
+  }
+
+  private static ColumnValues sliceValues(ColumnValues values, int from, int to) {
+    return switch (values) {
+      case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) ->
+          new ColumnValues.Bytes(
+              data, Arrays.copyOfRange(starts, from, to), Arrays.copyOfRange(lengths, from, to));
+      case ColumnValues.Longs longs -> {
+        boolean[] nulls = longs.nulls();
+        yield new ColumnValues.Longs(
+            Arrays.copyOfRange(longs.values(), from, to),
+            nulls == null ? null : Arrays.copyOfRange(nulls, from, to));
+      }
+    };
+  }
+
+  private static List<StagedShard.Chunk> groupIntoChunks(
+      List<StagedRows> rowRanges, long shardRowCount) {
+    int maxRowCount =
+        Math.clamp(
+            shardRowCount / TARGET_CHUNK_COUNT,
+            EncodedShard.MIN_CHUNK_ROW_COUNT,
+            MAX_CHUNK_ROW_COUNT);
+    List<StagedShard.Chunk> chunks = new ArrayList<>();
+    List<StagedRows> chunkRuns = new ArrayList<>();
+    int rowCount = 0;
+    long columnBytes = 0;
+    for (StagedRows rows : rowRanges) {
+      int runColumnBytes = 0;
+      for (int valueBytes : rows.valueBytes()) {
+        runColumnBytes = Math.max(runColumnBytes, valueBytes);
+      }
+      if (rowCount > 0
+          && (rowCount + rows.rowCount() > maxRowCount
+              || columnBytes + runColumnBytes > MAX_CHUNK_COLUMN_BYTES)) {
+        chunks.add(new StagedShard.Chunk(0, rowCount, chunkRuns));
+        chunkRuns = new ArrayList<>();
+        rowCount = 0;
+        columnBytes = 0;
+      }
+      chunkRuns.add(rows);
+      rowCount += rows.rowCount();
+      columnBytes += runColumnBytes;
+    }
+    if (rowCount > 0) {
+      chunks.add(new StagedShard.Chunk(0, rowCount, chunkRuns));
+    }
+    return chunks;
+  }
+}

@@ -1,0 +1,269 @@
+package dev.keymine.engine.encoding.staging;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.store.BlockCache;
+import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.storage.ProjectedShardReader;
+import dev.keymine.storage.Shard;
+import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.SplitSizing;
+import dev.keymine.storage.TableSchema;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The staged shards of a worker, from the scan of a file until its encoding is complete. */
+public final class StagingArea implements AutoCloseable {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MIN_SPLIT_BYTES = 64 << 10;
+  private static final int MAX_SPLIT_BYTES = 4 << 20;
+
+  private final WorkerContext context;
+  private final BlockCache blockCache;
+  private final ReaderFactory readerFactory;
+  private final Semaphore splitPermits;
+  private final AtomicInteger activeScanCount = new AtomicInteger();
+  private final Set<MemoryAccount> tableAccounts = ConcurrentHashMap.newKeySet();
+
+  // The same lock guards the mutable fields of Entry.
+  @GuardedBy("this")
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Opens a shard file. */
+  public interface ReaderFactory {
+    ShardReader open(Path file, TableSchema schema, SplitSizing sizing);
+  }
+
+  /** A staged shard. It is not evicted while it is pinned. */
+  public static final class Entry {
+    private final String path;
+    private final TableSchema schema;
+    private final StagedShard shard;
+    private int pinCount = 1;
+    private boolean obsolete;
+
+    /** The snapshot whose run used this entry last, and failed. */
+    private @Nullable String snapshotId;
+
+    private Entry(String path, TableSchema schema, StagedShard shard) {
+      this.path = path;
+      this.schema = schema;
+      this.shard = shard;
+    }
+
+    public StagedShard getShard() {
+      return shard;
+    }
+  }
+
+  public StagingArea(WorkerContext context, BlockCache blockCache, ReaderFactory readerFactory) {
+    this.context = context;
+    this.blockCache = blockCache;
+    this.readerFactory = readerFactory;
+    splitPermits = new Semaphore(context.config().threadCount() + 1, true);
+  }
+
+  public ScanShard.Result scanShard(ScanShard request) {
+    int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
+    Entry entry = stageFile(request.tag(), request.path(), request.schema(), columnIndexes);
+    unpin(entry, false);
+    return entry.shard.file();
+  }
+
+  /**
+   * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
+   * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest.
+   */
+  public Entry pin(PrepareShard request) {
+    Shard shard = request.shard();
+    String path = request.path();
+    TableSchema schema = request.schema();
+    ScanShard.Result expected =
+        new ScanShard.Result(shard.sizeBytes(), shard.checksum(), shard.rowCount());
+    synchronized (this) {
+      for (Entry entry : entries) {
+        if (!entry.obsolete
+            && !entry.shard.store().isDamaged()
+            && entry.path.equals(path)
+            && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
+            && isSameFile(entry.shard.file(), expected)
+            && entry.schema.columns().equals(schema.columns())
+            && Objects.equals(entry.schema.csvDialect(), schema.csvDialect())) {
+          entry.pinCount++;
+          return entry;
+        }
+      }
+    }
+    Entry entry;
+    try {
+      entry = stageFile(request.tag(), path, schema, request.columnIndexes());
+    } catch (KeymineException e) {
+      throw switch (e.getCode()) {
+        case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
+            new KeymineException(ErrorCode.SHARD_UNAVAILABLE, path + " has changed: " + e, e);
+        default -> e;
+      };
+    }
+    if (!isSameFile(entry.shard.file(), expected)) {
+      unpin(entry, true);
+      throw new KeymineException(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "%s has changed: found %s, expected %s".formatted(path, entry.shard.file(), expected));
+    }
+    return entry;
+  }
+
+  private static boolean isSameFile(ScanShard.Result left, ScanShard.Result right) {
+    return left.sizeBytes() == right.sizeBytes()
+        && left.rowCount() == right.rowCount()
+        && left.checksum().equals(right.checksum());
+  }
+
+  /** Ends one use of {@code entry}. An {@code obsolete} entry is released after its last use. */
+  public void unpin(Entry entry, boolean obsolete) {
+    synchronized (this) {
+      entry.pinCount--;
+      entry.obsolete |= obsolete;
+      entry.shard.store().markUsed();
+    }
+    releaseUnpinned(other -> other.obsolete, Integer.MAX_VALUE);
+  }
+
+  /** Ends the use of {@code entry} by a failed run, and keeps it for the snapshot's next run. */
+  public void unpinForNextRun(Entry entry, String snapshotId) {
+    synchronized (this) {
+      entry.snapshotId = snapshotId;
+    }
+    unpin(entry, false);
+  }
+
+  public synchronized boolean hasShardsForNextRun(String snapshotId) {
+    return entries.stream().anyMatch(entry -> snapshotId.equals(entry.snapshotId));
+  }
+
+  public void discardSnapshot(String snapshotId) {
+    releaseUnpinned(entry -> snapshotId.equals(entry.snapshotId), Integer.MAX_VALUE);
+  }
+
+  /** Releases the staged form of a file whose encoded form has arrived from a replica. */
+  public void discardShard(String checksum) {
+    releaseUnpinned(entry -> entry.shard.file().checksum().equals(checksum), Integer.MAX_VALUE);
+  }
+
+  /** Releases the oldest unpinned shard, and returns whether there was one. */
+  public boolean evictOne() {
+    return releaseUnpinned(_ -> true, 1);
+  }
+
+  /** Releases unpinned shards until the pool has {@code bytes} more free. */
+  public void reclaimMemory(long bytes) {
+    long targetBytes = context.memory().getReservedBytes() - bytes;
+    boolean evicted = true;
+    while (evicted && context.memory().getReservedBytes() > targetBytes) {
+      evicted = evictOne();
+    }
+  }
+
+  public void expireIdle() {
+    releaseUnpinned(
+        entry -> entry.shard.store().getIdleNanos() > IDLE_TIMEOUT.toNanos(), Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void close() {
+    releaseUnpinned(_ -> true, Integer.MAX_VALUE);
+  }
+
+  private boolean releaseUnpinned(Predicate<Entry> filter, int maxCount) {
+    List<Entry> released = new ArrayList<>();
+    synchronized (this) {
+      for (Entry entry : entries) {
+        if (entry.pinCount == 0 && released.size() < maxCount && filter.test(entry)) {
+          released.add(entry);
+        }
+      }
+      entries.removeAll(released);
+    }
+    for (Entry entry : released) {
+      entry.shard.release();
+      tableAccounts.remove(entry.shard.tableMemory());
+    }
+    return !released.isEmpty();
+  }
+
+  private Entry stageFile(JobTag tag, String path, TableSchema schema, int[] columnIndexes) {
+    Compute compute = context.getCompute(tag);
+    long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
+    BlockStore store = blockCache.createScratchStore();
+    MemoryAccount tableMemory = new MemoryAccount(context.memory());
+    tableAccounts.add(tableMemory);
+    SplitSizing sizing = chooseSplitSizing(activeScanCount.incrementAndGet());
+    Entry entry;
+    try (ShardReader reader = openShard(path, schema, sizing)) {
+      ShardStager stager =
+          new ShardStager(
+              schema,
+              columnIndexes,
+              ValueHasher.withBits(context.config().hashBits()),
+              store,
+              tableMemory,
+              tableBudgetBytes,
+              () -> countTableBytes() > tableBudgetBytes);
+      entry = new Entry(path, schema, stager.stageShard(reader, compute, splitPermits));
+    } catch (RuntimeException | Error e) {
+      store.delete();
+      tableMemory.close();
+      tableAccounts.remove(tableMemory);
+      throw e;
+    } finally {
+      activeScanCount.decrementAndGet();
+    }
+    synchronized (this) {
+      for (Entry older : entries) {
+        older.obsolete |= older.path.equals(path);
+      }
+      entries.add(entry);
+    }
+    return entry;
+  }
+
+  private ShardReader openShard(String path, TableSchema schema, SplitSizing sizing) {
+    Path file = context.dataRoot().resolveFile(path);
+    return ProjectedShardReader.open(
+        file, path, schema, fileSchema -> readerFactory.open(file, fileSchema, sizing));
+  }
+
+  /** Each open reader keeps a buffer for every split that it has had in flight. */
+  private SplitSizing chooseSplitSizing(int scanCount) {
+    int threadCount = context.config().threadCount();
+    long bytes = context.memory().getCapacityBytes() / 16 / (threadCount + 1) / scanCount;
+    return new SplitSizing(threadCount, Math.clamp(bytes, MIN_SPLIT_BYTES, MAX_SPLIT_BYTES));
+  }
+
+  private long countTableBytes() {
+    long bytes = 0;
+    for (MemoryAccount account : tableAccounts) {
+      bytes += account.getReservedBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keymine.engine.encoding.staging;
+
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.WordPlanes;
+import dev.keymine.storage.ColumnValues;
+
+/** The scratch space of one thread that stages blocks. */
+final class StagingBuffers {
+  // By row of the block.
+  final long[] indexes;
+  final long[] numbers;
+  final long[] scratch;
+  final WordPlanes planes;
+
+  // By position in the list of rows that the index of short values missed.
+  final int[] missedRows;
+  final int[] missedHashes;
+  final int[] missedIndexes;
+  final ValueBuffer missedTemplates;
+  private final int[] missedStarts;
+  private final int[] missedLengths;
+
+  StagingBuffers(int rowCount) {
+    indexes = new long[rowCount];
+    numbers = new long[rowCount];
+    scratch = new long[rowCount];
+    planes = new WordPlanes(rowCount);
+    missedRows = new int[rowCount];
+    missedHashes = new int[rowCount];
+    missedIndexes = new int[rowCount];
+    missedTemplates = new ValueBuffer(rowCount, 0);
+    missedStarts = new int[rowCount];
+    missedLengths = new int[rowCount];
+  }
+
+  /** Lists every row as missed, and returns {@code count}. */
+  int markAllMissed(int count) {
+    for (int row = 0; row < count; row++) {
+      missedRows[row] = row;
+    }
+    return count;
+  }
+
+  ColumnValues.Bytes selectMissed(ColumnValues.Bytes values, int missCount) {
+    for (int i = 0; i < missCount; i++) {
+      missedStarts[i] = values.starts()[missedRows[i]];
+      missedLengths[i] = values.lengths()[missedRows[i]];
+    }
+    return new ColumnValues.Bytes(values.data(), missedStarts, missedLengths);
+  }
+
+  void storeMissedIndexes(int missCount) {
+    for (int i = 0; i < missCount; i++) {
+      indexes[missedRows[i]] = missedIndexes[i];
+    }
+  }
+}

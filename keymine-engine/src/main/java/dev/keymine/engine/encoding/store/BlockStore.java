@@ -1,0 +1,243 @@
+package dev.keymine.engine.encoding.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable byte blocks, each in memory, in the store's file, or both. Thread-safe. */
+public final class BlockStore {
+  private static final int BLOCK_OVERHEAD_BYTES = 64;
+  private static final long NOT_WRITTEN = -1;
+
+  private final BlockCache cache;
+  private final CacheFile file;
+  private final boolean persistent;
+  private volatile boolean damaged;
+  private volatile long lastUseNanos = System.nanoTime();
+
+  // No I/O happens under the lock.
+  @GuardedBy("this")
+  private final Deque<Block> residentBlocks = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private boolean closed;
+
+  /**
+   * The handle of a block. {@code position} and {@code checksum} are set before data is cleared.
+   */
+  public static final class Block {
+    private final int length;
+    private long position;
+    private int checksum;
+    private volatile byte @Nullable [] data;
+
+    Block(long position, int length, int checksum) {
+      this.position = position;
+      this.length = length;
+      this.checksum = checksum;
+    }
+
+    long getPosition() {
+      return position;
+    }
+
+    int getLength() {
+      return length;
+    }
+
+    int getChecksum() {
+      return checksum;
+    }
+
+    private long getResidentBytes() {
+      return (long) length + BLOCK_OVERHEAD_BYTES;
+    }
+  }
+
+  BlockStore(BlockCache cache, CacheFile file, boolean persistent) {
+    this.cache = cache;
+    this.file = file;
+    this.persistent = persistent;
+  }
+
+  static int computeChecksum(byte[] data) {
+    return computeChecksum(data, 0, data.length);
+  }
+
+  private static int computeChecksum(byte[] data, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Writes the checksum of a section to its first 4 bytes, so that it can be read alone. */
+  public static void sealSection(byte[] data, int offset, int length) {
+    ByteBuffer.wrap(data)
+        .putInt(offset, computeChecksum(data, offset + Integer.BYTES, length - Integer.BYTES));
+  }
+
+  public CacheFile getFile() {
+    return file;
+  }
+
+  public boolean isPersistent() {
+    return persistent;
+  }
+
+  public void markUsed() {
+    lastUseNanos = System.nanoTime();
+  }
+
+  void markIdle(long idleNanos) {
+    lastUseNanos = System.nanoTime() - idleNanos;
+  }
+
+  public long getIdleNanos() {
+    return System.nanoTime() - lastUseNanos;
+  }
+
+  /** Stores {@code data}, which the caller must not modify afterwards. */
+  public Block append(byte[] data) {
+    Block block = new Block(NOT_WRITTEN, data.length, 0);
+    if (persistent) {
+      write(block, data);
+    }
+    if (!tryCache(block, data) && !persistent) {
+      write(block, data);
+    }
+    return block;
+  }
+
+  /** Stores {@code data} in the file only. */
+  public Block appendToFile(byte[] data) {
+    Block block = new Block(NOT_WRITTEN, data.length, 0);
+    write(block, data);
+    return block;
+  }
+
+  /** Returns a block, or throws {@code STATE_LOST} if it is corrupt or the store is closed. */
+  byte[] read(Block block) {
+    byte[] data = block.data;
+    if (data == null) {
+      data = readFromFile(block);
+      if (persistent) {
+        tryCache(block, data);
+      }
+    }
+    return data;
+  }
+
+  public byte[] readFromFile(Block block) {
+    byte[] data = file.read(block.position, block.length);
+    verifyChecksum(block, computeChecksum(data), block.checksum);
+    return data;
+  }
+
+  /** Returns the content of a section of a block, without the checksum of {@link #sealSection}. */
+  public ByteBuffer readSection(Block block, int offset, int length) {
+    byte[] data = block.data;
+    if (data != null) {
+      return ByteBuffer.wrap(data, offset + Integer.BYTES, length - Integer.BYTES);
+    }
+    try {
+      ByteBuffer section = ByteBuffer.wrap(file.read(block.position + offset, length));
+      int expected = section.getInt();
+      verifyChecksum(
+          block, computeChecksum(section.array(), Integer.BYTES, section.remaining()), expected);
+      return section;
+    } catch (KeymineException e) {
+      damaged = true;
+      throw e;
+    }
+  }
+
+  /** Returns whether {@link #readSection} has failed. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  private static void verifyChecksum(Block block, int actual, int expected) {
+    if (actual != expected) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "The cached block at position=%d has checksum=%08x, expected %08x"
+              .formatted(block.position, actual, expected));
+    }
+  }
+
+  /** Moves blocks out of memory until {@code bytes} are free, and returns the bytes freed. */
+  long evictBlocks(long bytes) {
+    long freedBytes = 0;
+    while (freedBytes < bytes) {
+      Block block;
+      synchronized (this) {
+        block = residentBlocks.pollLast();
+      }
+      if (block == null) {
+        break;
+      }
+      if (block.position == NOT_WRITTEN) {
+        spillBlock(block);
+      }
+      block.data = null;
+      cache.release(block.getResidentBytes());
+      freedBytes += block.getResidentBytes();
+    }
+    return freedBytes;
+  }
+
+  private void spillBlock(Block block) {
+    try {
+      write(block, Objects.requireNonNull(block.data));
+    } catch (KeymineException e) {
+      synchronized (this) {
+        if (!closed && e.getCode() == ErrorCode.DISK_FULL) {
+          residentBlocks.addLast(block);
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Releases the memory and deletes the file. */
+  public void delete() {
+    file.delete();
+    releaseMemory();
+  }
+
+  /** Releases the memory and leaves a published file on disk. */
+  public void close() {
+    file.close();
+    releaseMemory();
+  }
+
+  private synchronized void releaseMemory() {
+    closed = true;
+    cache.unregister(this);
+    for (Block block : residentBlocks) {
+      cache.release(block.getResidentBytes());
+      block.data = null;
+    }
+    residentBlocks.clear();
+  }
+
+  private void write(Block block, byte[] data) {
+    block.checksum = computeChecksum(data);
+    block.position = file.append(data);
+  }
+
+  private synchronized boolean tryCache(Block block, byte[] data) {
+    if (closed || block.data != null || !cache.tryReserve(block.getResidentBytes(), persistent)) {
+      return false;
+    }
+    block.data = data;
+    residentBlocks.addLast(block);
+    return true;
+  }
+}

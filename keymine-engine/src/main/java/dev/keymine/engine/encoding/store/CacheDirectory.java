@@ -1,0 +1,89 @@
+package dev.keymine.engine.encoding.store;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.EngineConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** The files of the encoder on one worker, and their disk budget. It is created on first use. */
+public final class CacheDirectory {
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private final Path path;
+  private final long capacityBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final List<BooleanSupplier> evictors = new CopyOnWriteArrayList<>();
+
+  public CacheDirectory(EngineConfig config) {
+    path = config.cacheDirectory().resolve("encoding");
+    capacityBytes = config.cacheBytes();
+  }
+
+  /** Registers a cache that removes one entry per call, and returns false if it has none. */
+  public void addEvictor(BooleanSupplier evictor) {
+    evictors.add(evictor);
+  }
+
+  /** Reserves disk space, evicting cached files if needed, or throws {@code DISK_FULL}. */
+  void reserve(long bytes) {
+    while (!tryReserve(bytes)) {
+      // Under the lock, so that a thread sees the space that another is about to free.
+      synchronized (evictors) {
+        if (usedBytes.get() + bytes > capacityBytes
+            && evictors.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
+          throw new KeymineException(
+              ErrorCode.DISK_FULL,
+              "Cannot write %d bytes to %s: usedBytes=%d, cacheBytes=%d"
+                  .formatted(bytes, path, usedBytes.get(), capacityBytes));
+        }
+      }
+    }
+  }
+
+  private boolean tryReserve(long bytes) {
+    return usedBytes.getAndUpdate(used -> used + bytes <= capacityBytes ? used + bytes : used)
+            + bytes
+        <= capacityBytes;
+  }
+
+  /** Accounts for a file that exists already, even if it exceeds the budget. */
+  void addExisting(long bytes) {
+    usedBytes.addAndGet(bytes);
+  }
+
+  void release(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+
+  Path createTemporaryFile() throws IOException {
+    return Files.createTempFile(Files.createDirectories(path), null, TEMPORARY_SUFFIX);
+  }
+
+  /** Deletes the temporary files of an earlier process, and returns the other files. */
+  public List<Path> recoverFiles() {
+    List<Path> files = new ArrayList<>();
+    if (Files.isDirectory(path)) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+        for (Path entry : entries) {
+          if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
+            Files.deleteIfExists(entry);
+          } else {
+            files.add(entry);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot read the cache directory " + path, e);
+      }
+    }
+    return files;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.keymine.engine.encoding.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only file in the cache directory, created by the first append. Write errors are {@code
+ * DISK_FULL} and read errors {@code STATE_LOST}. It uses {@link RandomAccessFile} because
+ * interrupting one job's thread would close a shared {@code FileChannel} for all jobs.
+ */
+public final class CacheFile {
+  /** The concurrent reads of a scratch file, which cannot be opened again once it is unlinked. */
+  private static final int SCRATCH_READER_COUNT = 4;
+
+  private final CacheDirectory directory;
+  private final boolean scratch;
+
+  @GuardedBy("this")
+  private @Nullable Path path;
+
+  @GuardedBy("this")
+  private @Nullable RandomAccessFile handle;
+
+  @GuardedBy("this")
+  private final Deque<RandomAccessFile> idleReaders = new ArrayDeque<>(0);
+
+  @GuardedBy("this")
+  private long sizeBytes;
+
+  @GuardedBy("this")
+  private boolean closed;
+
+  /** A {@code scratch} file is unlinked at once, so that it does not outlive a crash. */
+  CacheFile(CacheDirectory directory, boolean scratch) {
+    this.directory = directory;
+    this.scratch = scratch;
+  }
+
+  public static CacheFile openExisting(CacheDirectory directory, Path path) {
+    CacheFile file = new CacheFile(directory, false);
+    long existingBytes = path.toFile().length();
+    synchronized (file) {
+      file.path = path;
+      file.sizeBytes = existingBytes;
+    }
+    directory.addExisting(existingBytes);
+    return file;
+  }
+
+  /** Appends {@code data} and returns its position. */
+  public long append(byte[] data) {
+    // Outside the lock, because it may delete other files.
+    directory.reserve(data.length);
+    try {
+      return write(data);
+    } catch (RuntimeException e) {
+      directory.release(data.length);
+      throw e;
+    }
+  }
+
+  private synchronized long write(byte[] data) {
+    checkOpen();
+    try {
+      if (handle == null) {
+        path = directory.createTemporaryFile();
+        handle = new RandomAccessFile(path.toFile(), "rw");
+        if (scratch) {
+          for (int i = 0; i < SCRATCH_READER_COUNT; i++) {
+            idleReaders.add(new RandomAccessFile(path.toFile(), "r"));
+          }
+          Files.delete(path);
+        }
+      }
+      handle.seek(sizeBytes);
+      handle.write(data);
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
+    sizeBytes += data.length;
+    return sizeBytes - data.length;
+  }
+
+  public byte[] read(long position, int length) {
+    byte[] data = new byte[length];
+    RandomAccessFile reader = takeIdleReader();
+    try {
+      if (reader == null) {
+        readWithSharedHandle(position, data);
+      } else {
+        reader.seek(position);
+        reader.readFully(data);
+      }
+    } catch (IOException e) {
+      throw createReadFailure(e);
+    } finally {
+      if (reader != null) {
+        returnReader(reader);
+      }
+    }
+    return data;
+  }
+
+  private synchronized @Nullable RandomAccessFile takeIdleReader() {
+    checkOpen();
+    return idleReaders.poll();
+  }
+
+  private synchronized void returnReader(RandomAccessFile reader) {
+    if (closed) {
+      closeHandle(reader);
+    } else {
+      idleReaders.push(reader);
+    }
+  }
+
+  private synchronized void readWithSharedHandle(long position, byte[] data) throws IOException {
+    checkOpen();
+    if (handle == null) {
+      handle = new RandomAccessFile(Objects.requireNonNull(path).toFile(), "r");
+    }
+    handle.seek(position);
+    handle.readFully(data);
+  }
+
+  private synchronized KeymineException createReadFailure(IOException cause) {
+    return new KeymineException(
+        ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + cause, cause);
+  }
+
+  public synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Marks the file as complete by giving its name {@code suffix}, and closes the descriptor. */
+  public synchronized void publishFile(String suffix) {
+    checkOpen();
+    Path source = Objects.requireNonNull(path);
+    String fileName =
+        source.getFileName().toString().replace(CacheDirectory.TEMPORARY_SUFFIX, suffix);
+    try {
+      path = Files.move(source, source.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
+    releaseHandle();
+  }
+
+  /** Closes the descriptor of a published file. The next read reopens it. */
+  public synchronized void releaseHandle() {
+    if (handle != null) {
+      closeHandle(handle);
+    }
+    handle = null;
+  }
+
+  @GuardedBy("this")
+  private void closeHandle(RandomAccessFile file) {
+    try {
+      file.close();
+    } catch (IOException e) {
+      logWarning("Cannot close cache file " + path, e);
+    }
+  }
+
+  /** Ends all access, and leaves a published file on disk. */
+  synchronized void close() {
+    closed = true;
+    releaseHandle();
+    idleReaders.forEach(this::closeHandle);
+    idleReaders.clear();
+  }
+
+  synchronized void delete() {
+    if (closed) {
+      return;
+    }
+    close();
+    directory.release(sizeBytes);
+    try {
+      if (path != null && !scratch) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException e) {
+      logWarning("Cannot delete cache file " + path, e);
+    }
+  }
+
+  private static void logWarning(String message, IOException cause) {
+    System.getLogger(CacheFile.class.getName()).log(System.Logger.Level.WARNING, message, cause);
+  }
+
+  @GuardedBy("this")
+  private void checkOpen() {
+    if (closed) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "The cached columns have been released");
+    }
+  }
+
+  private static KeymineException createWriteFailure(IOException cause) {
+    return new KeymineException(
+        ErrorCode.DISK_FULL, "Cannot write to the cache directory: " + cause, cause);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.keymine.engine.encoding.values;
+
+import dev.keymine.common.Compute;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+
+/** The scratch space of one task that partitions, sends or looks up values. */
+public final class LookupBuffers {
+  /** The start, length, hash, slots, position and index of a value. */
+  public static final int VALUE_OVERHEAD_BYTES = 40;
+
+  /** The values that the task works on. */
+  public final ValueBuffer values = new ValueBuffer(0, 0);
+
+  private int[] hashes = {};
+  private int[] slots = {};
+  private long[] longs = {};
+  private byte[] bytes = {};
+
+  /** Reuses buffers, which are then in the CPU cache and need no zeroing. Thread-safe. */
+  public static final class Pool {
+    private final Compute compute;
+    private final long maxRetainedBytes;
+    private final Deque<LookupBuffers> idleBuffers = new ConcurrentLinkedDeque<>();
+
+    public Pool(Compute compute, long memoryBytes) {
+      this.compute = compute;
+      maxRetainedBytes = memoryBytes / 32 / compute.getThreadCount();
+    }
+
+    /** As {@link #callWithBuffers}, on a compute thread. */
+    public <T> T callOnComputeThread(Function<LookupBuffers, T> task) {
+      return compute.call(() -> callWithBuffers(task));
+    }
+
+    /** Runs {@code task} with buffers that have no values. */
+    public <T> T callWithBuffers(Function<LookupBuffers, T> task) {
+      LookupBuffers buffers = Objects.requireNonNullElseGet(idleBuffers.poll(), LookupBuffers::new);
+      T result = task.apply(buffers);
+      if (buffers.getSizeBytes() <= maxRetainedBytes) {
+        buffers.values.clear();
+        idleBuffers.push(buffers);
+      }
+      return result;
+    }
+  }
+
+  /** Returns the low half of each value's hash. */
+  public int[] hashValues(ValueHasher hasher) {
+    hasher.hashAll(values.getValues(), values.getCount(), getInts(values.getCount()));
+    return hashes;
+  }
+
+  /** Returns an array of undefined content, which {@link #hashValues} overwrites. */
+  public int[] getInts(int minLength) {
+    if (hashes.length < minLength) {
+      hashes = new int[minLength + minLength / 8];
+    }
+    return hashes;
+  }
+
+  public long[] getLongs(int minLength) {
+    if (longs.length < minLength) {
+      longs = new long[minLength + minLength / 8];
+    }
+    return longs;
+  }
+
+  byte[] getBytes(int minLength) {
+    if (bytes.length < minLength) {
+      bytes = new byte[minLength + minLength / 8];
+    }
+    return bytes;
+  }
+
+  /** Removes repeated values, and returns the new position of each former value. */
+  public int[] deduplicateValues(ValueHasher hasher) {
+    int count = values.getCount();
+    int[] valueHashes = hashValues(hasher);
+    int mask = 4 * Integer.highestOneBit(count) - 1;
+    if (slots.length <= mask) {
+      slots = new int[mask + 1];
+    }
+    Arrays.fill(slots, 0, mask + 1, 0);
+    int[] positions = new int[count];
+    for (int i = 0; i < count; i++) {
+      positions[i] = findFirstOccurrence(i, valueHashes[i], mask);
+    }
+    values.retainFirstOccurrences(positions);
+    return positions;
+  }
+
+  /** A slot has the value's index plus one within {@code mask}, and its hash in the other bits. */
+  private int findFirstOccurrence(int index, int hash, int mask) {
+    int[] table = slots;
+    for (int position = hash; ; position++) {
+      int slot = table[position & mask];
+      if (slot == 0) {
+        table[position & mask] = (hash & ~mask) | (index + 1);
+        return index;
+      }
+      if (((slot ^ hash) & ~mask) == 0 && values.areEqual((slot & mask) - 1, index)) {
+        return (slot & mask) - 1;
+      }
+    }
+  }
+
+  private long getSizeBytes() {
+    return values.getSizeBytes()
+        + bytes.length
+        + (long) Integer.BYTES * hashes.length
+        + (long) Integer.BYTES * slots.length
+        + (long) Long.BYTES * longs.length;
+  }
+}

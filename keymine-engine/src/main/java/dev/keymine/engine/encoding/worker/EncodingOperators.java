@@ -1,0 +1,204 @@
+package dev.keymine.engine.encoding.worker;
+
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ActivateRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CopyShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.DiscardStagedShards;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeSnapshot;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.FinishRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetRunStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenedRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReadColumnFile;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayableReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.run.SharedRuns;
+import dev.keymine.engine.encoding.staging.StagingArea;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Relay;
+import dev.keymine.engine.transport.Request;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.storage.ShardReaders;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The worker side of the encoding: staging, dictionaries and the cache of encoded shards. */
+public final class EncodingOperators implements AutoCloseable {
+  private static final String RUN_STATE_KEY = "encoding run";
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
+
+  /** Differs from the index of every {@link EncodeColumns}. */
+  private static final int REGISTRATION_STEP_INDEX = -1;
+
+  private final WorkerContext context;
+  private final WorkerCaches caches;
+  private final ShardReplicator replicator;
+  private final SharedRuns sharedRuns;
+  private final Relay relay;
+  private final Thread expiryThread;
+
+  public EncodingOperators(WorkerContext context) {
+    this(context, ShardReaders::open);
+  }
+
+  EncodingOperators(WorkerContext context, StagingArea.ReaderFactory readerFactory) {
+    this.context = context;
+    caches = WorkerCaches.openCaches(context, readerFactory);
+    replicator = new ShardReplicator(context, caches);
+    relay = new Relay(context.transport());
+    sharedRuns = new SharedRuns(context, caches.shards());
+    expiryThread = Thread.startVirtualThread(this::expireIdleState);
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(ScanShard.class, caches.staging()::scanShard);
+    router.register(DropSnapshot.class, this::dropSnapshot);
+    router.register(ListColumns.class, this::listColumns);
+    router.register(DiscardStagedShards.class, this::discardStagedShards);
+    router.register(EncodeSnapshot.class, sharedRuns::joinRun);
+    router.register(CopyShard.class, replicator::startCopy);
+    router.register(ReadColumnFile.class, replicator::readPart);
+    router.register(RelayRequest.class, this::forwardRequest);
+    router.register(OpenRun.class, this::openRun);
+    router.register(ActivateRun.class, request -> getRun(request.tag()).activateState(request));
+    router.register(GetRunStatus.class, request -> getRun(request.tag()).renewLease());
+    router.register(FinishRun.class, this::finishRun);
+    router.register(PrepareShard.class, request -> getRun(request.tag()).prepareShard(request));
+    router.register(RegisterTemplates.class, this::registerTemplates);
+    router.register(AddTemplates.class, request -> getRun(request.tag()).addTemplates(request));
+    router.register(
+        GetTemplateBases.class, request -> getRun(request.tag()).getOwner().handleRequest(request));
+    router.register(EncodeColumns.class, this::encodeColumns);
+    router.register(AddValues.class, request -> getRun(request.tag()).addValues(request));
+    router.register(
+        CloseDictionaries.class, request -> getRun(request.tag()).closeDictionaries(request));
+  }
+
+  /**
+   * Returns an encoded shard, or throws {@code STATE_LOST}. Each call protects the shard from
+   * eviction for a minute.
+   */
+  public EncodedShard getShard(String encodingId, int shardIndex) {
+    EncodingId id = EncodingId.parse(encodingId);
+    return caches.shards().getShard(id.snapshotId(), shardIndex, id.versions());
+  }
+
+  public Set<String> listCachedSnapshotIds() {
+    Set<String> snapshotIds = new HashSet<>(caches.shards().listSnapshotIds());
+    snapshotIds.addAll(caches.dictionaries().listSnapshotIds());
+    return snapshotIds;
+  }
+
+  @Override
+  public void close() {
+    expiryThread.interrupt();
+    sharedRuns.close();
+    replicator.close();
+    caches.close();
+  }
+
+  private void expireIdleState() {
+    try {
+      while (true) {
+        Thread.sleep(EXPIRY_INTERVAL);
+        caches.staging().expireIdle();
+        caches.shards().expireIdle();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private CachedColumns listColumns(ListColumns request) {
+    return new CachedColumns(
+        caches.shards().listColumns(request.snapshotId()),
+        caches.staging().hasShardsForNextRun(request.snapshotId()));
+  }
+
+  private Acknowledgement discardStagedShards(DiscardStagedShards request) {
+    caches.staging().discardSnapshot(request.snapshotId());
+    return Acknowledgement.INSTANCE;
+  }
+
+  private Acknowledgement dropSnapshot(DropSnapshot request) {
+    caches.staging().discardSnapshot(request.snapshotId());
+    caches.shards().dropSnapshot(request.snapshotId());
+    caches.dictionaries().dropSnapshot(request.snapshotId());
+    return Acknowledgement.INSTANCE;
+  }
+
+  /**
+   * Requests on the grid are throttled for each run separately, so that no run waits for another.
+   */
+  private RelayableReply forwardRequest(RelayRequest envelope) {
+    Request<?> request = (Request<?>) envelope.request();
+    return (RelayableReply)
+        (envelope.onGrid()
+            ? getRun(envelope.tag()).getRelay().forwardThrottled(envelope.targetId(), request)
+            : relay.forwardRequest(envelope.targetId(), request));
+  }
+
+  private RunState getRun(JobTag tag) {
+    return context.jobs().get(tag, RUN_STATE_KEY, RunState.class);
+  }
+
+  private OpenedRun openRun(OpenRun request) {
+    RunState run =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                RUN_STATE_KEY,
+                RunState.class,
+                () -> new RunState(context, request, caches));
+    return new OpenedRun(
+        run.getStateId(), caches.dictionaries().listDictionaries(request.snapshotId()));
+  }
+
+  private RunStatus finishRun(FinishRun request) {
+    try {
+      RunState run = getRun(request.tag());
+      run.close(request.complete());
+      return run.getStatus();
+    } finally {
+      context.jobs().finishJob(request.tag());
+    }
+  }
+
+  private StepResult registerTemplates(RegisterTemplates request) {
+    return getRun(request.tag())
+        .runStep(
+            request.shardIndex(),
+            REGISTRATION_STEP_INDEX,
+            encoder -> {
+              encoder.registerTemplates(request.plans());
+              return List.of();
+            });
+  }
+
+  private StepResult encodeColumns(EncodeColumns request) {
+    return getRun(request.tag())
+        .runStep(
+            request.shardIndex(),
+            request.stepIndex(),
+            encoder -> encoder.encodeColumns(request.plans(), context.config().persistCache()));
+  }
+}

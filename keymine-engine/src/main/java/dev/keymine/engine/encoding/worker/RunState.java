@@ -1,0 +1,327 @@
+package dev.keymine.engine.encoding.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.dictionary.DictionaryOwner;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ActivateRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
+import dev.keymine.engine.encoding.staging.StagedShard;
+import dev.keymine.engine.encoding.staging.StagingArea;
+import dev.keymine.engine.encoding.values.LookupBuffers;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.transport.Relay;
+import dev.keymine.engine.transport.RelayRouter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What one worker holds for one encoding run: its shards' encoders and its dictionaries. */
+final class RunState implements JobRegistry.Resource {
+  private static final long MAX_SEGMENT_BYTES = 2L << 30;
+  private static final int PERMIT_BYTES = 1024;
+
+  private final WorkerContext context;
+  private final OpenRun run;
+  private final WorkerCaches caches;
+  private final Compute compute;
+  private final ValueHasher hasher;
+  private final LookupBuffers.Pool buffers;
+  private final RelayRouter ownerRouter;
+  private final Relay relay;
+  private final DictionaryOwner owner;
+  private final long stateId = ThreadLocalRandom.current().nextLong();
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private final long maxSegmentBytes;
+  private final Semaphore segmentPermits;
+  private final Semaphore partitioningPermits;
+  private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
+
+  /** Null until the state is activated. */
+  private volatile @Nullable Set<ColumnVersion> reusedVersions;
+
+  private volatile boolean closed;
+
+  @GuardedBy("this")
+  private final Map<Integer, ShardEncoder> encoders = new HashMap<>();
+
+  @GuardedBy("this")
+  private final List<StagingArea.Entry> pinnedShards = new ArrayList<>();
+
+  @GuardedBy("this")
+  private boolean stepsStarted;
+
+  RunState(WorkerContext context, OpenRun run, WorkerCaches caches) {
+    this.context = context;
+    this.run = run;
+    this.caches = caches;
+    compute = context.getCompute(run.tag());
+    hasher = ValueHasher.withBits(context.config().hashBits());
+    ownerRouter = RelayRequest.createRouter(context, run.tag(), run.relayIds());
+    if (context.config().routing().usesRelays(run.workerCount(), context.config().memoryBytes())) {
+      ownerRouter.routeThroughGrid(run.ownerIds());
+    }
+    relay = new Relay(context.transport());
+    buffers = new LookupBuffers.Pool(compute, context.config().memoryBytes());
+    owner = new DictionaryOwner(context, run, hasher, buffers, caches.dictionaries());
+    partitioningPermits =
+        new Semaphore(run.workerCount() == 1 ? compute.getThreadCount() : 1, true);
+    long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
+    maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
+    segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
+  }
+
+  JobTag getTag() {
+    return run.tag();
+  }
+
+  String getSnapshotId() {
+    return run.snapshotId();
+  }
+
+  long getStateId() {
+    return stateId;
+  }
+
+  WorkerCaches getCaches() {
+    return caches;
+  }
+
+  Compute getCompute() {
+    return compute;
+  }
+
+  LookupBuffers.Pool getBuffers() {
+    return buffers;
+  }
+
+  ValueHasher getHasher() {
+    return hasher;
+  }
+
+  int getWorkerCount() {
+    return run.workerCount();
+  }
+
+  boolean isLocal(int ownerIndex) {
+    return run.ownerIds().get(ownerIndex).equals(context.config().workerId());
+  }
+
+  DictionaryOwner getOwner() {
+    checkActive();
+    return owner;
+  }
+
+  RunStatus activateState(ActivateRun request) {
+    if (request.stateId() != stateId) {
+      throw createLostFailure();
+    }
+    reusedVersions = request.reusedVersions();
+    retainColumns(true);
+    return getStatus();
+  }
+
+  RunStatus renewLease() {
+    retainColumns(false);
+    return getStatus();
+  }
+
+  private void retainColumns(boolean supersedesOthers) {
+    Set<ColumnVersion> reused = reusedVersions;
+    if (reused != null) {
+      caches
+          .shards()
+          .retainColumns(
+              run.snapshotId(),
+              version -> reused.contains(version) || version.runId().equals(run.tag().jobId()),
+              supersedesOthers);
+    }
+  }
+
+  RunStatus getStatus() {
+    return new RunStatus(receivedBytes.get());
+  }
+
+  List<PackedLongs> callOwner(int ownerIndex, OwnerRequest request) {
+    if (isLocal(ownerIndex)) {
+      return getOwner().handleRequest(request).results();
+    }
+    List<PackedLongs> results =
+        ownerRouter.callOnAnyRoute(run.ownerIds().get(ownerIndex), request).results();
+    results.forEach(result -> receivedBytes.addAndGet(result.block().length));
+    return results;
+  }
+
+  Relay getRelay() {
+    return relay;
+  }
+
+  OwnerReply addTemplates(AddTemplates request) {
+    for (TemplateRanges column : request.columns()) {
+      receivedBytes.addAndGet(
+          column.templates().getSizeBytes() + (long) Long.BYTES * column.bounds().length);
+    }
+    return getOwner().handleRequest(request);
+  }
+
+  OwnerReply addValues(AddValues request) {
+    request
+        .lookups()
+        .forEach(lookup -> receivedBytes.addAndGet(lookup.values().values().getSizeBytes()));
+    return getOwner().handleRequest(request);
+  }
+
+  RunStatus closeDictionaries(CloseDictionaries request) {
+    request.plans().forEach(getOwner()::closePass);
+    return getStatus();
+  }
+
+  long getMaxSegmentBytes() {
+    return maxSegmentBytes;
+  }
+
+  /**
+   * Waits until the segments of this run leave {@code bytes} free, and runs {@code task} in them.
+   */
+  void runWithSegmentMemory(long bytes, Runnable task) {
+    long reservedBytes = Math.min(bytes, maxSegmentBytes);
+    Futures.runWithPermits(
+        segmentPermits,
+        (int) (reservedBytes / PERMIT_BYTES),
+        () -> {
+          try (MemoryAccount memory = new MemoryAccount(context.getMemory(run.tag()))) {
+            MemoryAccount.retryWhileExhausted(() -> {
+              memory.reserve(reservedBytes);
+              return memory;
+            });
+            task.run();
+          }
+        });
+  }
+
+  /** Runs {@code task} when no other segment is being partitioned, so that one can be sent. */
+  void runPartitioning(Runnable task) {
+    Futures.runWithPermits(partitioningPermits, 1, task);
+  }
+
+  ShardSummary prepareShard(PrepareShard request) {
+    var _ = activateState(request.activation());
+    StagingArea.Entry entry = caches.staging().pin(request);
+    StagedShard staged = entry.getShard();
+    ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), staged);
+    synchronized (this) {
+      if (!closed && !stepsStarted) {
+        pinnedShards.add(entry);
+        encoders.put(request.shardIndex(), encoder);
+        return new ShardSummary(
+            Arrays.stream(request.columnIndexes())
+                .mapToObj(i -> staged.getColumn(i).getSummary())
+                .toList(),
+            staged.scanNanosPerByte());
+      }
+    }
+    caches.staging().unpin(entry, false);
+    throw createLostFailure();
+  }
+
+  /**
+   * Runs a step on a shard's encoder. A repeated request waits for the first and shares its result.
+   */
+  StepResult runStep(
+      int shardIndex, int stepIndex, Function<ShardEncoder, List<EncodedColumn>> step) {
+    ShardEncoder encoder = getEncoder(shardIndex);
+    CompletableFuture<StepResult> result = new CompletableFuture<>();
+    CompletableFuture<StepResult> earlier =
+        steps.putIfAbsent(List.of(shardIndex, stepIndex), result);
+    if (earlier != null) {
+      return Futures.await(earlier.copy());
+    }
+    try {
+      result.complete(new StepResult(step.apply(encoder), false));
+    } catch (RuntimeException | Error e) {
+      if (KeymineException.from(e).getCode() != ErrorCode.UNAVAILABLE) {
+        result.completeExceptionally(
+            new KeymineException(ErrorCode.STATE_LOST, "Step " + stepIndex + " failed: " + e, e));
+        throw e;
+      }
+      result.complete(new StepResult(List.of(), true));
+    }
+    return result.join();
+  }
+
+  private synchronized ShardEncoder getEncoder(int shardIndex) {
+    checkActive();
+    stepsStarted = true;
+    ShardEncoder encoder = encoders.get(shardIndex);
+    if (encoder == null) {
+      throw createLostFailure();
+    }
+    return encoder;
+  }
+
+  void checkActive() {
+    if (closed || reusedVersions == null) {
+      throw createLostFailure();
+    }
+  }
+
+  private KeymineException createLostFailure() {
+    return new KeymineException(
+        ErrorCode.STATE_LOST,
+        "Worker %s has released its state of %s"
+            .formatted(context.config().workerId(), run.tag().jobId()));
+  }
+
+  /** Releases all but the stored columns and, unless {@code dropStaged}, the staged shards. */
+  synchronized void close(boolean dropStaged) {
+    closed = true;
+    encoders.values().forEach(ShardEncoder::release);
+    encoders.clear();
+    owner.close();
+    for (StagingArea.Entry entry : pinnedShards) {
+      if (dropStaged) {
+        caches.staging().unpin(entry, true);
+      } else {
+        caches.staging().unpinForNextRun(entry, run.snapshotId());
+      }
+    }
+    pinnedShards.clear();
+  }
+
+  @Override
+  public void release() {
+    if (!closed) {
+      Thread.startVirtualThread(() -> close(false));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.keymine.engine.encoding.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CopyShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.FilePart;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReadColumnFile;
+import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.store.CacheFile;
+import dev.keymine.engine.encoding.store.ColumnFile;
+import dev.keymine.engine.encoding.store.StoredColumn;
+import dev.keymine.engine.encoding.store.StoredShard;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.transport.Acknowledgement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Copies encoded shards from their replicas in the background, so that failover needs no encoding.
+ */
+final class ShardReplicator implements AutoCloseable {
+  private static final int PART_BYTES = 1 << 20;
+
+  private final WorkerContext context;
+  private final WorkerCaches caches;
+  private final Semaphore copyPermits = new Semaphore(2, true);
+  private final Map<String, Thread> copiesByShard = new ConcurrentHashMap<>();
+
+  ShardReplicator(WorkerContext context, WorkerCaches caches) {
+    this.context = context;
+    this.caches = caches;
+  }
+
+  Acknowledgement startCopy(CopyShard request) {
+    if (context.config().persistCache()) {
+      String shardKey = request.encodingId() + "/" + request.shardIndex();
+      Thread copier = Thread.ofVirtual().unstarted(() -> runCopy(shardKey, request));
+      if (copiesByShard.putIfAbsent(shardKey, copier) == null) {
+        copier.start();
+      }
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  FilePart readPart(ReadColumnFile request) {
+    StoredShard shard =
+        caches
+            .shards()
+            .getShard(request.snapshotId(), request.shardIndex(), List.of(request.version()));
+    BlockStore store = shard.columns().getFirst().store();
+    if (!store.isPersistent()) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "This worker keeps no encoded files");
+    }
+    long remainingBytes = store.getFile().getSizeBytes() - request.position();
+    int length = Math.clamp(remainingBytes, 0, PART_BYTES);
+    return new FilePart(store.getFile().read(request.position(), length), length >= remainingBytes);
+  }
+
+  private void runCopy(String shardKey, CopyShard request) {
+    try {
+      // A copied file replaces local files with other chunks. The second pass copies their columns.
+      for (int pass = 0; pass < 2; pass++) {
+        Futures.callWithPermits(copyPermits, 1, () -> copyMissingColumns(request));
+      }
+      caches.staging().discardShard(request.checksum());
+    } catch (RuntimeException e) {
+      // The next job on the snapshot requests the copy again.
+      System.getLogger(ShardReplicator.class.getName())
+          .log(System.Logger.Level.INFO, "Cannot copy {0}: {1}", request, e.getMessage());
+    } finally {
+      copiesByShard.remove(shardKey);
+    }
+  }
+
+  private Acknowledgement copyMissingColumns(CopyShard request) {
+    EncodingId id = EncodingId.parse(request.encodingId());
+    for (ColumnVersion version : id.versions()) {
+      if (caches.shards().findShard(id.snapshotId(), request.shardIndex(), List.of(version))
+          == null) {
+        BlockStore store = caches.blocks().createPersistentStore();
+        try {
+          caches.shards().addFile(downloadFile(request, id.snapshotId(), version, store));
+        } catch (RuntimeException e) {
+          store.delete();
+          throw e;
+        }
+      }
+    }
+    return Acknowledgement.INSTANCE;
+  }
+
+  private ColumnFile downloadFile(
+      CopyShard request, String snapshotId, ColumnVersion version, BlockStore store) {
+    CacheFile file = store.getFile();
+    FilePart part;
+    do {
+      ReadColumnFile read =
+          new ReadColumnFile(snapshotId, request.shardIndex(), version, file.getSizeBytes());
+      part = context.transport().call(request.sourceWorkerId(), read);
+      file.append(part.data());
+    } while (!part.last());
+    ColumnFile columnFile = ColumnFile.readFrom(store);
+    // Otherwise two replicas could pass a corrupt file back and forth forever.
+    for (StoredColumn column : columnFile.columns().values()) {
+      for (BlockStore.Block block : column.blocks()) {
+        store.readFromFile(block);
+      }
+    }
+    return columnFile;
+  }
+
+  @Override
+  public void close() {
+    copiesByShard.values().forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.keymine.engine.encoding.worker;
+
+import dev.keymine.engine.encoding.dictionary.SavedDictionaries;
+import dev.keymine.engine.encoding.staging.StagingArea;
+import dev.keymine.engine.encoding.store.BlockCache;
+import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.store.CacheDirectory;
+import dev.keymine.engine.encoding.store.CacheFile;
+import dev.keymine.engine.encoding.store.EncodedShardCache;
+import dev.keymine.engine.runtime.WorkerContext;
+import java.nio.file.Path;
+
+/** The data of the encoder that outlives a run on one worker. */
+record WorkerCaches(
+    BlockCache blocks,
+    StagingArea staging,
+    EncodedShardCache shards,
+    SavedDictionaries dictionaries)
+    implements AutoCloseable {
+  /** Creates the caches, with the files of an earlier process. */
+  static WorkerCaches openCaches(WorkerContext context, StagingArea.ReaderFactory readerFactory) {
+    CacheDirectory directory = new CacheDirectory(context.config());
+    BlockCache blocks = new BlockCache(context.memory(), directory);
+    StagingArea staging = new StagingArea(context, blocks, readerFactory);
+    EncodedShardCache shards = new EncodedShardCache();
+    SavedDictionaries dictionaries = new SavedDictionaries(blocks);
+    directory.addEvictor(dictionaries::evictOne);
+    directory.addEvictor(shards::evictOne);
+    directory.addEvictor(staging::evictOne);
+    context.memory().addReclaimer(blocks::reclaimMemory);
+    context.memory().addReclaimer(staging::reclaimMemory);
+    if (context.config().persistCache()) {
+      for (Path path : directory.recoverFiles()) {
+        BlockStore store = blocks.openPersistentStore(CacheFile.openExisting(directory, path));
+        if (path.toString().endsWith(SavedDictionaries.SUFFIX)) {
+          dictionaries.recoverFile(store);
+        } else {
+          shards.recoverFile(store, path.toFile().lastModified());
+        }
+      }
+    }
+    return new WorkerCaches(blocks, staging, shards, dictionaries);
+  }
+
+  @Override
+  public void close() {
+    staging.close();
+    shards.close();
+    dictionaries.close();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.keymine.engine.runtime;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.ComputePool;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Transport;
+import dev.keymine.storage.DataRoot;
+
+/** The services that the operators of one worker share. */
+public record WorkerContext(
+    EngineConfig config,
+    Transport transport,
+    DataRoot dataRoot,
+    ComputePool computePool,
+    MemoryPool memory,
+    JobRegistry jobs) {
+  /** Admits {@code tag}, and returns its share of the compute threads. */
+  public Compute getCompute(JobTag tag) {
+    jobs.admitJob(tag);
+    return computePool.getShare(tag.getAccountName(), tag.getWeight(), tag.isGuaranteed());
+  }
+
+  /** Returns the job's share of the memory pool. A preempted job sees {@code STATE_LOST}. */
+  public Memory getMemory(JobTag tag) {
+    return memory.getShare(
+        tag, () -> Thread.startVirtualThread(() -> jobs.preemptJob(tag.jobId())));
+  }
+}

@@ -1,8 +1,0 @@
-package dev.keymine.engine.search;
-
-/**
- * Thrown when a fault forced a new encoding. Everything that was derived from codes is then void.
- */
-final class EncodingReplacedException extends RuntimeException {
-  private static final long serialVersionUID = 1L;
-}

@@ -1,0 +1,123 @@
+package dev.keymine.engine.shuffle.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.CodeSource;
+import dev.keymine.engine.shuffle.protocol.SampleRows;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.lattice.SetList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The codes of a uniform sample of the rows. It plans the search, and never proves that an item
+ * holds.
+ */
+public final class RowSample implements CodeSource {
+  private static final int MIN_ROW_COUNT = 2048;
+  private static final int ROWS_PER_SAMPLED_ROW = 32;
+
+  /** A bucket with this many sampled rows more than expected holds a frequent value. */
+  private static final int MIN_SIGNIFICANT_ROW_COUNT = 8;
+
+  private final long[][] codesByColumn;
+  private final int rowCount;
+  private final ClusterSession session;
+
+  private RowSample(long[][] codesByColumn, int rowCount, ClusterSession session) {
+    this.codesByColumn = codesByColumn;
+    this.rowCount = rowCount;
+    this.session = session;
+  }
+
+  /** Samples the table columns {@code columnIndexes}, within {@code memoryBytes}. */
+  public static RowSample collectSample(
+      ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    long rowCapacity = memoryBytes / (3L * Long.BYTES * columnIndexes.length);
+    long targetRowCount =
+        Math.min(
+            Math.min(session.config.sampleRowCount(), rowCapacity),
+            Math.max(MIN_ROW_COUNT, session.rowCount / ROWS_PER_SAMPLED_ROW));
+    double rate = (double) Math.max(1, targetRowCount) / session.rowCount;
+    List<SampleRows.Reply> replies =
+        session.table.callShardHolders(shardIndexes ->
+            new SampleRows(
+                session.tag, session.table.getEncoding().id(), shardIndexes, columnIndexes, rate));
+    SetList rows = new SetList(columnIndexes.length);
+    for (SampleRows.Reply reply : replies) {
+      rows.addAll(reply.codes(), reply.codes()[0].length);
+    }
+    long[][] codes = rows.toArrays();
+    long[][] codesByColumn = new long[session.snapshot.schema().columns().size()][];
+    for (int i = 0; i < columnIndexes.length; i++) {
+      codesByColumn[columnIndexes[i]] = codes[i];
+    }
+    return new RowSample(codesByColumn, rows.size(), session);
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public long[] readColumn(int columnIndex) {
+    return codesByColumn[columnIndex];
+  }
+
+  /** Counts the repeated values of some table columns. */
+  public Frequencies countValues(int... columnIndexes) {
+    int[] codeBits = new int[columnIndexes.length];
+    Arrays.fill(codeBits, Long.SIZE);
+    long[] keys = new long[rowCount];
+    boolean[] hasNull = session.options.nullsDistinct() ? new boolean[rowCount] : null;
+    new ShuffleKey(columnIndexes, codeBits, Long.SIZE, 1).computeKeys(this, keys, hasNull);
+    return Frequencies.countValues(keys, hasNull);
+  }
+
+  /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
+  private boolean[] findExcludedRows(ShuffleKey key, List<BucketFilter> scope, long[] keys) {
+    boolean[] excluded = new boolean[rowCount];
+    for (BucketFilter filter : scope) {
+      filter.key().computeKeys(this, keys, null);
+      for (int row = 0; row < rowCount; row++) {
+        excluded[row] |= !filter.acceptsKey(keys[row]);
+      }
+    }
+    key.computeKeys(this, keys, session.options.nullsDistinct() ? excluded : null);
+    return excluded;
+  }
+
+  /**
+   * Estimates the rows of each bucket: frequent values by their counts, and the rest as uniform.
+   */
+  public double[] estimateBucketRowCounts(
+      ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
+    long[] keys = new long[rowCount];
+    boolean[] excluded = findExcludedRows(key, scope, keys);
+    int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
+    int[] valueRowCounts = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      valueRowCounts[row] = excluded[row] ? 0 : 1;
+      if (previousRows[row] >= 0) {
+        valueRowCounts[row] += valueRowCounts[previousRows[row]];
+        valueRowCounts[previousRows[row]] = 0;
+      }
+    }
+    double scale = (double) session.rowCount / Math.max(1, rowCount);
+    double[] rowCounts = new double[bucketCount];
+    // Every bucket may have rows that the sample missed, so none is estimated to be empty.
+    double uniformRowCount = Math.min(scale, 1 + session.rowCount / 1024.0);
+    for (int row = 0; row < rowCount; row++) {
+      if (valueRowCounts[row] >= Math.min(MIN_SIGNIFICANT_ROW_COUNT, scale)) {
+        rowCounts[key.getBucket(keys[row], bucketCount)] += valueRowCounts[row] * scale;
+      } else {
+        uniformRowCount += valueRowCounts[row] * scale;
+      }
+    }
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      rowCounts[bucket] += uniformRowCount / bucketCount;
+    }
+    return rowCounts;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.keymine.engine.shuffle.driver;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The buckets of the next wave, spread over the reducers by size.
+ *
+ * @param reducerByBucket -1 for the buckets that are not in the wave
+ */
+record WaveAssignment(
+    List<String> reducerIds, short[] reducerByBucket, double[] reducerBytes, double capacityBytes) {
+  /**
+   * Assigns the largest buckets first, each to the reducer that is least loaded for its share, so
+   * that the remaining buckets take equal waves of at most {@code capacityBytes} a reducer. Empty
+   * buckets are not assigned.
+   */
+  static WaveAssignment create(
+      double[] bucketBytes, List<String> reducerIds, double[] shares, double capacityBytes) {
+    int reducerCount = shares.length;
+    double totalShare = Arrays.stream(shares).sum();
+    double totalBytes = 0;
+    long[] order = new long[bucketBytes.length];
+    for (int bucket = 0; bucket < order.length; bucket++) {
+      totalBytes += bucketBytes[bucket];
+      order[bucket] = (long) Float.floatToIntBits((float) bucketBytes[bucket]) << 32 | bucket;
+    }
+    Arrays.sort(order);
+    double waveCount = Math.ceil(totalBytes / totalShare / capacityBytes);
+    double limitBytes =
+        waveCount <= 1 ? Double.POSITIVE_INFINITY : totalBytes / totalShare / waveCount;
+    double[] loads = new double[reducerCount];
+    PriorityQueue<Integer> reducers =
+        new PriorityQueue<>((a, b) -> {
+          int byLoad = Double.compare((loads[a] + 1) / shares[a], (loads[b] + 1) / shares[b]);
+          return byLoad == 0 ? a - b : byLoad;
+        });
+    for (int reducer = 0; reducer < reducerCount; reducer++) {
+      reducers.add(reducer);
+    }
+    short[] reducerByBucket = new short[order.length];
+    Arrays.fill(reducerByBucket, (short) -1);
+    for (int i = order.length - 1; i >= 0; i--) {
+      int bucket = (int) order[i];
+      double load = loads[reducers.element()] / shares[reducers.element()];
+      if (bucketBytes[bucket] > 0 && (load == 0 || load + bucketBytes[bucket] / 2 <= limitBytes)) {
+        int reducer = reducers.remove();
+        loads[reducer] += bucketBytes[bucket];
+        reducerByBucket[bucket] = (short) reducer;
+        reducers.add(reducer);
+      }
+    }
+    return new WaveAssignment(reducerIds, reducerByBucket, loads, capacityBytes);
+  }
+
+  /** Returns the record bytes for which a reducer reserves memory before they are sent. */
+  long getReservedBytes(int reducerIndex) {
+    return (long) Math.min(capacityBytes, reducerBytes[reducerIndex]);
+  }
+
+  /** Returns a wave of only the buckets of one reducer, assigned to {@code workerId}. */
+  WaveAssignment moveBuckets(int reducerIndex, String workerId) {
+    short[] moved = new short[reducerByBucket.length];
+    for (int bucket = 0; bucket < moved.length; bucket++) {
+      moved[bucket] = (short) (reducerByBucket[bucket] == reducerIndex ? 0 : -1);
+    }
+    return new WaveAssignment(
+        List.of(workerId), moved, new double[] {reducerBytes[reducerIndex]}, capacityBytes);
+  }
+}

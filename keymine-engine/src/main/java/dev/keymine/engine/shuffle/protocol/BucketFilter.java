@@ -1,0 +1,8 @@
+package dev.keymine.engine.shuffle.protocol;
+
+/** Selects the rows whose key falls into one of some buckets. */
+public record BucketFilter(ShuffleKey key, boolean[] selectedBuckets) {
+  public boolean acceptsKey(long keyValue) {
+    return selectedBuckets[key.getBucket(keyValue, selectedBuckets.length)];
+  }
+}

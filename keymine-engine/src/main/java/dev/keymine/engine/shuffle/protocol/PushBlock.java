@@ -1,0 +1,18 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+
+/**
+ * Records for a reducer. Short streams share a block, since a message costs more than their bytes.
+ *
+ * @param attemptId identifies one execution of {@link SendRows}
+ */
+public record PushBlock(JobTag tag, long exchangeId, long attemptId, List<Batch> batches)
+    implements Request<Acknowledgement> {
+  /** The reducer's records of one batch of a stream. A repeated batch replaces its first copy. */
+  public record Batch(int sequence, int streamIndex, ByteSlice records) {}
+}

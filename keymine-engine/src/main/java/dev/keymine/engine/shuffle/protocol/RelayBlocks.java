@@ -1,0 +1,21 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Relay;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a relay send {@code blocks[i]} to {@code reducerIds[i]}. The relay keeps no state, and
+ * reports success only after every reducer has acknowledged its block.
+ */
+public record RelayBlocks(JobTag tag, List<String> reducerIds, List<PushBlock> blocks)
+    implements Request<RelayBlocks.Reply> {
+  /** {@code failedReducerId} did not answer the relay; it is null if all blocks have arrived. */
+  public record Reply(@Nullable String failedReducerId) {}
+
+  public Reply forwardBlocks(Relay relay) {
+    return new Reply(relay.forwardAll(reducerIds, blocks));
+  }
+}

@@ -1,0 +1,14 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Request;
+
+/**
+ * Makes a reducer keep the records of a stream until the job ends. {@link SendRows} and {@link
+ * SampleRows} then read them as the shard {@link #SHARD_INDEX}.
+ */
+public record RetainRows(JobTag tag, String encodingId, StreamInput input, long recordCount)
+    implements Request<Acknowledgement> {
+  public static final int SHARD_INDEX = -1;
+}

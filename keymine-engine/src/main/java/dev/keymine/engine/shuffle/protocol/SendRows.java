@@ -1,0 +1,45 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a worker send the rows of its shards to the reducers.
+ *
+ * @param reducerByBucket indexes into {@code reducerIds}, or -1 for buckets outside the wave
+ * @param relays null to send each block directly to its reducer
+ */
+public record SendRows(
+    JobTag tag,
+    long exchangeId,
+    String encodingId,
+    int[] shardIndexes,
+    List<StreamPlan> streams,
+    short[] reducerByBucket,
+    List<String> reducerIds,
+    @Nullable Relays relays)
+    implements Request<SendRows.Receipt> {
+  /** The first hop of each reducer's blocks: {@code relayIds[relayByReducer[reducerIndex]]}. */
+  public record Relays(List<String> relayIds, short[] relayByReducer) {}
+
+  /**
+   * What one execution did. Only the blocks of an attempt whose receipt the driver holds count.
+   *
+   * @param failedReducerId a reducer or relay that did not answer, which voids the attempt; or null
+   */
+  public record Receipt(
+      long attemptId, List<StreamReceipt> streams, @Nullable String failedReducerId) {}
+
+  /**
+   * Accounts for every row of the sender's shards.
+   *
+   * @param recordCounts by reducer
+   * @param skippedRowCount rows that were merged, or are outside the wave or the scope
+   * @param nullRowCount rows of the wave that were dropped for a NULL that equals nothing
+   * @param truncated whether rows with a conflicting fingerprint were left out
+   */
+  public record StreamReceipt(
+      long[] recordCounts, long skippedRowCount, long nullRowCount, boolean truncated) {}
+}

@@ -1,0 +1,36 @@
+package dev.keymine.engine.shuffle.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One projection of the rows in a shuffle. Rows with equal keys reach the same reducer.
+ *
+ * @param scope filters that a row must pass
+ * @param nullsDistinct whether NULL equals nothing, so that rows with a NULL in the key are dropped
+ * @param mergeSlotCount the size of the cache that drops repeated records; a power of two, or 0
+ * @param conflicts if present, restricts the stream to some keys
+ */
+public record StreamPlan(
+    ShuffleKey key,
+    RecordLayout layout,
+    List<BucketFilter> scope,
+    boolean nullsDistinct,
+    int mergeSlotCount,
+    @Nullable ConflictingFingerprints conflicts) {
+  /**
+   * The keys under which a narrow shuffle found a conflict.
+   *
+   * @param rhs a hash of the columns that conflicted, so that rows that differ on them are kept
+   * @param rowLimit the most rows that one sender sends
+   */
+  public record ConflictingFingerprints(long[] keys, ShuffleKey rhs, int rowLimit) {}
+
+  /**
+   * Returns whether two equal records can be a violation. They are for a key, which has no codes,
+   * and if they hold a NULL that equals nothing. Merging then has to keep two copies.
+   */
+  public boolean canConflictWithItself() {
+    return nullsDistinct || layout.columnIndexes().length == 0;
+  }
+}

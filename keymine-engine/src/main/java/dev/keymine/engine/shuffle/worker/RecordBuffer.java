@@ -1,0 +1,144 @@
+package dev.keymine.engine.shuffle.worker;
+
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.transport.ByteSlice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records for all reducers, which are sorted by reducer only when they are flushed. A sender thus
+ * needs one buffer, however many reducers there are.
+ */
+final class RecordBuffer {
+  static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int SCATTER_BLOCK_SIZE = 1024;
+  private static final long[] ZERO_WORDS = new long[512];
+
+  private final RecordLayout layout;
+  private final int reducerCount;
+
+  /** Word-major, so that packing a column is a vectorizable loop. */
+  private final long[][] words;
+
+  private short[] reducers = {};
+  private int size;
+
+  RecordBuffer(RecordLayout layout, int reducerCount) {
+    this.layout = layout;
+    this.reducerCount = reducerCount;
+    words = new long[layout.getWordCount()][0];
+  }
+
+  long getSizeBytes() {
+    return (long) size * layout.getByteCount();
+  }
+
+  /** Appends the selected rows, less those that {@code merger} removes, and returns how many. */
+  int append(
+      RowSelection rows, ShuffleKey key, short[] reducerByBucket, @Nullable RecordMerger merger) {
+    int count = rows.getRowCount();
+    if (size + count > reducers.length) {
+      reducers = Arrays.copyOf(reducers, Math.max(size + count, size * 2));
+      Arrays.setAll(words, w -> Arrays.copyOf(words[w], reducers.length));
+    }
+    long[] keys = rows.getKeys();
+    if (reducerCount > 1) {
+      routeRecords(keys, count, key, reducerByBucket);
+    }
+    if (layout.getKeyBits() > 0) {
+      System.arraycopy(keys, 0, words[0], size, count);
+    }
+    for (int w = layout.getKeyBits() > 0 ? 1 : 0; w < words.length; w++) {
+      clearWords(words[w], size, count);
+    }
+    for (int field = layout.hasRowCount() ? 1 : 0; field < layout.columnIndexes().length; field++) {
+      long[] codes = rows.readColumn(layout.columnIndexes()[field]);
+      int offset = layout.offsets()[field];
+      int shift = offset % Long.SIZE;
+      insertCodes(codes, count, shift, 0, words[offset / Long.SIZE], size);
+      if (shift + layout.getCodeBits(field) > Long.SIZE) {
+        insertCodes(codes, count, 0, Long.SIZE - shift, words[offset / Long.SIZE + 1], size);
+      }
+    }
+    int start = size;
+    size =
+        merger == null ? size + count : merger.removeRepeats(words, reducers, size, size + count);
+    return size - start;
+  }
+
+  /** Empties the buffer into one slice for each reducer. */
+  ByteSlice[] flush() {
+    int recordBytes = layout.getByteCount();
+    int[] positions =
+        reducerCount == 1 ? new int[] {size * recordBytes} : sumBytesByReducer(recordBytes);
+    byte[] data = new byte[size * recordBytes + reducerCount * ByteSlice.PADDING_BYTES];
+    ByteSlice[] slices = new ByteSlice[reducerCount];
+    int offset = 0;
+    for (int reducer = 0; reducer < reducerCount; reducer++) {
+      slices[reducer] = new ByteSlice(data, offset, positions[reducer]);
+      positions[reducer] = offset;
+      offset += slices[reducer].length() + ByteSlice.PADDING_BYTES;
+    }
+    int[] targets = new int[SCATTER_BLOCK_SIZE];
+    for (int start = 0; start < size; start += SCATTER_BLOCK_SIZE) {
+      int count = Math.min(SCATTER_BLOCK_SIZE, size - start);
+      assignTargets(reducers, start, count, recordBytes, positions, targets);
+      // A record's last word overlaps the next record, whose first word must be written later.
+      for (int w = words.length - 1; w >= 0; w--) {
+        scatterWords(words[w], start, count, targets, w * Long.BYTES, data);
+      }
+    }
+    size = 0;
+    return slices;
+  }
+
+  private void routeRecords(long[] keys, int count, ShuffleKey key, short[] reducerByBucket) {
+    for (int i = 0; i < count; i++) {
+      reducers[size + i] = reducerByBucket[key.getBucket(keys[i], reducerByBucket.length)];
+    }
+  }
+
+  private int[] sumBytesByReducer(int recordBytes) {
+    int[] byteCounts = new int[reducerCount];
+    for (int i = 0; i < size; i++) {
+      byteCounts[reducers[i]] += recordBytes;
+    }
+    return byteCounts;
+  }
+
+  private static void assignTargets(
+      short[] reducers, int start, int count, int recordBytes, int[] positions, int[] targets) {
+    for (int i = 0; i < count; i++) {
+      targets[i] = positions[reducers[start + i]];
+      positions[reducers[start + i]] += recordBytes;
+    }
+  }
+
+  /** Unlike {@link Arrays#fill}, a copy is fast before C2 has compiled it. */
+  private static void clearWords(long[] target, int start, int count) {
+    for (int offset = 0; offset < count; offset += ZERO_WORDS.length) {
+      System.arraycopy(
+          ZERO_WORDS, 0, target, start + offset, Math.min(ZERO_WORDS.length, count - offset));
+    }
+  }
+
+  private static void insertCodes(
+      long[] codes, int count, int leftShift, int rightShift, long[] target, int start) {
+    for (int i = 0; i < count; i++) {
+      target[start + i] |= codes[i] << leftShift >>> rightShift;
+    }
+  }
+
+  private static void scatterWords(
+      long[] source, int start, int count, int[] targets, int offset, byte[] data) {
+    for (int i = 0; i < count; i++) {
+      WORDS.set(data, targets[i] + offset, source[start + i]);
+    }
+  }
+}

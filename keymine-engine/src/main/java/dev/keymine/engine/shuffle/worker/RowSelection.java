@@ -1,0 +1,99 @@
+package dev.keymine.engine.shuffle.worker;
+
+import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.CodeSource;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import java.util.List;
+
+/** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
+public final class RowSelection implements CodeSource {
+  /** Valid only after a row of the chunk has been removed. */
+  private final int[] rowIndexes;
+
+  private final long[] keys;
+  private final long[] codes;
+  private final boolean[] dropped;
+  private Chunk chunk;
+  private int rowCount;
+
+  /** Creates a selection with room for any of the non-empty list of {@code chunks}. */
+  public RowSelection(List<Chunk> chunks) {
+    int capacity = 0;
+    for (Chunk each : chunks) {
+      capacity = Math.max(capacity, each.getRowCount());
+    }
+    rowIndexes = new int[capacity];
+    keys = new long[capacity];
+    codes = new long[capacity];
+    dropped = new boolean[capacity];
+    chunk = chunks.getFirst();
+  }
+
+  public void selectAll(Chunk nextChunk) {
+    chunk = nextChunk;
+    rowCount = nextChunk.getRowCount();
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public long[] readColumn(int columnIndex) {
+    if (hasAllRows()) {
+      chunk.shard().readCodes(chunk.chunkIndex(), columnIndex, codes);
+    } else if (rowCount > 0) {
+      chunk.shard().gatherCodes(chunk.chunkIndex(), columnIndex, rowIndexes, rowCount, codes);
+    }
+    return codes;
+  }
+
+  public int getRowIndex(int position) {
+    return hasAllRows() ? position : rowIndexes[position];
+  }
+
+  public long[] getKeys() {
+    return keys;
+  }
+
+  /** Returns the flags that {@link #removeDropped} reads, by position. */
+  public boolean[] getDropped() {
+    return dropped;
+  }
+
+  /** Computes the keys, and flags the rows with a NULL in the key if {@code dropNulls}. */
+  public void computeKeys(ShuffleKey key, boolean dropNulls) {
+    key.computeKeys(this, keys, dropNulls ? dropped : null);
+  }
+
+  public void apply(BucketFilter filter) {
+    computeKeys(filter.key(), false);
+    for (int i = 0; i < rowCount; i++) {
+      dropped[i] = !filter.acceptsKey(keys[i]);
+    }
+    removeDropped();
+  }
+
+  /** Removes the flagged rows, and clears the flags. */
+  public void removeDropped() {
+    rowCount = compactRows(rowIndexes, keys, dropped, rowCount, hasAllRows());
+  }
+
+  private boolean hasAllRows() {
+    return rowCount == chunk.getRowCount();
+  }
+
+  private static int compactRows(
+      int[] rowIndexes, long[] keys, boolean[] dropped, int rowCount, boolean allRows) {
+    int keptCount = 0;
+    for (int i = 0; i < rowCount; i++) {
+      rowIndexes[keptCount] = allRows ? i : rowIndexes[i];
+      keys[keptCount] = keys[i];
+      keptCount += dropped[i] ? 0 : 1;
+      dropped[i] = false;
+    }
+    return keptCount;
+  }
+}

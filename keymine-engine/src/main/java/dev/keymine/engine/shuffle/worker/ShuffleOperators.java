@@ -1,0 +1,192 @@
+package dev.keymine.engine.shuffle.worker;
+
+import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.encoding.worker.EncodingOperators;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.protocol.CloseExchange;
+import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.shuffle.protocol.OpenExchange;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.RelayBlocks;
+import dev.keymine.engine.shuffle.protocol.RetainRows;
+import dev.keymine.engine.shuffle.protocol.SampleRows;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.engine.transport.Relay;
+import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** The worker's side of sampling and shuffling. */
+public final class ShuffleOperators {
+  private final WorkerContext context;
+  private final EncodingOperators encodings;
+
+  public ShuffleOperators(WorkerContext context, EncodingOperators encodings) {
+    this.context = context;
+    this.encodings = encodings;
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(OpenExchange.class, this::openExchange);
+    router.register(SendRows.class, this::sendRows);
+    router.register(PushBlock.class, this::receiveBlock);
+    Relay relay = new Relay(context.transport());
+    router.register(RelayBlocks.class, request -> request.forwardBlocks(relay));
+    router.register(CloseExchange.class, this::closeExchange);
+    router.register(RetainRows.class, this::retainRows);
+    router.register(SampleRows.class, this::sampleRows);
+    router.register(FindRows.class, this::findRows);
+  }
+
+  /** Returns an open exchange, or throws {@code STATE_LOST}. */
+  public static Exchange getExchange(WorkerContext context, JobTag tag, long exchangeId) {
+    return context.jobs().get(tag, new Exchange.Key(exchangeId), Exchange.class);
+  }
+
+  private Acknowledgement openExchange(OpenExchange request) {
+    LongIndex openIds = new LongIndex(request.openIds());
+    context
+        .jobs()
+        .releaseIf(
+            request.tag(),
+            key ->
+                key instanceof Exchange.Key earlier
+                    && earlier.exchangeId() < request.exchangeId()
+                    && openIds.find(earlier.exchangeId()) < 0);
+    context
+        .jobs()
+        .getOrCreate(
+            request.tag(),
+            new Exchange.Key(request.exchangeId()),
+            Exchange.class,
+            () -> new Exchange(context.getMemory(request.tag())))
+        .reserve(request.expectedBytes());
+    return Acknowledgement.INSTANCE;
+  }
+
+  private SendRows.Receipt sendRows(SendRows request) {
+    return new RowSender(
+            context,
+            request,
+            listChunks(request.tag(), request.encodingId(), request.shardIndexes()))
+        .sendRows();
+  }
+
+  private Acknowledgement receiveBlock(PushBlock block) {
+    getExchange(context, block.tag(), block.exchangeId()).add(block);
+    return Acknowledgement.INSTANCE;
+  }
+
+  private Acknowledgement closeExchange(CloseExchange request) {
+    context.jobs().releaseIf(request.tag(), new Exchange.Key(request.exchangeId())::equals);
+    return Acknowledgement.INSTANCE;
+  }
+
+  private Acknowledgement retainRows(RetainRows request) {
+    long[] records =
+        getExchange(context, request.tag(), request.input().exchangeId())
+            .getPartitions(
+                request.input(), request.recordCount(), 1, context.getCompute(request.tag()))[0];
+    var _ =
+        context
+            .jobs()
+            .getOrCreate(
+                request.tag(),
+                createRetainedKey(request.encodingId()),
+                RetainedShard.class,
+                () -> new RetainedShard(context, request, records));
+    return Acknowledgement.INSTANCE;
+  }
+
+  /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */
+  private List<Chunk> listChunks(JobTag tag, String encodingId, int[] shardIndexes) {
+    return Chunk.listChunks(
+        shardIndexes,
+        shardIndex ->
+            shardIndex == RetainRows.SHARD_INDEX
+                ? context.jobs().get(tag, createRetainedKey(encodingId), RetainedShard.class)
+                : encodings.getShard(encodingId, shardIndex));
+  }
+
+  private static String createRetainedKey(String encodingId) {
+    return "retained rows of encoding " + encodingId;
+  }
+
+  private SampleRows.Reply sampleRows(SampleRows request) {
+    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
+    long[][][] codesByChunk = new long[chunks.size()][][];
+    context
+        .getCompute(request.tag())
+        .runAll(chunks.size(), i -> codesByChunk[i] = sampleChunk(chunks.get(i), request));
+    SetList rows = new SetList(request.columnIndexes().length);
+    for (long[][] codes : codesByChunk) {
+      rows.addAll(codes, codes[0].length);
+    }
+    return new SampleRows.Reply(rows.toArrays());
+  }
+
+  private FindRows.Reply findRows(FindRows request) {
+    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
+    int[][] matchesByChunk = new int[chunks.size()][];
+    context
+        .getCompute(request.tag())
+        .runAll(chunks.size(), i -> matchesByChunk[i] = findRowsInChunk(chunks.get(i), request));
+    List<FindRows.RowId> rows = new ArrayList<>();
+    long firstRowIndex = 0;
+    for (int i = 0; i < chunks.size() && rows.size() < FindRows.ROW_LIMIT; i++) {
+      Chunk chunk = chunks.get(i);
+      firstRowIndex = chunk.chunkIndex() == 0 ? 0 : firstRowIndex + chunks.get(i - 1).getRowCount();
+      for (int rowIndex : matchesByChunk[i]) {
+        rows.add(new FindRows.RowId(chunk.shardIndex(), firstRowIndex + rowIndex));
+      }
+    }
+    return new FindRows.Reply(rows);
+  }
+
+  private static int[] findRowsInChunk(Chunk chunk, FindRows request) {
+    RowSelection selection = new RowSelection(List.of(chunk));
+    selection.selectAll(chunk);
+    for (int c = 0; c < request.columnIndexes().length; c++) {
+      long[] codes = selection.readColumn(request.columnIndexes()[c]);
+      for (int i = 0; i < selection.getRowCount(); i++) {
+        selection.getDropped()[i] = codes[i] != request.codes()[c];
+      }
+      selection.removeDropped();
+    }
+    return IntStream.range(0, Math.min(FindRows.ROW_LIMIT, selection.getRowCount()))
+        .map(selection::getRowIndex)
+        .toArray();
+  }
+
+  /** Takes each row with the requested probability, by drawing the gaps between sampled rows. */
+  private static long[][] sampleChunk(Chunk chunk, SampleRows request) {
+    SplittableRandom random =
+        new SplittableRandom((long) chunk.shardIndex() << 32 | chunk.chunkIndex());
+    double gapScale = request.rate() >= 1 ? 0 : 1 / Math.log1p(-request.rate());
+    IntStream.Builder sampled = IntStream.builder();
+    for (double row = -1; row < chunk.getRowCount(); ) {
+      row += 1 + Math.floor(Math.log1p(-random.nextDouble()) * gapScale);
+      if (row < chunk.getRowCount()) {
+        sampled.add((int) row);
+      }
+    }
+    int[] rowIndexes = sampled.build().toArray();
+    long[][] codes = new long[request.columnIndexes().length][rowIndexes.length];
+    for (int c = 0; c < codes.length && rowIndexes.length > 0; c++) {
+      chunk
+          .shard()
+          .gatherCodes(
+              chunk.chunkIndex(),
+              request.columnIndexes()[c],
+              rowIndexes,
+              rowIndexes.length,
+              codes[c]);
+    }
+    return codes;
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * Requests and replies between nodes, and their relaying through a third node.
+ *
+ * <p>Runs on every node.
+ */
+package dev.keymine.engine.transport;

@@ -1,0 +1,16 @@
+package dev.keymine.engine.validation.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.transport.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers a large task to {@code workerIds}, for the following {@link ValidateRows}. It is sent to
+ * the first worker, which passes it on to the others through a tree.
+ */
+public record StoreTask(JobTag tag, long taskId, ValidateRows.Task task, List<String> workerIds)
+    implements Request<StoreTask.Reply> {
+  /** {@code failedWorkerId} did not answer; it is null if every worker has the task. */
+  public record Reply(@Nullable String failedWorkerId) {}
+}
