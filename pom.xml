@@ -8,10 +8,15 @@
 
   <modules>
     <module>keymine-common</module>
+    <module>keymine-test-support</module>
     <module>keymine-lattice</module>
     <module>keymine-storage</module>
+    <module>keymine-rpc</module>
+    <module>keymine-raft</module>
     <module>keymine-report</module>
+    <module>keymine-api</module>
     <module>keymine-engine</module>
+    <module>keymine-client</module>
     <module>keymine-server</module>
     <module>keymine-cli</module>
     <module>keymine-testing</module>
@@ -42,6 +47,11 @@
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
       </dependency>
+      <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -66,7 +76,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

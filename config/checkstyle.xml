@@ -5,7 +5,13 @@
   <module name="FileLength">
     <property name="max" value="600"/>
   </module>
+  <module name="JavadocPackage"/>
+  <module name="SuppressionSingleFilter">
+    <property name="checks" value="JavadocPackage"/>
+    <property name="files" value="/src/test/"/>
+  </module>
   <module name="TreeWalker">
+    <module name="MissingJavadocPackage"/>
     <module name="AvoidStarImport"/>
     <module name="UnusedImports"/>
     <module name="UnusedLocalVariable"/>

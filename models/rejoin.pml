@@ -1,6 +1,6 @@
 /*
  * Raft with members that restart from an empty, old or damaged disk, and the rejoin guard of
- * dev.keymine.server.raft. Run models/check.sh.
+ * dev.keymine.raft. Run models/check.sh.
  *
  * Each leader appends one entry, so a log is a bit set of terms, and comparing two logs as numbers
  * is Raft's comparison of their last entries. A request and its reply are one step. The replies of

@@ -1,5 +1,7 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.command.BaseCommand;
+import dev.keymine.cli.process.ExitStatus;
 import java.io.IOException;
 import picocli.AutoComplete;
 import picocli.CommandLine;

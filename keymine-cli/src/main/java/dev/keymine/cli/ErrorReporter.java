@@ -1,5 +1,8 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.cli.process.StandardOutputStream;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;

@@ -5,9 +5,12 @@ import dev.keymine.cli.cluster.ClusterCommand;
 import dev.keymine.cli.cluster.CoordinatorCommand;
 import dev.keymine.cli.cluster.CredentialsCommand;
 import dev.keymine.cli.cluster.WorkerCommand;
+import dev.keymine.cli.command.RootCommand;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.cli.job.JobCommand;
 import dev.keymine.cli.option.OptionGroup;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.profile.ExplainCommand;
 import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.result.ResultCommand;
@@ -26,7 +29,7 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code keymine} command. {@link OptionGroup} says why it has no annotations. */
-public final class Main {
+public final class Main implements RootCommand {
   static {
     // Otherwise picocli searches every jar for Groovy, and initializes the classes of unused
     // converters.
@@ -125,7 +128,8 @@ public final class Main {
     return subcommands;
   }
 
-  ProcessEnvironment getEnvironment() {
+  @Override
+  public ProcessEnvironment getEnvironment() {
     return environment;
   }
 }

@@ -1,5 +1,7 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
 import java.io.OutputStream;
 
 /**

@@ -2,7 +2,8 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.json.JsonObject;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -2,8 +2,8 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.Futures;
-import dev.keymine.server.json.JsonObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

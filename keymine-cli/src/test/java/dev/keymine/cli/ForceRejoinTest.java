@@ -2,6 +2,7 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.cli.process.ExitStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

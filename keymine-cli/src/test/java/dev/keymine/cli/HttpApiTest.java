@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.cli.DescribedApi.Operation;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.Futures;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.report.format.ResultFormat;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;

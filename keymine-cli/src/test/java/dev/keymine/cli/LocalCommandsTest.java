@@ -2,7 +2,8 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -3,6 +3,11 @@ package dev.keymine.report;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.Blocks;
+import dev.keymine.report.model.ResultItem;
+import dev.keymine.report.model.ResultReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,17 +25,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Random results, and their expansion by the definition in {@link ProfileResult}. */
-final class TestResults {
+public final class TestResults {
   private TestResults() {}
 
   /** An expanded item; {@code rhs} is -1 for a key. */
-  record Expanded(List<Integer> lhs, int rhs) {
+  public record Expanded(List<Integer> lhs, int rhs) {
     String formatCanonical() {
       String columns = lhs.stream().map(String::valueOf).collect(Collectors.joining(","));
       return rhs < 0 ? "UCC " + columns : "FD " + columns + "->" + rhs;
     }
 
-    ResultItem toItem(List<String> names) {
+    public ResultItem toItem(List<String> names) {
       return new ResultItem(
           rhs < 0 ? "key" : "fd",
           lhs.stream().map(names::get).toList(),
@@ -39,7 +44,7 @@ final class TestResults {
   }
 
   /** Returns a well-formed result whose items describe no particular table. */
-  static ProfileResult generateResult(Random random, int columnCount, int itemCount) {
+  public static ProfileResult generateResult(Random random, int columnCount, int itemCount) {
     List<Integer> constants = new ArrayList<>();
     List<List<Integer>> classes = new ArrayList<>();
     for (int column = 0; column < columnCount; column++) {
@@ -99,7 +104,7 @@ final class TestResults {
     return block;
   }
 
-  static List<Expanded> expandResult(ProfileResult result) {
+  public static List<Expanded> expandResult(ProfileResult result) {
     List<Expanded> items = new ArrayList<>();
     for (int constant : result.constantColumns()) {
       items.add(new Expanded(List.of(), constant));
@@ -141,7 +146,7 @@ final class TestResults {
     return choices;
   }
 
-  static String formatCanonical(List<Expanded> items) {
+  public static String formatCanonical(List<Expanded> items) {
     return items.stream()
         .map(Expanded::formatCanonical)
         .sorted()
@@ -149,14 +154,14 @@ final class TestResults {
         .collect(Collectors.joining());
   }
 
-  static String format(ResultFormat format, ResultReader reader, FormatOptions options)
+  public static String format(ResultFormat format, ResultReader reader, FormatOptions options)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     format.write(reader, options, output);
     return output.toString(StandardCharsets.UTF_8);
   }
 
-  static String format(ResultFormat format, ProfileResult result) throws IOException {
+  public static String format(ResultFormat format, ProfileResult result) throws IOException {
     return format(format, ResultReader.of(result), FormatOptions.DEFAULT);
   }
 

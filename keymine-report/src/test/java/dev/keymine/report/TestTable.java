@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A small table that is profiled by brute force. A null value is NULL. */
-record TestTable(List<String> names, List<List<String>> rows, boolean nullsDistinct) {
-  static final List<String> UNUSUAL_NAMES =
+public record TestTable(List<String> names, List<List<String>> rows, boolean nullsDistinct) {
+  public static final List<String> UNUSUAL_NAMES =
       List.of(
           "=1+1",
           "a\"); DROP TABLE t; --",
@@ -29,7 +29,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   /**
    * Parses rows of values separated by spaces, with {@code -} for NULL. The first has the names.
    */
-  static TestTable parse(String... lines) {
+  public static TestTable parse(String... lines) {
     List<List<String>> rows =
         Arrays.stream(lines)
             .map(line ->
@@ -41,7 +41,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   }
 
   /** Returns order lines: a line has an order, an order a customer, and a customer a nation. */
-  static TestTable createOrderLines() {
+  public static TestTable createOrderLines() {
     List<String> lines =
         new ArrayList<>(List.of("order line customer_name customer nation region note"));
     for (int row = 0; row < 96; row++) {
@@ -56,7 +56,7 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
   }
 
   /** Returns a table in which some columns are functions of earlier ones. */
-  static TestTable generateTable(Random random, List<String> names, int rowCount) {
+  public static TestTable generateTable(Random random, List<String> names, int rowCount) {
     String[][] values = new String[rowCount][names.size()];
     for (int column = 0; column < names.size(); column++) {
       int source = column > 0 && random.nextBoolean() ? random.nextInt(column) : -1;
@@ -73,16 +73,16 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
         names, Arrays.stream(values).map(Arrays::asList).toList(), random.nextInt(4) == 0);
   }
 
-  TestTable withNames(List<String> newNames) {
+  public TestTable withNames(List<String> newNames) {
     return new TestTable(newNames, rows, nullsDistinct);
   }
 
-  TestTable withNullsDistinct(boolean distinct) {
+  public TestTable withNullsDistinct(boolean distinct) {
     return new TestTable(names, rows, distinct);
   }
 
   /** Checks a dependency, or a key if {@code rhs} is -1. */
-  boolean holdsOnAllRows(List<Integer> lhs, int rhs) {
+  public boolean holdsOnAllRows(List<Integer> lhs, int rhs) {
     return countDistinct(lhs)
         == (rhs < 0
             ? rows.size()
@@ -104,11 +104,11 @@ record TestTable(List<String> names, List<List<String>> rows, boolean nullsDisti
         .count();
   }
 
-  ProfileResult computeResult() {
+  public ProfileResult computeResult() {
     return computeResult(names.size(), false, true);
   }
 
-  ProfileResult computeResult(int maxLevel, boolean keysOnly, boolean mergesColumns) {
+  public ProfileResult computeResult(int maxLevel, boolean keysOnly, boolean mergesColumns) {
     List<Integer> constants = new ArrayList<>();
     List<List<Integer>> classes = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {

@@ -2,7 +2,11 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.TableColumn.Origin;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableColumn.Origin;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,13 @@
 package dev.keymine.storage;
 
-import dev.keymine.storage.TableColumn.Origin;
 import dev.keymine.storage.parquet.ParquetSchemas;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableColumn.Origin;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TextEvidence;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,8 +2,14 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.TableColumn.Origin;
+import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.parquet.ParquetSchemas;
+import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableColumn.Origin;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +53,7 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     return columns.isEmpty() ? null : new TableSchema(columns, first.csvDialect());
   }
 
-  /** {@code unionByName} is {@link TableOptions#unionByName}. */
+  /** {@code unionByName} is {@code TableOptions.unionByName}. */
   public SchemaUnion merge(SchemaUnion other, boolean unionByName) {
     if (schema.equals(other.schema)) {
       return this;

@@ -1,6 +1,13 @@
 package dev.keymine.storage;
 
 import dev.keymine.common.Futures;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;

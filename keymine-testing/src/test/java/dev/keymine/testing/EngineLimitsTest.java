@@ -2,19 +2,19 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobOptions;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.job.Explanation;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

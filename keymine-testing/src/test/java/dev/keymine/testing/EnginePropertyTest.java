@@ -2,14 +2,14 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.Explanation;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
-import dev.keymine.engine.job.Explanation;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceCsv;
 import java.io.IOException;

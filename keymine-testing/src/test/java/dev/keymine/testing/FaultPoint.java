@@ -19,11 +19,11 @@ import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.snapshot.ReadRow;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Routing;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Routing;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,15 +4,15 @@ import static dev.keymine.testing.EngineScenario.chooseElement;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.engine.transport.Routing;
 import dev.keymine.lattice.LhsStatistics;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Routing;
+import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;

@@ -2,10 +2,10 @@ package dev.keymine.testing;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.transport.InMemoryTransport;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.RequestRouter;
-import dev.keymine.engine.transport.Transport;
+import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;

@@ -1,10 +1,10 @@
 package dev.keymine.cli.admin;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
 import dev.keymine.cli.client.ClientCommand;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

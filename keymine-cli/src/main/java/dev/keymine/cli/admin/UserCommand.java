@@ -1,15 +1,15 @@
 package dev.keymine.cli.admin;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.api.User;
 import dev.keymine.cli.client.ClientCommand;
-import dev.keymine.cli.client.ClientConfig;
 import dev.keymine.cli.client.ListCommand;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.json.ClusterJson;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.User;
-import dev.keymine.server.json.ClusterJson;
-import dev.keymine.server.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

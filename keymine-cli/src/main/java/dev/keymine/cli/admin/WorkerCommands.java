@@ -1,12 +1,12 @@
 package dev.keymine.cli.admin;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
-import dev.keymine.cli.client.RemoteSnapshots;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.RemoteSnapshots;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;

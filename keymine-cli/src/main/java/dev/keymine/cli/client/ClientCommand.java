@@ -1,6 +1,7 @@
 package dev.keymine.cli.client;
 
-import dev.keymine.cli.BaseCommand;
+import dev.keymine.cli.command.BaseCommand;
+import dev.keymine.client.ApiClient;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 

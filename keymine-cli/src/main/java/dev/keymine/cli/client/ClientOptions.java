@@ -1,7 +1,9 @@
 package dev.keymine.cli.client;
 
-import dev.keymine.cli.ProcessEnvironment;
 import dev.keymine.cli.option.DurationConverter;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ClientConfig;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;

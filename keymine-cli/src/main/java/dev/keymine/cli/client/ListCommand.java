@@ -1,8 +1,10 @@
 package dev.keymine.cli.client;
 
-import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.TextTable;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Option;

@@ -1,12 +1,14 @@
 package dev.keymine.cli.client;
 
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
 import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JobJson;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.JobOptions;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.json.JobJson;
-import dev.keymine.server.json.JsonObject;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.keymine.cli.cluster;
 
-import dev.keymine.cli.BaseCommand;
-import dev.keymine.cli.ExitStatus;
 import dev.keymine.cli.admin.ForceRejoinCommand;
 import dev.keymine.cli.admin.WorkerCommands;
+import dev.keymine.cli.command.BaseCommand;
+import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.TextTable;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.keymine.cli.cluster;
 
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.server.security.CredentialFiles;
+import dev.keymine.rpc.security.CredentialFiles;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;

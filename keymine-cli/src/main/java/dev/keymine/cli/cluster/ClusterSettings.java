@@ -2,7 +2,7 @@ package dev.keymine.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.server.network.TransportConfig;
+import dev.keymine.rpc.socket.TransportConfig;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Properties;

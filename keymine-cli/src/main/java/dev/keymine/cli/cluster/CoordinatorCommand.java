@@ -2,9 +2,9 @@ package dev.keymine.cli.cluster;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.CoordinatorConfig;
-import dev.keymine.server.coordinator.CoordinatorNode;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.node.CoordinatorNode;
 import java.net.InetSocketAddress;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package dev.keymine.cli.cluster;
 
-import dev.keymine.cli.BaseCommand;
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.command.BaseCommand;
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.server.security.CredentialFiles;
-import dev.keymine.server.security.CredentialsGenerator;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.rpc.security.CredentialFiles;
+import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,17 +1,17 @@
 package dev.keymine.cli.cluster;
 
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
-import dev.keymine.cli.client.ClientConfig;
-import dev.keymine.cli.client.RemoteSnapshots;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.security.CredentialFiles;
-import dev.keymine.server.security.CredentialsGenerator;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.rpc.security.CredentialFiles;
+import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.NodeCredentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

@@ -1,12 +1,12 @@
 package dev.keymine.cli.cluster;
 
-import dev.keymine.cli.BaseCommand;
-import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.command.BaseCommand;
 import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.server.network.TransportConfig;
-import dev.keymine.server.security.CredentialFiles;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.rpc.security.CredentialFiles;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.socket.TransportConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,21 +1,21 @@
 package dev.keymine.cli.job;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.ProcessEnvironment;
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
+import dev.keymine.api.JobState;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.result.DiffOptions;
 import dev.keymine.cli.result.QueryOptions;
 import dev.keymine.cli.result.RemoteResult;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

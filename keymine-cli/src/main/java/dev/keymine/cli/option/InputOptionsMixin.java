@@ -1,12 +1,12 @@
 package dev.keymine.cli.option;
 
 import dev.keymine.cli.terminal.JobReporter;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.storage.CsvDialect.Escape;
-import dev.keymine.storage.CsvDialect.LayoutRows;
-import dev.keymine.storage.CsvDialect.Quote;
-import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.TableOptions;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.storage.spi.CsvDialect.Escape;
+import dev.keymine.storage.spi.CsvDialect.LayoutRows;
+import dev.keymine.storage.spi.CsvDialect.Quote;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.TableOptions;
 import java.util.List;
 
 /** How files are read. What is not given is decided from the files. */

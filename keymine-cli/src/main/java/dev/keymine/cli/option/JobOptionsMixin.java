@@ -1,9 +1,9 @@
 package dev.keymine.cli.option;
 
+import dev.keymine.api.JobOptions;
+import dev.keymine.client.json.NullSemantics;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.JobOptions;
-import dev.keymine.server.json.NullSemantics;
 import java.time.Duration;
 import java.util.List;
 

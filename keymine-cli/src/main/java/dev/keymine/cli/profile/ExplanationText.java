@@ -3,8 +3,8 @@ package dev.keymine.cli.profile;
 import static dev.keymine.cli.terminal.TextTable.formatCount;
 
 import dev.keymine.cli.terminal.TextTable;
-import dev.keymine.report.ResultItem;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.report.model.ResultItem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

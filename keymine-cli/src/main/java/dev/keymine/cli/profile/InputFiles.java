@@ -1,10 +1,10 @@
 package dev.keymine.cli.profile;
 
+import dev.keymine.api.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.engine.snapshot.ListFiles;
-import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
-import dev.keymine.storage.DirectoryDataRoot;
-import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.ShardLocation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

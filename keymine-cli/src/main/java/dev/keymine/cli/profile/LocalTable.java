@@ -1,19 +1,19 @@
 package dev.keymine.cli.profile;
 
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.LocalEngine;
-import dev.keymine.engine.job.Explanation;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.JobProgress;
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.Snapshot;
-import dev.keymine.storage.TableColumn;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,8 +1,8 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.ProcessEnvironment;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 

@@ -2,8 +2,8 @@ package dev.keymine.cli.result;
 
 import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ItemKind;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

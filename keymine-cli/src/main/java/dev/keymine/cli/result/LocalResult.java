@@ -1,13 +1,13 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.report.FormatOptions;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.report.ResultPage;
-import dev.keymine.report.ResultReader;
-import dev.keymine.report.Summary;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.json.ReportJson;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.client.json.ReportJson;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.ResultPage;
+import dev.keymine.report.rank.Summary;
 import java.io.IOException;
 import java.io.OutputStream;
 

@@ -1,11 +1,11 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.ProcessEnvironment;
 import dev.keymine.cli.option.OptionGroup;
 import dev.keymine.cli.option.OptionValue;
-import dev.keymine.report.FormatOptions;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ResultFormat;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

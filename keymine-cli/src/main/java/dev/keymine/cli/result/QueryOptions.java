@@ -1,11 +1,11 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.ProcessEnvironment;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.terminal.TextTable;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ResultItem;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ResultItem;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
-import dev.keymine.report.FormatOptions;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
 import java.io.OutputStream;
 
 /** The stored result of a job on a cluster. */

@@ -1,15 +1,15 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.BaseCommand;
-import dev.keymine.cli.ExitStatus;
+import dev.keymine.cli.command.BaseCommand;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.JobText;
+import dev.keymine.client.json.ReportJson;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.report.ResultDiff;
-import dev.keymine.report.ResultFile;
-import dev.keymine.report.ResultReader;
-import dev.keymine.server.json.ReportJson;
+import dev.keymine.report.diff.ResultDiff;
+import dev.keymine.report.file.ResultFile;
+import dev.keymine.report.model.ResultReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

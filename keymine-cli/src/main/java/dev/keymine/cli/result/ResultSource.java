@@ -1,9 +1,9 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.report.FormatOptions;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
 import java.io.IOException;
 import java.io.OutputStream;
 

@@ -1,11 +1,11 @@
 package dev.keymine.cli.terminal;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.ProcessEnvironment;
+import dev.keymine.api.JobProgress;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.json.JobJson;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.engine.job.JobProgress;
-import dev.keymine.server.json.JobJson;
-import dev.keymine.server.json.JsonObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

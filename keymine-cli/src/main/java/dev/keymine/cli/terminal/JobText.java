@@ -2,7 +2,7 @@ package dev.keymine.cli.terminal;
 
 import static dev.keymine.cli.terminal.TextTable.formatCount;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;

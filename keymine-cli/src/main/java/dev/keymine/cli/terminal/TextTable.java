@@ -1,6 +1,6 @@
 package dev.keymine.cli.terminal;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,12 +3,12 @@ package dev.keymine.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.cli.ExitStatus;
-import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.security.CredentialFiles;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.rpc.security.CredentialFiles;
+import dev.keymine.rpc.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

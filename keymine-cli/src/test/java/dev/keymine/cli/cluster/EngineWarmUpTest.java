@@ -2,8 +2,8 @@ package dev.keymine.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.server.security.CredentialsGenerator;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.keymine.cli.option;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.spi.InputOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.keymine.cli.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.cli.ProcessEnvironment;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.json.JsonObject;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -2,11 +2,11 @@ package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

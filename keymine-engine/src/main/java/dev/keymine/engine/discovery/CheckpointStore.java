@@ -1,8 +1,8 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.RequestRouter;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.RequestRouter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
@@ -10,7 +11,6 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.job.PartialReason;
 import dev.keymine.engine.runtime.WorkerContext;
 import java.time.Duration;
 import java.util.List;

@@ -13,7 +13,7 @@ import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.storage.TableColumn;
+import dev.keymine.storage.spi.TableColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.job.JobListener;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one driver uses to run one job: the job's description, and a service for each concern. */

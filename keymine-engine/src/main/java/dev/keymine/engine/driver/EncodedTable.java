@@ -6,7 +6,7 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.run.EncodingDriver;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.keymine.engine.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.api.JobProgress;
+import dev.keymine.api.JobStatistics;
 import dev.keymine.engine.job.JobListener;
-import dev.keymine.engine.job.JobProgress;
-import dev.keymine.engine.job.JobStatistics;
 import dev.keymine.engine.runtime.ReadUsage;
 import dev.keymine.lattice.ItemCounts;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.keymine.engine.job;
 
+import dev.keymine.api.JobProgress;
 import java.util.List;
 
 /** What a driver needs from the process that hosts it. No method blocks. */

@@ -1,5 +1,7 @@
 package dev.keymine.engine.job;
 
+import dev.keymine.api.JobStatistics;
+import dev.keymine.api.PartialReason;
 import dev.keymine.lattice.ProfileResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.keymine.engine.job;
 
-import dev.keymine.storage.Snapshot;
+import dev.keymine.api.JobOptions;
+import dev.keymine.storage.spi.Snapshot;
 
 /**
  * What a driver runs.

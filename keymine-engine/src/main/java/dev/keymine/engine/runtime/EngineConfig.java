@@ -1,6 +1,6 @@
 package dev.keymine.engine.runtime;
 
-import dev.keymine.engine.transport.Routing;
+import dev.keymine.rpc.Routing;
 import java.nio.file.Path;
 
 /**

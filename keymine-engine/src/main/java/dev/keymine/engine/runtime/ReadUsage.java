@@ -1,7 +1,7 @@
 package dev.keymine.engine.runtime;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 
 /** Asks a worker for its resource use. It also renews the job's lease, and serves as a ping. */
 public record ReadUsage(JobTag tag) implements Request<ReadUsage.Reply> {

@@ -3,8 +3,8 @@ package dev.keymine.engine.runtime;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.DataRoot;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.file.DataRoot;
 
 /** The services that the operators of one worker share. */
 public record WorkerContext(

@@ -1,7 +1,7 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
 import java.util.List;
 
 /** Checks that every path is a file under a worker's data root, and no two are the same file. */

@@ -1,6 +1,6 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 
 /** Reads a file under a worker's data root without parsing it. */
 public record ComputeChecksum(String path) implements Request<ComputeChecksum.Result> {

@@ -1,8 +1,8 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.engine.transport.Request;
-import dev.keymine.storage.InputOptions;
+import dev.keymine.rpc.Request;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.spi.InputOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

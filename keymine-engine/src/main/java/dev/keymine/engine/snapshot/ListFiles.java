@@ -1,8 +1,8 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.engine.transport.Request;
-import dev.keymine.storage.DataRoot;
+import dev.keymine.rpc.Request;
 import dev.keymine.storage.TableDirectories;
+import dev.keymine.storage.file.DataRoot;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

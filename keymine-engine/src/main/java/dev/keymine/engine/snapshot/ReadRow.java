@@ -1,8 +1,8 @@
 package dev.keymine.engine.snapshot;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

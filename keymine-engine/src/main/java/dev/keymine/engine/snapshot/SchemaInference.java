@@ -1,11 +1,12 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,12 +1,13 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.SnapshotDefinition.ManifestShard;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
-import dev.keymine.engine.snapshot.SnapshotDefinition.EqualFiles;
-import dev.keymine.engine.snapshot.SnapshotDefinition.ManifestShard;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,16 +1,17 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.ShardLocation;
-import dev.keymine.storage.Snapshot;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

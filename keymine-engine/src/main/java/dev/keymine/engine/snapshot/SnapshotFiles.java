@@ -1,8 +1,9 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.ShardLocation;
+import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;

@@ -1,12 +1,13 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.ShardLocation;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

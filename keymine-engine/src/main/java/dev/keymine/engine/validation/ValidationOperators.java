@@ -5,13 +5,13 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.Exchange;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.validation.count.ViolationCounter;
 import dev.keymine.engine.validation.fingerprint.FingerprintChecker;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.engine.validation.protocol.CountViolations;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.rpc.RequestRouter;
 import java.util.List;
 
 /** The reducer's side of validation. */

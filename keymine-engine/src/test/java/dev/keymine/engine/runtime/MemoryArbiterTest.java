@@ -2,9 +2,9 @@ package dev.keymine.engine.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions.Priority;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.JobOptions.Priority;
 import dev.keymine.engine.job.JobTag;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.User;
+import dev.keymine.client.json.ClusterJson;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.User;
-import dev.keymine.server.json.ClusterJson;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.util.List;
 

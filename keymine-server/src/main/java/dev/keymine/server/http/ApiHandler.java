@@ -1,9 +1,9 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.User;
+import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.keymine.server.http;
 
-import dev.keymine.server.coordinator.ClusterMetrics;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.api.JobState;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.server.service.ClusterMetrics;
+import dev.keymine.server.service.ClusterService;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

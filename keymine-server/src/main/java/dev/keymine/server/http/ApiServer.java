@@ -2,7 +2,7 @@ package dev.keymine.server.http;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.ClusterService;
+import dev.keymine.server.service.ClusterService;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;

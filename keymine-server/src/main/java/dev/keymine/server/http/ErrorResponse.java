@@ -1,9 +1,9 @@
 package dev.keymine.server.http;
 
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.LeaderRedirectException;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.server.service.LeaderRedirectException;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.User;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.User;
-import dev.keymine.server.json.JsonObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

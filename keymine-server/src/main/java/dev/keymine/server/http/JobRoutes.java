@@ -1,10 +1,10 @@
 package dev.keymine.server.http;
 
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.coordinator.JobView;
-import dev.keymine.server.json.JobJson;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.api.JobState;
+import dev.keymine.api.JobView;
+import dev.keymine.client.json.JobJson;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,8 @@
 package dev.keymine.server.http;
 
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.NodeStatus;
 import dev.keymine.server.http.Route.Access;
-import dev.keymine.server.json.ClusterJson;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.service.NodeStatus;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jetty.http.HttpStatus;
@@ -19,7 +18,7 @@ record MonitoringRoutes(ClusterService service, ApiMetrics metrics) {
   }
 
   private void getHealth(Exchange exchange) throws IOException {
-    exchange.sendJson(ClusterJson.encodeNodeStatus(service.getNodeStatus()));
+    exchange.sendJson(NodeStatusJson.encodeNodeStatus(service.getNodeStatus()));
   }
 
   private void getReadiness(Exchange exchange) throws IOException {
@@ -27,6 +26,6 @@ record MonitoringRoutes(ClusterService service, ApiMetrics metrics) {
     exchange
         .response()
         .setStatus(status.ready() ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503);
-    exchange.sendJson(ClusterJson.encodeNodeStatus(status));
+    exchange.sendJson(NodeStatusJson.encodeNodeStatus(status));
   }
 }

@@ -1,8 +1,8 @@
 package dev.keymine.server.http;
 
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.json.JsonObject;
 import java.util.List;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;

@@ -1,20 +1,20 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.JobView;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.client.json.ReportJson;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.report.FormatOptions;
-import dev.keymine.report.ItemFilter;
-import dev.keymine.report.ItemKind;
-import dev.keymine.report.ResultDiff;
-import dev.keymine.report.ResultFile;
-import dev.keymine.report.ResultFormat;
-import dev.keymine.report.ResultPage;
-import dev.keymine.report.ResultReader;
-import dev.keymine.report.Summary;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.JobView;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.json.ReportJson;
+import dev.keymine.report.diff.ResultDiff;
+import dev.keymine.report.file.ResultFile;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemKind;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.ResultPage;
+import dev.keymine.report.rank.Summary;
+import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,7 +157,7 @@ final class ResultRoutes {
   }
 
   private static int parseTop(QueryParameters query) {
-    return (int) query.getLong("top", 0, FormatOptions.MAX_TOP, 0);
+    return (int) query.getLong("top", 0, Summary.MAX_TOP, 0);
   }
 
   private static int parseLimit(QueryParameters query, int defaultLimit) {

@@ -1,14 +1,14 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.Explanation;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.client.json.ExplanationJson;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.client.json.NullSemantics;
+import dev.keymine.client.json.SnapshotJson;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.Explanation;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.SnapshotView;
-import dev.keymine.server.json.ExplanationJson;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.json.NullSemantics;
-import dev.keymine.server.json.SnapshotJson;
+import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package dev.keymine.server.http;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.server.coordinator.NodeStatus;
+import dev.keymine.server.service.NodeStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
 
 /**
  * Asks the leader to store and commit the result file of {@code driver}. The leader fetches the

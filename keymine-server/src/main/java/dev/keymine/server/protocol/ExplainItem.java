@@ -1,9 +1,9 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.job.Explanation;
+import dev.keymine.api.Explanation;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 
 /** Asks the leader for the changes since {@code knownVersion}. */
 public record FetchMembership(MembershipVersion knownVersion) implements Request<MembershipDelta> {}

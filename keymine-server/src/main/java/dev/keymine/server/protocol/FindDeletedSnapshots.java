@@ -1,6 +1,6 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 import java.util.List;
 
 /** Asks the leader which of the snapshots in a worker's cache no longer exist. */

@@ -1,7 +1,7 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.job.JobProgress;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.api.JobProgress;
+import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 
 /** Reads a part of the result file that {@code driver} is delivering. */
 public record ReadResultChunk(DriverId driver, int chunkIndex)

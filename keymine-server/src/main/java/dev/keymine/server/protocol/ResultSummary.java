@@ -1,9 +1,9 @@
 package dev.keymine.server.protocol;
 
+import dev.keymine.api.JobStatistics;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.JobStatistics;
-import dev.keymine.report.ResultFile;
-import dev.keymine.report.ResultReader;
+import dev.keymine.report.file.ResultFile;
+import dev.keymine.report.model.ResultReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Deletes the cached values of snapshots whose deletion this worker has missed. */
-final class CacheReconciler {
+public final class CacheReconciler {
   /** Covers a deletion request that was lost while the heartbeats continued. */
   private static final Duration INTERVAL = Duration.ofMinutes(1);
 
@@ -23,7 +23,7 @@ final class CacheReconciler {
   private final Consumer<String> dropSnapshot;
   private final Semaphore requests = new Semaphore(0);
 
-  CacheReconciler(
+  public CacheReconciler(
       LeaderClient leader, Supplier<Set<String>> listSnapshotIds, Consumer<String> dropSnapshot) {
     this.leader = leader;
     this.listSnapshotIds = listSnapshotIds;
@@ -36,7 +36,7 @@ final class CacheReconciler {
   }
 
   /** Runs until the thread is interrupted. */
-  void runRounds() {
+  public void runRounds() {
     try {
       while (true) {
         var _ = requests.tryAcquire(INTERVAL.toSeconds(), TimeUnit.SECONDS);

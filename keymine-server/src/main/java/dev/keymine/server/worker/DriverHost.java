@@ -1,10 +1,10 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.JobProgress;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.server.protocol.DeliverResult;
@@ -26,7 +26,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the drivers that the leader assigns to this worker, and delivers their outcomes. */
-final class DriverHost implements AutoCloseable {
+public final class DriverHost implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DriverHost.class.getName());
 
   private final BiFunction<JobSpecification, JobListener, JobOutcome> runJob;
@@ -37,7 +37,7 @@ final class DriverHost implements AutoCloseable {
   private final Map<DriverId, Driver> drivers = new HashMap<>();
   private List<Thread> stoppingThreads = List.of();
 
-  DriverHost(
+  public DriverHost(
       BiFunction<JobSpecification, JobListener, JobOutcome> runJob,
       LeaderClient leader,
       MembershipCache membership) {
@@ -75,7 +75,7 @@ final class DriverHost implements AutoCloseable {
         .toList();
   }
 
-  synchronized ReadResultChunk.Reply readResultChunk(ReadResultChunk request) {
+  public synchronized ReadResultChunk.Reply readResultChunk(ReadResultChunk request) {
     Driver driver = drivers.get(request.driver());
     List<byte[]> chunks = driver == null ? List.of() : driver.resultChunks;
     if (request.chunkIndex() >= chunks.size()) {

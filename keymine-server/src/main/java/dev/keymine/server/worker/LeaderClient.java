@@ -3,8 +3,8 @@ package dev.keymine.server.worker;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Transport;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ConfirmLeader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a worker's requests to the coordinator that is the leader. */
-final class LeaderClient {
+public final class LeaderClient {
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
@@ -28,13 +28,13 @@ final class LeaderClient {
   private final Set<String> coordinatorIds;
   private volatile @Nullable String leaderId;
 
-  LeaderClient(Transport transport, Set<String> coordinatorIds) {
+  public LeaderClient(Transport transport, Set<String> coordinatorIds) {
     this.transport = transport;
     this.coordinatorIds = coordinatorIds;
   }
 
   /** Sends {@code request} once. Throws {@code UNAVAILABLE} if no leader answers. */
-  <R> R call(Request<R> request) {
+  public <R> R call(Request<R> request) {
     String target = leaderId;
     if (target == null) {
       target = findLeader();

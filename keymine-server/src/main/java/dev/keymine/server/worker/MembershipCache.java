@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A worker's copy of the leader's directory. It stays empty until the worker needs a peer; from
  * then on heartbeat replies keep it current.
  */
-final class MembershipCache {
+public final class MembershipCache {
   private final Function<FetchMembership, MembershipDelta> fetchChanges;
   private final ReentrantLock fetchLock = new ReentrantLock();
 
@@ -27,7 +27,7 @@ final class MembershipCache {
   private @Nullable MembershipVersion version;
   private List<WorkerCapacity> liveWorkers = List.of();
 
-  MembershipCache(Function<FetchMembership, MembershipDelta> fetchChanges) {
+  public MembershipCache(Function<FetchMembership, MembershipDelta> fetchChanges) {
     this.fetchChanges = fetchChanges;
   }
 
@@ -37,12 +37,12 @@ final class MembershipCache {
   }
 
   /** Returns the live workers in id order. */
-  synchronized List<WorkerCapacity> listLiveWorkers() {
+  public synchronized List<WorkerCapacity> listLiveWorkers() {
     return liveWorkers;
   }
 
   /** Asks the leader unless the worker is known to be alive. */
-  @Nullable InetSocketAddress resolveAddress(String workerId) {
+  public @Nullable InetSocketAddress resolveAddress(String workerId) {
     if (!isAlive(workerId)) {
       // One fetch serves all the connections that a shuffle opens at once.
       fetchLock.lock();
@@ -59,7 +59,7 @@ final class MembershipCache {
   }
 
   /** Fetches the latest changes. Without a leader, the cached entries stay in use. */
-  void refreshMembership() {
+  public void refreshMembership() {
     try {
       applyChanges(fetchChanges.apply(new FetchMembership(subscribe())));
     } catch (KeymineException e) {
@@ -84,7 +84,7 @@ final class MembershipCache {
             .toList();
   }
 
-  synchronized MembershipVersion subscribe() {
+  public synchronized MembershipVersion subscribe() {
     if (version == null) {
       version = MembershipVersion.NONE;
     }

@@ -1,7 +1,7 @@
 package dev.keymine.server.worker;
 
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Transport;
+import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.IdentifyWorker;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  *
  * @param idleTimeout after which the transport closes a connection without requests
  */
-record PeerConnector(
+public record PeerConnector(
     Transport transport, Supplier<List<WorkerCapacity>> liveWorkers, Duration idleTimeout) {
 
   /** In a larger cluster, a job uses only a small part of all pairs of workers. */
@@ -23,7 +23,7 @@ record PeerConnector(
   private static final int POLLS_PER_IDLE_TIMEOUT = 60;
 
   /** Runs until the thread is interrupted. */
-  void maintainConnections() {
+  public void maintainConnections() {
     List<WorkerCapacity> calledWorkers = List.of();
     long lastCallNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {

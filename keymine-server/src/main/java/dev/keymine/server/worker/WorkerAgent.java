@@ -9,7 +9,7 @@ import java.lang.System.Logger.Level;
 import java.util.function.LongSupplier;
 
 /** Registers a worker with the leader, and keeps one heartbeat outstanding at all times. */
-record WorkerAgent(
+public record WorkerAgent(
     WorkerRegistration registration,
     LeaderClient leader,
     MembershipCache membership,
@@ -20,7 +20,7 @@ record WorkerAgent(
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
 
   /** Runs until the thread is interrupted, or throws {@code CONFLICT} if the id is in use. */
-  void sendHeartbeats() {
+  public void sendHeartbeats() {
     boolean replyReceived = false;
     int failureCount = 0;
     while (!Thread.currentThread().isInterrupted()) {

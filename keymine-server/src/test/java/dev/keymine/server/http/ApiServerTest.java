@@ -1,24 +1,24 @@
 package dev.keymine.server.http;
 
-import static dev.keymine.server.Conditions.pollCondition;
-import static dev.keymine.server.Conditions.waitUntil;
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
+import dev.keymine.api.JobView;
+import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
-import dev.keymine.report.ResultFile;
-import dev.keymine.server.coordinator.ClusterService;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.coordinator.JobView;
-import dev.keymine.server.coordinator.NodeStatus;
-import dev.keymine.server.coordinator.User;
+import dev.keymine.report.file.ResultFile;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.service.NodeStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Proxy;

@@ -1,12 +1,12 @@
 package dev.keymine.server.worker;
 
-import static dev.keymine.server.Conditions.pollCondition;
-import static dev.keymine.server.Conditions.waitUntil;
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.Transport;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.keymine.storage.csv;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.Checksum;
-import dev.keymine.storage.InputErrors;
+import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.InputErrors;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;

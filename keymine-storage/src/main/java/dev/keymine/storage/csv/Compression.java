@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import dev.keymine.storage.InputErrors;
+import dev.keymine.storage.spi.InputErrors;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

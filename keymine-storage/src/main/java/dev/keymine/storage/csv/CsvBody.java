@@ -1,11 +1,11 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.InputErrors;
-import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.RowBatch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

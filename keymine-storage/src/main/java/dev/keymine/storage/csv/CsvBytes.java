@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.ColumnValues;
-import dev.keymine.storage.TextEvidence;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.TextEvidence;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.ColumnValues;
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.RowBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
+import dev.keymine.storage.spi.InputOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

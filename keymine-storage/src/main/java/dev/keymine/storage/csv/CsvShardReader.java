@@ -1,15 +1,15 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.ColumnNames;
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.RowBatch;
-import dev.keymine.storage.ShardReader;
-import dev.keymine.storage.SplitSizing;
-import dev.keymine.storage.TableSchema;
-import dev.keymine.storage.TextEvidence;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
+import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TextEvidence;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.CsvDialect.Escape;
-import dev.keymine.storage.CsvDialect.Quote;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.CsvDialect.Escape;
+import dev.keymine.storage.spi.CsvDialect.Quote;
 
 /**
  * The bytes that structure CSV text.

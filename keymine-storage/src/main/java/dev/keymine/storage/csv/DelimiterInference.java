@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.InputErrors;
-import dev.keymine.storage.InputOptions;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.InputOptions;
 import java.nio.file.Path;
 
 /** Chooses the delimiter that divides a file's first records best. */

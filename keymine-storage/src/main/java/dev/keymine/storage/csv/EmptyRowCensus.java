@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.ColumnValues;
-import dev.keymine.storage.InputErrors;
-import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.RowBatch;
 import java.nio.file.Path;
 import java.util.BitSet;
 

@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.InputErrors;
+import dev.keymine.storage.spi.InputErrors;
 import java.nio.file.Path;
 
 /** A syntax error at an offset of a buffer, whose line number is not yet known. */

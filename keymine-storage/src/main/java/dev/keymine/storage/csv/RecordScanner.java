@@ -1,7 +1,7 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.TableSchema;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.keymine.storage.csv;
 
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.CsvDialect.Escape;
-import dev.keymine.storage.CsvDialect.LayoutRows;
-import dev.keymine.storage.CsvDialect.Quote;
-import dev.keymine.storage.RowBatch;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.CsvDialect.Escape;
+import dev.keymine.storage.spi.CsvDialect.LayoutRows;
+import dev.keymine.storage.spi.CsvDialect.Quote;
+import dev.keymine.storage.spi.RowBatch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;

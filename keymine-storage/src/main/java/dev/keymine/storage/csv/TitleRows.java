@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.InputErrors;
 import dev.keymine.storage.csv.CsvSample.Row;
+import dev.keymine.storage.spi.InputErrors;
 import java.nio.file.Path;
 
 /** Finds the rows above a header that are not part of the table. */

@@ -1,9 +1,9 @@
 package dev.keymine.storage.parquet;
 
 import dev.hardwood.internal.reader.Page;
-import dev.keymine.storage.ColumnValues;
-import dev.keymine.storage.RowBatch;
 import dev.keymine.storage.parquet.PageCursor.PageSlice;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.RowBatch;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.keymine.storage.parquet;
 
-import dev.keymine.storage.ColumnNames;
-import dev.keymine.storage.InputErrors;
-import dev.keymine.storage.TableColumn;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,9 @@ public final class ParquetSchemas {
     return columns;
   }
 
-  /** Returns whether values of {@code type} are {@link dev.keymine.storage.ColumnValues.Longs}. */
+  /**
+   * Returns whether values of {@code type} are {@link dev.keymine.storage.spi.ColumnValues.Longs}.
+   */
   public static boolean isFixedWidth(String type) {
     return ValueType.parseName(type).isFixedWidth();
   }

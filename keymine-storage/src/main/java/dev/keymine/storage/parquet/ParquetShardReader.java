@@ -2,12 +2,12 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
-import dev.keymine.storage.ColumnNames;
-import dev.keymine.storage.RowBatch;
-import dev.keymine.storage.ShardReader;
-import dev.keymine.storage.SplitSizing;
-import dev.keymine.storage.TableColumn;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
-import dev.keymine.storage.InputOptions;
 import dev.keymine.storage.ShardReaders;
-import dev.keymine.storage.TableSchema;
 import dev.keymine.storage.TestTables;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.TableSchema;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;

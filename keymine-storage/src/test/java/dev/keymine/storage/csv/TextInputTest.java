@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
-import dev.keymine.storage.ShardReader;
 import dev.keymine.storage.ShardReaders;
-import dev.keymine.storage.SplitSizing;
-import dev.keymine.storage.TableSchema;
 import dev.keymine.storage.TestTables;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package dev.keymine.testing.analysts;
 
-import dev.keymine.cli.client.ClientConfig;
-import dev.keymine.engine.job.JobOptions;
+import dev.keymine.api.JobOptions;
+import dev.keymine.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

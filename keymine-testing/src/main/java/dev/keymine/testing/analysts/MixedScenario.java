@@ -1,7 +1,7 @@
 package dev.keymine.testing.analysts;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.Futures;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.testing.analysts.UserSession.TimedJob;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.keymine.testing.analysts;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.cli.cluster.LocalCluster;
 import dev.keymine.common.Futures;
-import dev.keymine.engine.job.JobOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package dev.keymine.testing.analysts;
 
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
-import dev.keymine.cli.client.ClientConfig;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.cli.client.RemoteJobs;
-import dev.keymine.cli.client.RemoteSnapshots;
-import dev.keymine.engine.job.JobOptions;
-import dev.keymine.engine.snapshot.SnapshotDefinition;
-import dev.keymine.server.coordinator.JobState;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.storage.InputOptions;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.storage.spi.InputOptions;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;

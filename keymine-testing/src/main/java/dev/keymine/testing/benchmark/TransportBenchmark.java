@@ -1,15 +1,15 @@
 package dev.keymine.testing.benchmark;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.Futures;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.ByteSlice;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.engine.transport.RequestRouter;
-import dev.keymine.server.network.SocketTransport;
-import dev.keymine.server.network.TransportConfig;
-import dev.keymine.server.security.CredentialsGenerator;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.socket.SocketTransport;
+import dev.keymine.rpc.socket.TransportConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

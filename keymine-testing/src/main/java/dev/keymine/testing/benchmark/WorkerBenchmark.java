@@ -1,7 +1,7 @@
 package dev.keymine.testing.benchmark;
 
 import dev.keymine.cli.generate.GenerateCommand;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package dev.keymine.testing.analysts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.LocalEngine;
-import dev.keymine.engine.job.JobOptions;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -14,9 +14,9 @@ import dev.keymine.engine.shuffle.protocol.OpenExchange;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
-import dev.keymine.storage.DirectoryDataRoot;
-import dev.keymine.storage.InputOptions;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.RefiningProfiler;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,12 +2,12 @@ package dev.keymine.testing.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.cli.client.ApiClient;
-import dev.keymine.cli.client.ApiRequest;
-import dev.keymine.cli.client.ClientConfig;
 import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

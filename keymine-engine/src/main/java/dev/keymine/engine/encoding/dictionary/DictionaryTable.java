@@ -2,7 +2,7 @@ package dev.keymine.engine.encoding.dictionary;
 
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 

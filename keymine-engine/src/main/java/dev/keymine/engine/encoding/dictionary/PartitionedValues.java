@@ -5,7 +5,7 @@ import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.Words;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package dev.keymine.engine.encoding.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
-import dev.keymine.storage.TableSchema;
-import dev.keymine.storage.TextEvidence;
+import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TextEvidence;
 
 /**
  * Parses one shard file, and keeps its staged columns on the worker for the first job. Malformed

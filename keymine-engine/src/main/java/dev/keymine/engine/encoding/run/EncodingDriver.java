@@ -8,8 +8,8 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 
 /** The driver side of the encoding. */

@@ -14,10 +14,10 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.DiscardStagedShards
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
-import dev.keymine.engine.transport.Transport;
-import dev.keymine.storage.Shard;
-import dev.keymine.storage.ShardLocation;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

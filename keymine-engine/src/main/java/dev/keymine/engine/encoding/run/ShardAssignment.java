@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.run;
 
-import dev.keymine.storage.ShardLocation;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

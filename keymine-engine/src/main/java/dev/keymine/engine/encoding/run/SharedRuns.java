@@ -12,7 +12,7 @@ import dev.keymine.engine.encoding.store.EncodedShardCache;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.transport.RelayRouter;
+import dev.keymine.rpc.RelayRouter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.keymine.engine.encoding.staging;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.WordPlanes;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 

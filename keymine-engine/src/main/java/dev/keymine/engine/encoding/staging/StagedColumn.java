@@ -14,7 +14,7 @@ import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.runtime.MemoryAccount;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;

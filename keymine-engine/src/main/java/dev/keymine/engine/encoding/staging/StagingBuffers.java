@@ -2,7 +2,7 @@ package dev.keymine.engine.encoding.staging;
 
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.WordPlanes;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 
 /** The scratch space of one thread that stages blocks. */
 final class StagingBuffers {

@@ -1,6 +1,6 @@
 package dev.keymine.engine.encoding.values;
 
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 
 /**

@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.values;
 
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 
 /**
  * An UltraLogLog sketch of some of a column's values. It only sizes dictionaries, and never decides

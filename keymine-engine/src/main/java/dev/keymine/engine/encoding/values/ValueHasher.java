@@ -1,6 +1,6 @@
 package dev.keymine.engine.encoding.values;
 
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 
 /**
  * The hash of a byte string, which routes values and selects table slots. It never decides

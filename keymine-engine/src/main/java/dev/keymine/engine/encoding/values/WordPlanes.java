@@ -1,6 +1,6 @@
 package dev.keymine.engine.encoding.values;
 
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 
 /**
  * Short values, transposed so that plane {@code p} holds word {@code p} of each. Every loop over a

@@ -14,7 +14,7 @@ import dev.keymine.engine.encoding.store.ColumnFile;
 import dev.keymine.engine.encoding.store.StoredColumn;
 import dev.keymine.engine.encoding.store.StoredShard;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.transport.Acknowledgement;
+import dev.keymine.rpc.Acknowledgement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -7,7 +7,7 @@ import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.OpenExchange;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
-import dev.keymine.engine.transport.RelayGrid;
+import dev.keymine.rpc.RelayGrid;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

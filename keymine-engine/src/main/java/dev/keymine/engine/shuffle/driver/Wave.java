@@ -7,7 +7,7 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

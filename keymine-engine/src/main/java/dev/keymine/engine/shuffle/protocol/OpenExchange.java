@@ -1,8 +1,8 @@
 package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
 
 /**
  * Prepares a reducer for one attempt at one wave. The id is never reused, so it stands for the

@@ -1,9 +1,9 @@
 package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Acknowledgement;
-import dev.keymine.engine.transport.ByteSlice;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.rpc.Request;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Relay;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Relay;
+import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.keymine.engine.shuffle.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 
 /** Asks for the codes of a uniform sample of the rows of some shards. */
 public record SampleRows(

@@ -9,7 +9,7 @@ import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
-import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -2,7 +2,7 @@ package dev.keymine.engine.shuffle.worker;
 
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
-import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.rpc.ByteSlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

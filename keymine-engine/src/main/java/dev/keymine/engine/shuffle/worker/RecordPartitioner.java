@@ -7,7 +7,7 @@ import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
-import dev.keymine.engine.transport.ByteSlice;
+import dev.keymine.rpc.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
 

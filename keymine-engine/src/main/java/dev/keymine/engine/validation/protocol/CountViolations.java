@@ -2,7 +2,7 @@ package dev.keymine.engine.validation.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 import java.util.Collection;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.keymine.engine.validation.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
+import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

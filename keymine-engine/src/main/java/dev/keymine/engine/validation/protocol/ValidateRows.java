@@ -2,11 +2,11 @@ package dev.keymine.engine.validation.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
-import dev.keymine.engine.transport.Request;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.rpc.Request;
 import org.jspecify.annotations.Nullable;
 
 /**

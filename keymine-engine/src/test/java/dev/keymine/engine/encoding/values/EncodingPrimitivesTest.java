@@ -10,7 +10,7 @@ import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.run.DictionaryPlanner;
 import dev.keymine.engine.encoding.run.DictionaryScheduler;
 import dev.keymine.engine.encoding.run.OwnerBalancer;
-import dev.keymine.storage.ColumnValues;
+import dev.keymine.storage.spi.ColumnValues;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;

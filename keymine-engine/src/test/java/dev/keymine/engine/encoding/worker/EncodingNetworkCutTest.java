@@ -8,7 +8,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.worker.TestCluster.Settings;
 import dev.keymine.engine.job.ShardsUnreachableException;
-import dev.keymine.storage.Snapshot;
+import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;

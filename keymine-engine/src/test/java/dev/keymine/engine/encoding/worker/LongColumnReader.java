@@ -1,8 +1,8 @@
 package dev.keymine.engine.encoding.worker;
 
-import dev.keymine.storage.ColumnValues;
-import dev.keymine.storage.RowBatch;
-import dev.keymine.storage.ShardReader;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardReader;
 import java.util.function.Consumer;
 
 /** Reads a CSV file of integers as fixed-width columns, as the reader of a typed format does. */

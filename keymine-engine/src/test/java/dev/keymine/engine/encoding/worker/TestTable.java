@@ -1,8 +1,8 @@
 package dev.keymine.engine.encoding.worker;
 
-import dev.keymine.storage.CsvDialect;
-import dev.keymine.storage.TableColumn;
-import dev.keymine.storage.TableSchema;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

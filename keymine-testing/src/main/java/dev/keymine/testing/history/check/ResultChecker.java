@@ -1,6 +1,6 @@
 package dev.keymine.testing.history.check;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.table.SeededTable;
 import dev.keymine.testing.reference.Item;

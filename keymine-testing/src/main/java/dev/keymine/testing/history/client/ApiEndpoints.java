@@ -1,8 +1,8 @@
 package dev.keymine.testing.history.client;
 
-import dev.keymine.cli.client.ClientConfig;
-import dev.keymine.server.json.JsonObject;
-import dev.keymine.server.security.NodeCredentials;
+import dev.keymine.client.ClientConfig;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.testing.history.record.Event;
 import java.io.IOException;
 import java.net.URI;

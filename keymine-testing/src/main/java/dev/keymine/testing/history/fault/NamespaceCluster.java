@@ -1,6 +1,6 @@
 package dev.keymine.testing.history.fault;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.testing.history.client.ApiEndpoints;
 import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.record.HistoryFile;

@@ -1,6 +1,6 @@
 package dev.keymine.testing.history.record;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import java.time.Instant;
 
 /**

@@ -2,7 +2,7 @@ package dev.keymine.testing.history.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.server.json.JsonObject;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.record.Operation;
 import dev.keymine.testing.history.table.SeededTable;

@@ -1,0 +1,88 @@
+package dev.keymine.api;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The user's job options.
+ *
+ * @param maxLhs the largest LHS size, or -1 for no limit
+ * @param timeoutMillis from submit, or 0 for none
+ * @param columns the columns to profile, or empty for all
+ * @param reducerCount the value of {@code --reducers}, or 0 to choose the count of each shuffle by
+ *     its size. A fixed count spreads even a small table over that many workers, and stops the
+ *     driver from retaining it. It is off by default, because each reducer costs every sender a
+ *     connection and messages, which a small shuffle does not repay. Set it to measure skew or many
+ *     connections on a small table (journal/many-workers.md).
+ */
+public record JobOptions(
+    int maxLhs,
+    long timeoutMillis,
+    List<String> columns,
+    List<String> excludedColumns,
+    boolean keysOnly,
+    boolean nullsDistinct,
+    Priority priority,
+    int reducerCount) {
+  public static final JobOptions DEFAULT =
+      new JobOptions(-1, 0, List.of(), List.of(), false, false, Priority.NORMAL, 0);
+
+  /** A job's claim on the shared resources of a worker. */
+  public enum Priority {
+    LOW,
+    NORMAL,
+    /** For the nightly job. */
+    HIGH
+  }
+
+  /** Returns these options with {@code elapsedMillis} less of the timeout, but at least 1 ms. */
+  public JobOptions reduceTimeout(long elapsedMillis) {
+    return new JobOptions(
+        maxLhs,
+        timeoutMillis == 0 ? 0 : Math.max(1, timeoutMillis - elapsedMillis),
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount);
+  }
+
+  /**
+   * Returns the ascending indexes of the columns to profile, or throws {@code INVALID_ARGUMENT}.
+   */
+  public int[] selectColumns(TableSchema schema) {
+    List<String> names = schema.columns().stream().map(TableColumn::name).toList();
+    for (String name : Stream.concat(columns.stream(), excludedColumns.stream()).toList()) {
+      if (!names.contains(name)) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT, "Unknown column '" + name + "'; the columns are " + names);
+      }
+    }
+    int[] selected =
+        IntStream.range(0, names.size())
+            .filter(i ->
+                (columns.isEmpty() || columns.contains(names.get(i)))
+                    && !excludedColumns.contains(names.get(i)))
+            .toArray();
+    if (selected.length == 0) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "--columns and --exclude-columns leave no column to profile");
+    }
+    for (int index : selected) {
+      TableColumn column = schema.columns().get(index);
+      if (column.unsupportedReason() != null) {
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT,
+            "Column '%s' cannot be profiled (%s); omit it with --exclude-columns"
+                .formatted(column.name(), column.unsupportedReason()));
+      }
+    }
+    return selected;
+  }
+}

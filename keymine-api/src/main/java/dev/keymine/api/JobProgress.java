@@ -1,0 +1,23 @@
+package dev.keymine.api;
+
+import java.util.List;
+
+/**
+ * The state of a running job.
+ *
+ * @param phase {@code encode}, {@code seed}, {@code search} or {@code rank}
+ * @param unreachableShards ids of the shards with no reachable copy; the job is held if there are
+ *     any
+ * @param checkedLevel the deepest fully checked level, or -1
+ * @param remainingSeconds an estimate, or -1 if there is none
+ */
+public record JobProgress(
+    String phase,
+    List<String> unreachableShards,
+    int finishedPivotCount,
+    int pivotCount,
+    int checkedLevel,
+    long keyCount,
+    long dependencyCount,
+    double remainingSeconds,
+    JobStatistics statistics) {}

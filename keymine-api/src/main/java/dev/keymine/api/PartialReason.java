@@ -1,0 +1,21 @@
+package dev.keymine.api;
+
+import java.util.Locale;
+
+/** Why a job's result may lack items. The items that it has are exact. */
+public enum PartialReason {
+  /** The job's options limit the size of a left-hand side. */
+  MAX_LHS,
+  TIMEOUT,
+  /** The agree sets or the items outgrew the driver's memory. */
+  RESULT_TOO_LARGE,
+  /** A worker's memory pool stayed too small for the job. */
+  OUT_OF_MEMORY,
+  /** A worker's cache directory is full. */
+  DISK_FULL;
+
+  /** Returns the name in the API and in stored jobs, such as {@code max_lhs}. */
+  public String getApiName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

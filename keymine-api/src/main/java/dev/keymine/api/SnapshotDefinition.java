@@ -1,0 +1,73 @@
+package dev.keymine.api;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardLocation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a user asks a snapshot to contain: either {@code patterns} or {@code shards}.
+ *
+ * @param patterns globs, files or directories that every worker lists under its data root
+ * @param shards the entries of a manifest
+ * @param expectedShardCount the number of shards after replicas are merged, or -1 if unknown
+ */
+public record SnapshotDefinition(
+    String name,
+    List<String> patterns,
+    List<ManifestShard> shards,
+    int expectedShardCount,
+    EqualFiles equalFiles,
+    InputOptions inputOptions) {
+  /** The limit on the files of a snapshot, replicas included. */
+  public static final int MAX_FILE_COUNT = 100_000;
+
+  /** The meaning of files that have rows and equal content. */
+  public enum EqualFiles {
+    REFUSE,
+    REPLICAS,
+    DISTINCT
+  }
+
+  /** One shard, with the location of each of its replicas. */
+  public record ManifestShard(String id, List<ShardLocation> locations) {}
+
+  public SnapshotDefinition {
+    patterns = List.copyOf(patterns);
+    shards = List.copyOf(shards);
+    if (patterns.isEmpty() == shards.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A snapshot needs either --path or a --manifest with shards, not both");
+    }
+    if (expectedShardCount == 0 || expectedShardCount < -1) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "--expect-shards must be positive: " + expectedShardCount);
+    }
+    Set<String> shardIds = new HashSet<>();
+    for (ManifestShard shard : shards) {
+      if (shard.id().isEmpty() || !shardIds.add(shard.id()) || shard.locations().isEmpty()) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Manifest shard '"
+                + shard.id()
+                + "' needs a unique, non-empty id and at least one location");
+      }
+    }
+  }
+
+  /** Returns the definition in which each file that {@code patterns} match is a distinct shard. */
+  public static SnapshotDefinition ofPatterns(
+      String name, List<String> patterns, InputOptions inputOptions) {
+    return new SnapshotDefinition(name, patterns, List.of(), -1, EqualFiles.DISTINCT, inputOptions);
+  }
+
+  /** Returns the definition with exactly the given shards. */
+  public static SnapshotDefinition ofManifest(
+      String name, List<ManifestShard> shards, InputOptions inputOptions) {
+    return new SnapshotDefinition(name, List.of(), shards, -1, EqualFiles.DISTINCT, inputOptions);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.keymine.api;
+
+import java.util.List;
+
+/**
+ * An authenticated user.
+ *
+ * @param admin may manage users and workers, and act on every job and snapshot
+ * @param highPriority may submit jobs with high priority
+ * @param paths the files and directories under the data roots of which the user may create
+ *     snapshots, beside {@code users/NAME}; {@code .} is all of them
+ */
+public record User(String name, boolean admin, boolean highPriority, List<String> paths) {
+  /** The built-in user, whose token is part of the coordinators' credentials. */
+  public static final User ADMIN = new User("admin", true, true, List.of());
+}

@@ -1,0 +1,6 @@
+/**
+ * The base types of all commands.
+ *
+ * <p>Runs in the CLI.
+ */
+package dev.keymine.cli.command;

@@ -1,0 +1,6 @@
+/**
+ * The {@code job} commands, which call the HTTP API.
+ *
+ * <p>Runs in the CLI.
+ */
+package dev.keymine.cli.job;

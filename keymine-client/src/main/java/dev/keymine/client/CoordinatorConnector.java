@@ -1,0 +1,167 @@
+package dev.keymine.client;
+
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.security.NodeCredentials;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one request to one coordinator. Uses {@code HttpURLConnection}, which starts faster than
+ * {@code java.net.http} (journal/api-client.md).
+ */
+final class CoordinatorConnector {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int PROBE_INTERVAL_MILLIS = 2000;
+  private static final int PROBE_TIMEOUT_MILLIS = 3000;
+  private static final int STREAM_READ_TIMEOUT_MILLIS = 60_000;
+
+  private final ClientConfig config;
+  private @Nullable SSLSocketFactory socketFactory;
+
+  /** A response. The body is empty if there is none. */
+  record Response(int status, @Nullable String contentType, InputStream body) {}
+
+  /** A failure to connect, after which the request has certainly not been executed. */
+  static final class NotSentException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    NotSentException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  CoordinatorConnector(ClientConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Sends the request. It waits as long as the coordinator says that it is the leader, so a scan
+   * may take any time, while a paused or partitioned coordinator is abandoned within seconds.
+   *
+   * @param streamed whether to return once the header has arrived, and not the whole body
+   */
+  Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
+    FutureTask<Response> response =
+        new FutureTask<>(() -> exchangeMessages(baseUrl, request, streamed));
+    Thread.ofPlatform().daemon().name("api-request").start(response);
+    try {
+      while (true) {
+        try {
+          return response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException stillWaiting) {
+          if (!isLeader(baseUrl) && response.cancel(true)) {
+            throw new SocketTimeoutException("no response");
+          }
+        }
+      }
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw KeymineException.from(failure);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(interrupt);
+    }
+  }
+
+  private Response exchangeMessages(String baseUrl, ApiRequest request, boolean streamed)
+      throws IOException {
+    HttpURLConnection connection = createConnection(baseUrl + request.target());
+    connection.setRequestMethod(request.method());
+    connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    connection.setReadTimeout(streamed ? STREAM_READ_TIMEOUT_MILLIS : 0);
+    byte[] requestBody =
+        request.body() == null ? null : request.body().format().getBytes(StandardCharsets.UTF_8);
+    if (requestBody != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      // Streaming mode also turns off HttpURLConnection's own silent retry.
+      connection.setFixedLengthStreamingMode(requestBody.length);
+    }
+    try {
+      connection.connect();
+    } catch (IOException failure) {
+      throw new NotSentException(failure);
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      // The attempt was abandoned during the TLS handshake, and must not be executed late.
+      connection.disconnect();
+      throw new SocketTimeoutException("abandoned");
+    }
+    if (requestBody != null) {
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(requestBody);
+      }
+    }
+    int status = connection.getResponseCode();
+    InputStream body =
+        status < HttpURLConnection.HTTP_BAD_REQUEST
+            ? connection.getInputStream()
+            : Objects.requireNonNullElse(
+                connection.getErrorStream(), InputStream.nullInputStream());
+    if (streamed) {
+      return new Response(status, connection.getContentType(), body);
+    }
+    try (body) {
+      byte[] content = body.readAllBytes();
+      return new Response(status, connection.getContentType(), new ByteArrayInputStream(content));
+    }
+  }
+
+  private boolean isLeader(String baseUrl) {
+    try {
+      HttpURLConnection connection = createConnection(baseUrl + "/health");
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return JsonObject.parse(body.readAllBytes()).getBoolean("leader");
+      }
+    } catch (IOException | KeymineException failure) {
+      return false;
+    }
+  }
+
+  private synchronized HttpURLConnection createConnection(String url) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    connection.setInstanceFollowRedirects(false);
+    connection.setUseCaches(false);
+    if (connection instanceof HttpsURLConnection secure && config.caCertificate() != null) {
+      if (socketFactory == null) {
+        socketFactory = createSocketFactory(config.caCertificate());
+      }
+      secure.setSSLSocketFactory(socketFactory);
+    }
+    return connection;
+  }
+
+  private static SSLSocketFactory createSocketFactory(Path caCertificate) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(
+          null, new TrustManager[] {NodeCredentials.createTrustManager(caCertificate)}, null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException failure) {
+      throw KeymineException.from(failure);
+    }
+  }
+}

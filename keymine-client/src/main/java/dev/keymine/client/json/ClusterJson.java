@@ -1,0 +1,46 @@
+package dev.keymine.client.json;
+
+import dev.keymine.api.CoordinatorView;
+import dev.keymine.api.User;
+import dev.keymine.api.WorkerView;
+
+/** The JSON form of nodes and users. */
+public final class ClusterJson {
+  private ClusterJson() {}
+
+  public static JsonObject encodeWorker(WorkerView worker) {
+    return new JsonObject()
+        .set("id", worker.id())
+        .set("address", worker.address())
+        .set("alive", worker.alive())
+        .set("draining", worker.draining())
+        .set("thread_count", worker.threadCount())
+        .set("memory_bytes", worker.memoryBytes())
+        .set("reserved_memory_bytes", worker.reservedMemoryBytes())
+        .set("driver_count", worker.driverCount());
+  }
+
+  public static JsonObject encodeCoordinator(CoordinatorView coordinator) {
+    return new JsonObject()
+        .set("id", coordinator.id())
+        .set("url", coordinator.apiUrl())
+        .set("leader", coordinator.leader());
+  }
+
+  public static JsonObject encodeUser(User user) {
+    return new JsonObject()
+        .set("name", user.name())
+        .set("admin", user.admin())
+        .set("high_priority", user.highPriority())
+        .set("paths", user.paths());
+  }
+
+  public static User decodeUser(JsonObject user) {
+    user.allowOnly("name", "admin", "high_priority", "paths");
+    return new User(
+        user.getString("name"),
+        user.getBoolean("admin"),
+        user.getBoolean("high_priority"),
+        user.getStrings("paths"));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.keymine.client.json;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
+import dev.keymine.api.JobStatistics;
+import dev.keymine.api.JobView;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of jobs and their options. */
+public final class JobJson {
+  private static final long MAX_TIMEOUT_MILLIS = 365L * 24 * 60 * 60 * 1000;
+
+  private JobJson() {}
+
+  public static JsonObject encodeJob(JobView job) {
+    JobProgress progress = job.progress();
+    return new JsonObject()
+        .set("id", job.id())
+        .set("snapshot", job.snapshot())
+        .set("snapshot_id", job.snapshotId())
+        .set("state", job.state())
+        .set("reason", job.reason())
+        .set("message", job.message())
+        .set("levels_checked", listLevels(job.checkedLevel()))
+        .set("unreachable_shards", job.unreachableShards())
+        .set("key_count", job.keyCount())
+        .set("dependency_count", job.dependencyCount())
+        .set("result_checksum", job.resultChecksum())
+        .set("stats", encodeStatistics(job.statistics(), job.elapsedSeconds()))
+        .set("owner", job.owner())
+        .set("options", encodeOptions(job.options()))
+        .set("queue_position", job.queuePosition() > 0 ? job.queuePosition() : null)
+        .set("progress", progress == null ? null : encodeProgress(progress))
+        .set("driver_worker", job.driverWorkerId())
+        .set("reused_job", job.reusedJobId())
+        .set("submitted_at", formatTime(job.submitTimeMillis()))
+        .set("started_at", formatTime(job.startTimeMillis()))
+        .set("finished_at", formatTime(job.finishTimeMillis()));
+  }
+
+  /** Encodes an element of a list, which omits the figures that grow with the cluster. */
+  public static JsonObject encodeListedJob(JobView job) {
+    JsonObject encoded = encodeJob(job);
+    encoded.getObject("stats").set("received_bytes_by_worker", Map.of());
+    return encoded;
+  }
+
+  public static JsonObject encodeProgress(JobProgress progress) {
+    return new JsonObject()
+        .set("phase", progress.phase())
+        .set("finished_pivot_count", progress.finishedPivotCount())
+        .set("pivot_count", progress.pivotCount())
+        .set("levels_checked", listLevels(progress.checkedLevel()))
+        .set("key_count", progress.keyCount())
+        .set("dependency_count", progress.dependencyCount())
+        .set(
+            "remaining_seconds",
+            progress.remainingSeconds() >= 0 ? progress.remainingSeconds() : null);
+  }
+
+  public static JsonObject encodeOptions(JobOptions options) {
+    return new JsonObject()
+        .set("max_lhs", options.maxLhs() >= 0 ? options.maxLhs() : null)
+        .set("timeout_millis", options.timeoutMillis() > 0 ? options.timeoutMillis() : null)
+        .set("columns", options.columns())
+        .set("exclude_columns", options.excludedColumns())
+        .set("keys_only", options.keysOnly())
+        .set("nulls", NullSemantics.of(options.nullsDistinct()))
+        .set("priority", options.priority())
+        .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null);
+  }
+
+  public static JobOptions decodeOptions(JsonObject options) {
+    options.allowOnly(
+        "max_lhs",
+        "timeout_millis",
+        "columns",
+        "exclude_columns",
+        "keys_only",
+        "nulls",
+        "priority",
+        "reducers");
+    return new JobOptions(
+        options.getInt("max_lhs", 0, -1),
+        options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),
+        options.getStrings("columns"),
+        options.getStrings("exclude_columns"),
+        options.getBoolean("keys_only"),
+        NullSemantics.isDistinct(options),
+        options.getEnum("priority", JobOptions.Priority.NORMAL),
+        options.getInt("reducers", 1, 0));
+  }
+
+  static @Nullable String formatTime(long epochMillis) {
+    return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis).toString();
+  }
+
+  private static JsonObject encodeStatistics(JobStatistics statistics, double elapsedSeconds) {
+    return new JsonObject()
+        .set("row_count", statistics.rowCount())
+        .set("elapsed_seconds", elapsedSeconds)
+        .set("shuffle_count", statistics.shuffleCount())
+        .set("shuffled_bytes", statistics.shuffledBytes())
+        .set("validated_candidate_count", statistics.validatedCandidateCount())
+        .set("received_bytes_by_worker", statistics.receivedBytesByWorker())
+        .set("phases", statistics.phases().stream().map(JobJson::encodePhase).toList())
+        .set("counters", statistics.counters());
+  }
+
+  private static JsonObject encodePhase(JobStatistics.Phase phase) {
+    return new JsonObject()
+        .set("name", phase.name())
+        .set("elapsed_seconds", phase.elapsedSeconds())
+        .set("cpu_seconds", phase.cpuSeconds())
+        .set("peak_memory_bytes", phase.peakMemoryBytes())
+        .set("shuffled_bytes", phase.shuffledBytes());
+  }
+
+  private static List<Integer> listLevels(int checkedLevel) {
+    return IntStream.rangeClosed(0, checkedLevel).boxed().toList();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.keymine.client.json;
+
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.SnapshotDefinition.ManifestShard;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.CsvDialect.Escape;
+import dev.keymine.storage.spi.CsvDialect.LayoutRows;
+import dev.keymine.storage.spi.CsvDialect.Quote;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The JSON form of snapshots and of their definitions. */
+public final class SnapshotJson {
+  private SnapshotJson() {}
+
+  public static JsonObject encodeSnapshot(SnapshotView view) {
+    return encodeListedSnapshot(view)
+        .set("shards", view.snapshot().shards().stream().map(SnapshotJson::encodeShard).toList());
+  }
+
+  /** Encodes an element of a list, which omits the shards. */
+  public static JsonObject encodeListedSnapshot(SnapshotView view) {
+    Snapshot snapshot = view.snapshot();
+    CsvDialect dialect = snapshot.schema().csvDialect();
+    return new JsonObject()
+        .set("id", snapshot.id())
+        .set("name", snapshot.name())
+        .set("owner", view.owner())
+        .set("readers", view.readers())
+        .set("created_at", JobJson.formatTime(view.createTimeMillis()))
+        .set("row_count", snapshot.countRows())
+        .set("size_bytes", snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum())
+        .set("shard_count", snapshot.shards().size())
+        .set(
+            "columns",
+            snapshot.schema().columns().stream().map(SnapshotJson::encodeColumn).toList())
+        .set("csv_dialect", dialect == null ? null : encodeDialect(dialect));
+  }
+
+  public static JsonObject encodeDefinition(SnapshotDefinition definition) {
+    InputOptions input = definition.inputOptions();
+    return new JsonObject()
+        .set("name", definition.name())
+        .set("paths", definition.patterns())
+        .set(
+            "shards",
+            definition.shards().stream()
+                .map(shard -> encodeLocations(shard.id(), shard.locations()))
+                .toList())
+        .set(
+            "expect_shards",
+            definition.expectedShardCount() > 0 ? definition.expectedShardCount() : null)
+        .set("equal_files", definition.equalFiles())
+        .set("delimiter", input.delimiter())
+        .set("header", input.header())
+        .set("skip_lines", input.skipLineCount() >= 0 ? input.skipLineCount() : null)
+        .set("null_value", input.nullValue())
+        .set("quote", input.quote())
+        .set("escape", input.escape())
+        .set("skip_footer", input.skipFooterLineCount())
+        .set("encoding", input.encoding())
+        .set("layout_rows", input.layoutRows())
+        .set("partition_columns", input.table().partitionColumns())
+        .set("union_by_name", input.table().unionByName());
+  }
+
+  public static SnapshotDefinition decodeDefinition(JsonObject request) {
+    request.allowOnly(
+        "name",
+        "path",
+        "paths",
+        "shards",
+        "expect_shards",
+        "equal_files",
+        "delimiter",
+        "header",
+        "skip_lines",
+        "null_value",
+        "quote",
+        "escape",
+        "skip_footer",
+        "encoding",
+        "layout_rows",
+        "partition_columns",
+        "union_by_name",
+        "readers",
+        "request_id");
+    return new SnapshotDefinition(
+        request.getString("name"),
+        Stream.concat(
+                Stream.ofNullable(request.findString("path")), request.getStrings("paths").stream())
+            .toList(),
+        decodeManifest(request),
+        request.getInt("expect_shards", 1, -1),
+        request.getEnum("equal_files", EqualFiles.REFUSE),
+        new InputOptions(
+            request.findString("delimiter"),
+            request.hasValue("header") ? request.getBoolean("header") : null,
+            request.getInt("skip_lines", 0, -1),
+            request.findString("null_value"),
+            request.getEnum("quote", Quote.AUTO),
+            request.getEnum("escape", Escape.NONE),
+            request.getInt("skip_footer", 0, 0),
+            request.findString("encoding"),
+            request.getEnum("layout_rows", LayoutRows.AUTO),
+            new TableOptions(
+                request.hasValue("partition_columns")
+                    ? request.getStrings("partition_columns")
+                    : null,
+                request.hasValue("union_by_name") && request.getBoolean("union_by_name"))));
+  }
+
+  /** Decodes the field {@code shards}. A shard without an id is named after its first location. */
+  public static List<ManifestShard> decodeManifest(JsonObject manifest) {
+    List<ManifestShard> shards = new ArrayList<>();
+    for (JsonObject shard : manifest.getObjects("shards")) {
+      List<ShardLocation> locations =
+          shard.allowOnly("id", "locations").getObjects("locations").stream()
+              .map(location -> location.allowOnly("worker", "path"))
+              .map(location ->
+                  new ShardLocation(location.getString("worker"), location.getString("path")))
+              .toList();
+      String defaultId =
+          locations.isEmpty()
+              ? ""
+              : locations.getFirst().workerId() + ":" + locations.getFirst().path();
+      shards.add(
+          new ManifestShard(
+              Objects.requireNonNullElse(shard.findString("id"), defaultId), locations));
+    }
+    return shards;
+  }
+
+  private static JsonObject encodeShard(Shard shard) {
+    return encodeLocations(shard.id(), shard.locations())
+        .set("size_bytes", shard.sizeBytes())
+        .set("checksum", shard.checksum())
+        .set("row_count", shard.rowCount());
+  }
+
+  private static JsonObject encodeLocations(String shardId, List<ShardLocation> locations) {
+    return new JsonObject()
+        .set("id", shardId)
+        .set(
+            "locations",
+            locations.stream()
+                .map(location ->
+                    new JsonObject()
+                        .set("worker", location.workerId())
+                        .set("path", location.path()))
+                .toList());
+  }
+
+  private static JsonObject encodeColumn(TableColumn column) {
+    return new JsonObject()
+        .set("name", column.name())
+        .set("type", column.type())
+        .set("unsupported_reason", column.unsupportedReason());
+  }
+
+  private static JsonObject encodeDialect(CsvDialect dialect) {
+    return new JsonObject()
+        .set("delimiter", dialect.delimiter())
+        .set("header", dialect.header())
+        .set("skip_lines", dialect.skipLineCount())
+        .set("null_value", dialect.nullValue())
+        .set("quote", dialect.quote())
+        .set("escape", dialect.escape())
+        .set("skip_footer", dialect.skipFooterLineCount())
+        .set("encoding", dialect.encoding())
+        .set("layout_rows", dialect.layoutRows());
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * The client of the HTTP API: it finds the leader, retries requests and resumes downloads.
+ *
+ * <p>Runs in the CLI.
+ */
+package dev.keymine.client;

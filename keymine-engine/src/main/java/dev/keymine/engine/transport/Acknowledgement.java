@@ -1,6 +1,0 @@
-package dev.keymine.engine.transport;
-
-/** The reply to a request that returns nothing. */
-public record Acknowledgement() {
-  public static final Acknowledgement INSTANCE = new Acknowledgement();
-}

@@ -1,0 +1,127 @@
+package dev.keymine.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.disk.LocalFiles;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.MemberMessages.FileChunk;
+import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import dev.keymine.raft.peer.PeerClient;
+import dev.keymine.rpc.ByteSlice;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Copies files from other members, for uploads, repairs and catching up. */
+final class FileDownloader {
+  private static final int CHUNKS_IN_FLIGHT = 4;
+
+  private final StoreConfig config;
+  private final LocalFiles localFiles;
+  private final PeerClient peers;
+  private final Map<String, CompletableFuture<Boolean>> downloadsById = new ConcurrentHashMap<>();
+
+  FileDownloader(StoreConfig config, LocalFiles localFiles, PeerClient peers) {
+    this.config = config;
+    this.localFiles = localFiles;
+    this.peers = peers;
+  }
+
+  /**
+   * Returns once this member has a durable copy of {@code file} that matches its checksum. Fails
+   * with {@code STATE_LOST} if every member answered and none has such a copy.
+   */
+  void ensureIntact(FileReference file, @Nullable String preferredSourceId) {
+    CompletableFuture<Boolean> download = new CompletableFuture<>();
+    for (CompletableFuture<Boolean> other;
+        (other = downloadsById.putIfAbsent(file.id(), download)) != null; ) {
+      Futures.await(other.copy());
+    }
+    try {
+      if (!localFiles.isIntact(file)) {
+        downloadFromAnyPeer(file, preferredSourceId);
+      }
+    } finally {
+      downloadsById.remove(file.id(), download);
+      download.complete(true);
+    }
+  }
+
+  private void downloadFromAnyPeer(FileReference file, @Nullable String preferredSourceId) {
+    localFiles.requireFreeSpace(file.sizeBytes());
+    List<String> sourceIds =
+        config.getPeerIds().stream()
+            .sorted(Comparator.comparing(id -> !id.equals(preferredSourceId)))
+            .toList();
+    List<String> unreachableIds = new ArrayList<>();
+    for (String sourceId : sourceIds) {
+      try {
+        localFiles.write(
+            file.id(),
+            output -> copyChunks(file, sourceId, output),
+            actual -> requireEqual(file, actual));
+        return;
+      } catch (KeymineException e) {
+        switch (e.getCode()) {
+          case UNAVAILABLE -> unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
+          case STATE_LOST -> {}
+          // A failure of the local disk, which no other source can correct.
+          default -> throw e;
+        }
+      }
+    }
+    throw unreachableIds.isEmpty()
+        ? new KeymineException(
+            ErrorCode.STATE_LOST,
+            "File " + file.id() + " is missing or corrupt on every coordinator")
+        : new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "File "
+                + file.id()
+                + " is missing or corrupt, and could not be copied from "
+                + unreachableIds);
+  }
+
+  private void copyChunks(FileReference file, String sourceId, OutputStream output)
+      throws IOException {
+    Deque<CompletableFuture<FileChunk>> requests = new ArrayDeque<>();
+    long offset = 0;
+    while (offset < file.sizeBytes() || !requests.isEmpty()) {
+      if (offset < file.sizeBytes() && requests.size() < CHUNKS_IN_FLIGHT) {
+        requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
+        offset += LocalFiles.CHUNK_BYTES;
+      } else {
+        ByteSlice chunk = awaitChunk(requests.removeFirst());
+        output.write(chunk.data(), chunk.offset(), chunk.length());
+      }
+    }
+  }
+
+  /** Reports any fault of the source as {@code UNAVAILABLE}, unless it lacks the file. */
+  private static ByteSlice awaitChunk(CompletableFuture<FileChunk> request) {
+    try {
+      return Futures.await(request).content();
+    } catch (KeymineException e) {
+      throw e.getCode() == ErrorCode.STATE_LOST || Thread.currentThread().isInterrupted()
+          ? e
+          : new KeymineException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static void requireEqual(FileReference expected, FileReference actual) {
+    if (!actual.equals(expected)) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "Received " + actual + ", expected " + expected);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.keymine.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.raft.disk.LocalFiles;
+import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.MemberMessages.CopyFile;
+import dev.keymine.raft.peer.MemberMessages.FileChunk;
+import dev.keymine.raft.peer.MemberMessages.GetLiveFiles;
+import dev.keymine.raft.peer.MemberMessages.LiveFiles;
+import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import dev.keymine.raft.peer.PeerClient;
+import dev.keymine.raft.ratis.RaftMember;
+import dev.keymine.raft.ratis.RatisStateMachine;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.RequestRouter;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.logging.Logger;
+
+/**
+ * Immutable files that are too large for the Raft log, and as durable as it.
+ *
+ * <p>A file is <em>live</em> while the state references it or the leader has it pinned. It is
+ * pinned from before its first copy exists until its command is applied or the term has ended, and
+ * the command is valid in that term only. So a file that a confirmed leader does not report as live
+ * will never be referenced, and a member that lost a file it had acknowledged copies it again even
+ * if it rejoins before the commit.
+ */
+public final class ReplicatedFiles {
+  private static final Logger LOGGER = Logger.getLogger(ReplicatedFiles.class.getName());
+
+  private final StoreConfig config;
+  private final RaftMember member;
+  private final RatisStateMachine stateMachine;
+  private final PeerClient peers;
+  private final LocalFiles localFiles;
+  private final FileDownloader downloader;
+  private final Map<String, FileReference> pinnedFiles = new ConcurrentHashMap<>();
+
+  ReplicatedFiles(
+      StoreConfig config,
+      RaftMember member,
+      RatisStateMachine stateMachine,
+      PeerClient peers,
+      LocalFiles localFiles,
+      FileDownloader downloader) {
+    this.config = config;
+    this.member = member;
+    this.stateMachine = stateMachine;
+    this.peers = peers;
+    this.localFiles = localFiles;
+    this.downloader = downloader;
+  }
+
+  /**
+   * Stores a file durably on a majority of the members, and then submits the command that
+   * references it. A file that the state does not reference afterwards is deleted.
+   *
+   * @return the state machine's reply
+   * @throws KeymineException {@code DISK_FULL} if the leader or too many members lack the space,
+   *     {@code INTERNAL} if their writes fail for another reason, and otherwise as {@link
+   *     ReplicatedStore#submit(byte[])}
+   */
+  public byte[] commitFile(ContentWriter writer, Function<FileReference, byte[]> createCommand) {
+    long term = member.requireLeadership();
+    String id = UUID.randomUUID().toString();
+    RaftMember.PendingCommand command;
+    try {
+      FileReference file = localFiles.write(id, writer, written -> pinnedFiles.put(id, written));
+      copyToQuorum(file);
+      command = member.appendCommand(term, createCommand.apply(file));
+    } catch (RuntimeException | Error e) {
+      pinnedFiles.remove(id);
+      throw e;
+    }
+    return member.awaitOutcome(term, command.whenEnded(() -> pinnedFiles.remove(id)));
+  }
+
+  /**
+   * Returns the local path of {@code file} after verifying its checksum. A missing or corrupt copy
+   * is first replaced from another member.
+   *
+   * @throws KeymineException {@code UNAVAILABLE} if no reachable member has an intact copy, or
+   *     {@code STATE_LOST} if no member has one
+   */
+  public Path getVerifiedPath(FileReference file) {
+    if (!localFiles.isIntact(file)) {
+      downloader.ensureIntact(file, null);
+    }
+    return localFiles.getPath(file);
+  }
+
+  void registerHandlers(RequestRouter router) {
+    router.register(GetLiveFiles.class, _ -> getLiveFiles());
+    router.register(
+        ReadFileChunk.class,
+        request -> new FileChunk(localFiles.readChunk(request.file(), request.offset())));
+    router.register(
+        CopyFile.class,
+        request -> {
+          downloader.ensureIntact(request.file(), request.sourceId());
+          return Acknowledgement.INSTANCE;
+        });
+  }
+
+  LiveFiles getLiveFiles() {
+    // Pins are read first, because a file becomes referenced before it is unpinned.
+    Set<FileReference> files = new HashSet<>(pinnedFiles.values());
+    member.awaitReadBarrier();
+    files.addAll(stateMachine.getReferencedFiles());
+    return new LiveFiles(List.copyOf(files), member.getCommitIndex());
+  }
+
+  private void copyToQuorum(FileReference file) {
+    List<CompletableFuture<Acknowledgement>> copies =
+        config.getPeerIds().stream()
+            .map(peerId -> peers.send(peerId, new CopyFile(file, config.memberId())))
+            .toList();
+    Predicate<List<Acknowledgement>> isQuorum =
+        replies -> 1 + replies.size() >= config.getQuorumSize();
+    if (isQuorum.test(PeerClient.collectReplies(copies, isQuorum))) {
+      return;
+    }
+    List<KeymineException> failures =
+        copies.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(copy -> KeymineException.from(copy.exceptionNow()))
+            .toList();
+    List<KeymineException> storageFailures =
+        failures.stream().filter(DurableFiles::isStorageFailure).toList();
+    String message =
+        "No majority of the coordinators stored a file of %d bytes: %s"
+            .formatted(file.sizeBytes(), failures.stream().map(Throwable::getMessage).toList());
+    if (!storageFailures.isEmpty()) {
+      LOGGER.warning(message);
+    }
+    // With fewer failed disks, a majority can store the file once its members are reachable.
+    throw new KeymineException(
+        storageFailures.size() >= config.getQuorumSize()
+            ? storageFailures.getFirst().getCode()
+            : ErrorCode.UNAVAILABLE,
+        message);
+  }
+}

@@ -1,0 +1,267 @@
+package dev.keymine.raft;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.raft.disk.LocalFiles;
+import dev.keymine.raft.disk.StateDirectory;
+import dev.keymine.raft.model.Leadership;
+import dev.keymine.raft.model.RejoinWait;
+import dev.keymine.raft.model.ReplicatedState;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.ElectionTimeout;
+import dev.keymine.raft.peer.ForcedRejoin;
+import dev.keymine.raft.peer.IncarnationLog;
+import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
+import dev.keymine.raft.peer.PeerClient;
+import dev.keymine.raft.peer.RejoinGuard;
+import dev.keymine.raft.ratis.DivergenceCheck;
+import dev.keymine.raft.ratis.LeaderStorageMonitor;
+import dev.keymine.raft.ratis.RaftMember;
+import dev.keymine.raft.ratis.RaftReceiver;
+import dev.keymine.raft.ratis.RaftSender;
+import dev.keymine.raft.ratis.RatisServers;
+import dev.keymine.raft.ratis.RatisStateMachine;
+import dev.keymine.raft.ratis.StorageRecovery;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a replicated state machine on Apache Ratis. Members talk over the node's {@link
+ * Transport}, with its addresses and authentication. A member starts in the same way whether its
+ * directory is current, old, damaged or empty, and whether or not the cluster is new.
+ */
+public final class ReplicatedStore implements AutoCloseable {
+  private static final Logger LOGGER = Logger.getLogger(ReplicatedStore.class.getName());
+
+  /** Ratis has no notification for every change of term or role. */
+  private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final StoreConfig config;
+  private final RejoinGuard guard;
+  private final RaftReceiver receiver;
+  private final ForcedRejoin forcedRejoin;
+  private final RaftMember member;
+  private final ReplicatedFiles files;
+  private final Thread synchronizerThread;
+  private final Thread leadershipThread;
+  private final ElectionTimeout electionTimeout = new ElectionTimeout(System::nanoTime);
+  private final Semaphore leadershipChanges = new Semaphore(0);
+  private final CompletableFuture<KeymineException> failure = new CompletableFuture<>();
+
+  private ReplicatedStore(
+      StoreConfig config,
+      ReplicatedState state,
+      Transport transport,
+      RequestRouter router,
+      Consumer<Leadership> listener)
+      throws IOException {
+    this.config = config;
+    StateDirectory directory = new StateDirectory(config);
+    // This and Ratis lock the directory, so a second process fails before it changes any file.
+    new StorageRecovery(config, directory).recoverStorage();
+    IncarnationLog incarnations = new IncarnationLog(config.memberId());
+    PeerClient peers = new PeerClient(config, transport, incarnations, electionTimeout);
+    guard = new RejoinGuard(config, peers, incarnations, directory);
+    RatisStateMachine stateMachine =
+        new RatisStateMachine(
+            state,
+            leadershipChanges::release,
+            cause -> failure.complete(DurableFiles.classifyFailure(config.directory(), cause)));
+    member =
+        new RaftMember(
+            config,
+            RatisServers.start(
+                config,
+                directory,
+                stateMachine,
+                new RaftSender(peers, incarnations, guard, directory),
+                electionTimeout),
+            directory,
+            peers);
+    LocalFiles localFiles;
+    try {
+      localFiles = new LocalFiles(directory.getFilesRoot(), config.reservedDiskBytes());
+    } catch (IOException e) {
+      member.close();
+      throw e;
+    }
+    FileDownloader downloader = new FileDownloader(config, localFiles, peers);
+    files = new ReplicatedFiles(config, member, stateMachine, peers, localFiles, downloader);
+    files.registerHandlers(router);
+    receiver =
+        new RaftReceiver(
+            member, incarnations, guard, directory, new DivergenceCheck(member, failure::complete));
+    receiver.registerHandlers(router);
+    forcedRejoin = new ForcedRejoin(config, peers, guard, receiver::getLocalStatus);
+    var parts =
+        new MemberSynchronizer.Parts(
+            member,
+            stateMachine,
+            guard,
+            peers,
+            files,
+            localFiles,
+            downloader,
+            new LeaderStorageMonitor(member));
+    Thread.Builder threads = Thread.ofPlatform().daemon();
+    synchronizerThread =
+        threads
+            .name("raft-synchronizer")
+            .unstarted(new MemberSynchronizer(config.memberId(), parts));
+    leadershipThread = threads.name("raft-leadership").unstarted(() -> watchLeadership(listener));
+  }
+
+  /**
+   * Loads the local state and registers the member's handlers, without waiting for other members.
+   *
+   * @param listener is called on one thread, in order, whenever {@link #getLeadership} has changed;
+   *     it may submit commands
+   */
+  public static ReplicatedStore start(
+      StoreConfig config,
+      ReplicatedState state,
+      Transport transport,
+      RequestRouter router,
+      Consumer<Leadership> listener) {
+    try {
+      ReplicatedStore store = new ReplicatedStore(config, state, transport, router, listener);
+      store.synchronizerThread.start();
+      store.leadershipThread.start();
+      return store;
+    } catch (IOException | CompletionException e) {
+      throw DurableFiles.classifyFailure(config.directory(), e);
+    }
+  }
+
+  /**
+   * Commits {@code command} on a majority, applies it, and returns the state machine's reply.
+   *
+   * @throws KeymineException {@code UNAVAILABLE} if this member is not the leader or stops being
+   *     it, in which case the command may still be applied, at most once; {@code LIMIT_EXCEEDED}
+   *     above {@link StoreConfig#MAX_COMMAND_BYTES}; or what the state machine threw
+   */
+  public byte[] submit(byte[] command) {
+    return submit(member.requireLeadership(), command);
+  }
+
+  /**
+   * Like {@link #submit(byte[])}, but {@code command} takes effect only if appended in {@code
+   * term}.
+   */
+  public byte[] submit(long term, byte[] command) {
+    return member.awaitOutcome(term, member.appendCommand(term, command));
+  }
+
+  /**
+   * Returns once the local state reflects every command that any member acknowledged before this
+   * call.
+   *
+   * @return the term in which a majority confirmed this member as the leader
+   * @throws KeymineException {@code UNAVAILABLE} if this member is not the confirmed leader
+   */
+  public long awaitReadBarrier() {
+    return member.awaitReadBarrier();
+  }
+
+  public Leadership getLeadership() {
+    return member.getLeadership();
+  }
+
+  /** Returns whether this member has all commands and files that were committed when it started. */
+  public boolean isJoined() {
+    return guard.getPhase() == RejoinPhase.JOINED;
+  }
+
+  /** Returns why this member takes no part in elections, or null if it does. */
+  public @Nullable RejoinWait findRejoinWait() {
+    return guard.findWait();
+  }
+
+  /**
+   * Ends the wait of every member that is rejoining. Commands that only {@code excludedIds} or
+   * damaged disks had are lost.
+   *
+   * @param excludedIds exactly the members that do not answer
+   * @return the ids of the members that were rejoining
+   * @throws KeymineException {@code CONFLICT} if no member is rejoining, if no majority answers, or
+   *     if {@code excludedIds} are not the others
+   */
+  public List<String> forceRejoin(Collection<String> excludedIds) {
+    return forcedRejoin.forceRejoin(excludedIds);
+  }
+
+  public ReplicatedFiles getFiles() {
+    return files;
+  }
+
+  /**
+   * Completes when this member has stopped for good, typically because its log cannot be written.
+   */
+  public CompletableFuture<KeymineException> getFailure() {
+    return failure.copy();
+  }
+
+  private void watchLeadership(Consumer<Leadership> listener) {
+    Leadership reported = null;
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        Leadership current = member.getLeadership();
+        if (!current.equals(reported)) {
+          reported = current;
+          notifyListener(listener, current);
+        }
+        if (!member.isAlive() && !Thread.currentThread().isInterrupted()) {
+          failure.complete(
+              new KeymineException(
+                  ErrorCode.INTERNAL, "The Raft server of " + config.memberId() + " has stopped"));
+        }
+        long waitStartNanos = System.nanoTime();
+        var _ =
+            leadershipChanges.tryAcquire(
+                LEADERSHIP_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        electionTimeout.recordDelay(waitStartNanos);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void notifyListener(Consumer<Leadership> listener, Leadership leadership) {
+    if (leadership.isLeader()) {
+      LOGGER.info(
+          "Coordinator " + config.memberId() + " is the leader of term " + leadership.term());
+    }
+    try {
+      listener.accept(leadership);
+    } catch (RuntimeException e) {
+      LOGGER.log(Level.WARNING, "Leadership listener failed for " + leadership, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    leadershipThread.interrupt();
+    synchronizerThread.interrupt();
+    try (RaftMember _ = member) {
+      receiver.stop();
+      synchronizerThread.join();
+    } catch (IOException e) {
+      throw DurableFiles.classifyFailure(config.directory(), e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

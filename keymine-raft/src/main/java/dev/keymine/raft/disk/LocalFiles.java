@@ -1,0 +1,173 @@
+package dev.keymine.raft.disk;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.rpc.ByteSlice;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/**
+ * The replicated files on this member's disk. A file under its final name is complete and durable.
+ */
+public final class LocalFiles {
+  public static final int CHUNK_BYTES = 1 << 20;
+
+  /** One fsync of a whole large file would stall the Raft log on the same file system. */
+  private static final long SYNC_INTERVAL_BYTES = 16L << 20;
+
+  private static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private final Path directory;
+  private final FileStore fileStore;
+  private final long reservedDiskBytes;
+
+  public LocalFiles(Path directory, long reservedDiskBytes) throws IOException {
+    this.directory = directory;
+    this.reservedDiskBytes = reservedDiskBytes;
+    DurableFiles.createDirectories(directory);
+    fileStore = Files.getFileStore(directory);
+    for (String name : DurableFiles.listNames(directory)) {
+      if (name.endsWith(TEMPORARY_SUFFIX)) {
+        Files.delete(directory.resolve(name));
+      }
+    }
+    DurableFiles.sync(directory);
+  }
+
+  public Path getPath(FileReference file) {
+    return directory.resolve(file.id());
+  }
+
+  /** Returns whether {@code file} is present with the expected size. */
+  public boolean contains(FileReference file) {
+    File path = getPath(file).toFile();
+    return path.isFile() && path.length() == file.sizeBytes();
+  }
+
+  public Set<String> listIds() throws IOException {
+    return DurableFiles.listNames(directory).stream()
+        .filter(FileReference::isValidId)
+        .collect(Collectors.toSet());
+  }
+
+  public void delete(String id) throws IOException {
+    Files.deleteIfExists(directory.resolve(id));
+  }
+
+  /** Returns whether {@code file} is readable and matches its checksum. */
+  public boolean isIntact(FileReference file) {
+    try (FileChannel channel = FileChannel.open(getPath(file))) {
+      CRC32C checksum = new CRC32C();
+      ByteBuffer buffer = ByteBuffer.allocate(CHUNK_BYTES / 4);
+      while (channel.read(buffer.clear()) >= 0) {
+        checksum.update(buffer.flip());
+      }
+      return channel.size() == file.sizeBytes() && checksum.getValue() == file.checksum();
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw DurableFiles.classifyFailure(directory, e);
+      }
+      return false;
+    }
+  }
+
+  public ByteSlice readChunk(FileReference file, long offset) {
+    ByteSlice chunk = ByteSlice.allocate(Math.clamp(file.sizeBytes() - offset, 0, CHUNK_BYTES));
+    try (RandomAccessFile input = new RandomAccessFile(getPath(file).toFile(), "r")) {
+      input.seek(offset);
+      input.readFully(chunk.data(), chunk.offset(), chunk.length());
+      return chunk;
+    } catch (IOException e) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "Cannot read " + getPath(file) + " at offset " + offset, e);
+    }
+  }
+
+  /**
+   * Writes a file durably.
+   *
+   * @param beforePublish sees the size and checksum before the file gets its final name, and throws
+   *     to discard it
+   */
+  public FileReference write(
+      String id, ContentWriter writer, Consumer<FileReference> beforePublish) {
+    Path temporaryFile = directory.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
+    try (FileChannel channel =
+        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      ChecksumOutput output = new ChecksumOutput(channel);
+      try (OutputStream bufferedOutput = new BufferedOutputStream(output, CHUNK_BYTES)) {
+        writer.writeContent(bufferedOutput);
+      }
+      FileReference file = new FileReference(id, channel.size(), output.checksum.getValue());
+      beforePublish.accept(file);
+      DurableFiles.publishFile(temporaryFile, getPath(file));
+      return file;
+    } catch (IOException | UncheckedIOException e) {
+      throw DurableFiles.classifyFailure(directory, e);
+    } finally {
+      // The next start removes a temporary file that cannot be deleted now.
+      var _ = temporaryFile.toFile().delete();
+    }
+  }
+
+  public void requireFreeSpace(long byteCount) {
+    long usableBytes;
+    try {
+      usableBytes = fileStore.getUsableSpace();
+    } catch (IOException e) {
+      throw DurableFiles.classifyFailure(directory, e);
+    }
+    if (usableBytes - byteCount < reservedDiskBytes) {
+      throw new KeymineException(
+          ErrorCode.DISK_FULL,
+          "The disk of %s is full: %d bytes are needed, %d are free, and %d are reserved for the Raft log"
+              .formatted(directory, byteCount, usableBytes, reservedDiskBytes));
+    }
+  }
+
+  /** Writes to a channel, which it leaves open. */
+  private final class ChecksumOutput extends OutputStream {
+    private final FileChannel channel;
+    private final CRC32C checksum = new CRC32C();
+    private long unsyncedBytes;
+
+    ChecksumOutput(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] data, int offset, int length) throws IOException {
+      requireFreeSpace(length);
+      checksum.update(data, offset, length);
+      Channels.newOutputStream(channel).write(data, offset, length);
+      unsyncedBytes += length;
+      if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+        channel.force(false);
+        unsyncedBytes = 0;
+      }
+    }
+  }
+}

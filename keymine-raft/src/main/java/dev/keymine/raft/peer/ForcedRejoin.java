@@ -1,0 +1,72 @@
+package dev.keymine.raft.peer;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
+import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Checks an operator's decision to rejoin without some members, and passes it to the others. */
+public record ForcedRejoin(
+    StoreConfig config, PeerClient peers, RejoinGuard guard, Supplier<MemberStatus> localStatus) {
+  /** Clients abandon a coordinator that is not the leader after 2 s. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * An excluded member may have entries of terms that no other member remembers. Skipping this many
+   * terms keeps them from matching new entries, should it return with its disk.
+   */
+  private static final long SKIPPED_TERM_COUNT = 1_000_000;
+
+  /** See {@code ReplicatedStore.forceRejoin}. */
+  public List<String> forceRejoin(Collection<String> excludedIds) {
+    if (!config.memberIds().containsAll(excludedIds)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The coordinators to exclude, %s, are not all among %s"
+              .formatted(excludedIds, config.memberIds()));
+    }
+    List<MemberStatus> statuses =
+        new ArrayList<>(peers.collectStatusesWithin(_ -> false, STATUS_TIMEOUT));
+    statuses.add(localStatus.get());
+    List<String> waitingIds =
+        statuses.stream()
+            .filter(status -> status.phase() != RejoinPhase.JOINED)
+            .map(MemberStatus::memberId)
+            .sorted()
+            .toList();
+    List<String> unreachableIds = peers.getMissingIds(statuses);
+    if (waitingIds.isEmpty()) {
+      throw new KeymineException(ErrorCode.CONFLICT, "No reachable coordinator waits to rejoin");
+    }
+    if (statuses.size() < config.getQuorumSize()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "A majority must be running, but %s do not answer. Start or replace them"
+              .formatted(unreachableIds));
+    }
+    if (!unreachableIds.equals(excludedIds.stream().distinct().sorted().toList())) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Exclude exactly the coordinators that do not answer, which are %s, not %s"
+              .formatted(unreachableIds, excludedIds));
+    }
+    long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+    ForceRejoin request = new ForceRejoin(unreachableIds, term + SKIPPED_TERM_COUNT);
+    for (String id : waitingIds) {
+      if (id.equals(config.memberId())) {
+        guard.forceRejoin(request);
+      } else {
+        Futures.await(peers.send(id, request));
+      }
+    }
+    return waitingIds;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keymine.raft.peer;
+
+import dev.keymine.raft.model.DiskState;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.model.LogPosition;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.security.CoordinatorOnly;
+import java.util.List;
+
+/** The requests that members send to each other. */
+public final class MemberMessages {
+  private MemberMessages() {}
+
+  /** One run of a member's process. {@code token} is random, because a disk can be rolled back. */
+  public record Incarnation(String memberId, long token) {}
+
+  /**
+   * The sender has received the first {@code count} incarnations known to process {@code token}.
+   */
+  public record IncarnationCursor(long token, int count) {}
+
+  /** The incarnations that the replying process knows beyond the request's cursor. */
+  public record IncarnationUpdate(List<Incarnation> incarnations, IncarnationCursor cursor) {}
+
+  /** How far a member has recovered since its process started. */
+  public enum RejoinPhase {
+    /** Has not heard from enough members, and takes no part in Raft. */
+    POLLING,
+    /** Accepts log entries, and votes within the limits of its {@link RejoinGuard}. */
+    CATCHING_UP,
+    /** Has all commands and files that were committed when it started. */
+    JOINED
+  }
+
+  /** Announces {@code sender}, and asks for the receiver's status. */
+  public record GetStatus(Incarnation sender, IncarnationCursor cursor)
+      implements Request<MemberStatus>, CoordinatorOnly {}
+
+  /** The Raft state of a member. */
+  public record MemberStatus(
+      String memberId,
+      long term,
+      LogPosition lastEntry,
+      RejoinPhase phase,
+      DiskState diskState,
+      IncarnationUpdate update) {}
+
+  /**
+   * An operator's decision that the receiver rejoins without hearing from {@code excludedIds}, and
+   * whatever the number of damaged disks. It votes only above {@code minimumTerm}.
+   */
+  public record ForceRejoin(List<String> excludedIds, long minimumTerm)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
+
+  /** The Raft RPCs. */
+  public enum RaftMethod {
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    INSTALL_SNAPSHOT
+  }
+
+  /** Carries a serialized Ratis request. */
+  public record RaftCall(RaftMethod method, byte[] payload, IncarnationCursor cursor)
+      implements Request<RaftReply>, CoordinatorOnly {}
+
+  /** Carries a serialized Ratis reply. */
+  public record RaftReply(byte[] payload, IncarnationUpdate update) {}
+
+  /**
+   * Asks the receiver to copy {@code file} from {@code sourceId}, and to reply once it is durable.
+   */
+  public record CopyFile(FileReference file, String sourceId)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
+
+  /** Reads the chunk of {@code file} that starts at byte {@code offset}. */
+  public record ReadFileChunk(FileReference file, long offset)
+      implements Request<FileChunk>, CoordinatorOnly {}
+
+  /** A range of a file. */
+  public record FileChunk(ByteSlice content) {}
+
+  /** Asks the leader which files are referenced or about to be referenced. */
+  public record GetLiveFiles() implements Request<LiveFiles>, CoordinatorOnly {}
+
+  /** The live files and the leader's commit index, both read after the request was sent. */
+  public record LiveFiles(List<FileReference> files, long commitIndex) {}
+}

@@ -1,0 +1,199 @@
+package dev.keymine.raft.peer;
+
+import dev.keymine.raft.disk.StateDirectory;
+import dev.keymine.raft.model.DiskState;
+import dev.keymine.raft.model.LogPosition;
+import dev.keymine.raft.model.RejoinWait;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
+import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member from contradicting what it acknowledged before it restarted. A member cannot tell
+ * that its disk is empty or old, so after every start it derives a {@link Fence} from the statuses
+ * of the other members. {@code models/rejoin.pml} is the model of this rule.
+ */
+public final class RejoinGuard {
+  private static final Logger LOGGER = Logger.getLogger(RejoinGuard.class.getName());
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Members that start together wait for each other, which is not worth a warning. */
+  private static final Duration WARNING_DELAY = Duration.ofSeconds(5);
+
+  /**
+   * Upper bounds on what earlier incarnations of this member contributed to a quorum.
+   *
+   * @param term no vote in this term or below is granted, and no leader below it is followed
+   * @param lastEntry no vote is granted for a log behind this position
+   */
+  public record Fence(long term, LogPosition lastEntry) {
+    public boolean allowsVote(long candidateTerm, LogPosition candidateLastEntry) {
+      return candidateTerm > term && !candidateLastEntry.isBehind(lastEntry);
+    }
+
+    public boolean allowsLeader(long leaderTerm) {
+      return leaderTerm >= term;
+    }
+  }
+
+  private final StoreConfig config;
+  private final PeerClient peers;
+  private final IncarnationLog incarnations;
+  private final StateDirectory directory;
+
+  // Written by the one thread that calls updateFence and markJoined.
+  private volatile @Nullable Fence fence;
+  private volatile boolean joined;
+  private volatile @Nullable RejoinWait currentWait;
+  private @Nullable RejoinWait reportedWait;
+
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable ForceRejoin forcedRejoin;
+
+  public RejoinGuard(
+      StoreConfig config, PeerClient peers, IncarnationLog incarnations, StateDirectory directory) {
+    this.directory = directory;
+    this.config = config;
+    this.peers = peers;
+    this.incarnations = incarnations;
+  }
+
+  public RejoinPhase getPhase() {
+    if (joined) {
+      return RejoinPhase.JOINED;
+    }
+    return fence == null ? RejoinPhase.POLLING : RejoinPhase.CATCHING_UP;
+  }
+
+  /** Returns why the last poll gave no fence, or null if this member has one. */
+  public @Nullable RejoinWait findWait() {
+    return fence == null ? currentWait : null;
+  }
+
+  /** Applies {@code request} to the remaining polls of this process. */
+  public void forceRejoin(ForceRejoin request) {
+    LOGGER.warning(
+        "An operator accepted data loss: coordinator %s rejoins without %s"
+            .formatted(config.memberId(), request.excludedIds()));
+    forcedRejoin = request;
+  }
+
+  /** Returns the fence, or fails while this member may not take part in Raft. */
+  public Fence requireFence() throws IOException {
+    Fence current = fence;
+    if (current == null) {
+      throw new IOException(
+          "Coordinator " + config.memberId() + " has not yet heard from enough members");
+    }
+    return current;
+  }
+
+  /** Returns the term that this member acts in, given the term on its disk. */
+  public long getEffectiveTerm(long storedTerm) {
+    Fence current = fence;
+    return current == null ? storedTerm : Math.max(storedTerm, current.term());
+  }
+
+  /**
+   * Polls the other members once. A later poll can only lower the fence's log position, which ends
+   * the wait for an uncommitted entry that no reachable member has any more.
+   */
+  public void updateFence() {
+    int incarnationCount = incarnations.getCount();
+    ForceRejoin forced = forcedRejoin;
+    List<MemberStatus> statuses = peers.collectStatuses(this::hasJoinedQuorum, STATUS_TIMEOUT);
+    RejoinWait wait = findReasonToWait(statuses, forced);
+    currentWait = wait;
+    if (wait != null) {
+      reportWait(wait);
+      return;
+    }
+    if (incarnations.getCount() != incarnationCount) {
+      // A member restarted during the poll, and may have forgotten that this one did.
+      return;
+    }
+    long term = statuses.stream().mapToLong(MemberStatus::term).max().orElse(0);
+    LogPosition lastEntry =
+        statuses.stream()
+            .map(MemberStatus::lastEntry)
+            .max(Comparator.naturalOrder())
+            .orElse(LogPosition.EMPTY);
+    Fence previous = fence;
+    if (previous != null) {
+      term = previous.term();
+      lastEntry = lastEntry.isBehind(previous.lastEntry()) ? lastEntry : previous.lastEntry();
+    }
+    fence = new Fence(forced == null ? term : Math.max(term, forced.minimumTerm()), lastEntry);
+  }
+
+  /** Records that the local log has everything that a confirmed leader had committed. */
+  public void markJoined() throws IOException {
+    directory.markJoined();
+    joined = true;
+  }
+
+  /**
+   * Returns null if {@code statuses} include an intact member of every quorum that had this one. A
+   * member that is rejoining may have an old disk, so it counts only if every member has answered.
+   */
+  private @Nullable RejoinWait findReasonToWait(
+      List<MemberStatus> statuses, @Nullable ForceRejoin forced) {
+    List<String> missingIds = peers.getMissingIds(statuses);
+    if (hasJoinedQuorum(statuses)
+        || (forced != null && forced.excludedIds().containsAll(missingIds))) {
+      return null;
+    }
+    if (!missingIds.isEmpty()) {
+      return createWaitForMembers(missingIds);
+    }
+    Map<String, DiskState> lostDisksById = new TreeMap<>();
+    statuses.forEach(status -> lostDisksById.put(status.memberId(), status.diskState()));
+    lostDisksById.put(config.memberId(), directory.getDiskState());
+    lostDisksById.values().removeIf(state -> state == DiskState.INTACT);
+    // Empty disks alone are a new cluster, or replacements that an operator chose.
+    if (lostDisksById.size() < config.getQuorumSize()
+        || !lostDisksById.containsValue(DiskState.DAMAGED)) {
+      return null;
+    }
+    return new RejoinWait(
+        List.copyOf(lostDisksById.keySet()),
+        ("Coordinator %s waits because the state of a majority, %s, is damaged or empty. Restore"
+                + " their state directories, or run 'keymine cluster force-rejoin --accept-data-loss'")
+            .formatted(config.memberId(), String.join(", ", lostDisksById.keySet())));
+  }
+
+  private RejoinWait createWaitForMembers(List<String> missingIds) {
+    String reason =
+        "Coordinator %s waits for an answer from %s, which may have commits that the others lack. Start or replace each"
+            .formatted(config.memberId(), String.join(", ", missingIds));
+    if (missingIds.size() < config.getQuorumSize()) {
+      reason +=
+          ", or run 'keymine cluster force-rejoin --without %s --accept-data-loss'"
+              .formatted(String.join(",", missingIds));
+    }
+    return new RejoinWait(missingIds, reason);
+  }
+
+  private boolean hasJoinedQuorum(List<MemberStatus> statuses) {
+    return statuses.stream().filter(status -> status.phase() == RejoinPhase.JOINED).count()
+        >= config.getQuorumSize();
+  }
+
+  private void reportWait(RejoinWait wait) {
+    if (fence == null
+        && !wait.equals(reportedWait)
+        && System.nanoTime() - startNanos > WARNING_DELAY.toNanos()) {
+      reportedWait = wait;
+      LOGGER.warning(wait.reason());
+    }
+  }
+}

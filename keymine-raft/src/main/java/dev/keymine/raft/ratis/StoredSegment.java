@@ -1,0 +1,88 @@
+package dev.keymine.raft.ratis;
+
+import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.raft.model.LogPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+
+/**
+ * A log segment file, as read before Ratis opens the log.
+ *
+ * @param endIndex the last index in the name of a closed segment, or the last readable index of an
+ *     open one
+ * @param entryTerms the terms of the readable entries, from {@code startIndex}
+ * @param hasReadError whether a checksum, the header or the sequence of indexes is wrong
+ */
+public record StoredSegment(
+    Path path,
+    boolean isOpen,
+    long startIndex,
+    long endIndex,
+    List<Long> entryTerms,
+    boolean hasReadError) {
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
+
+  /** Reads every segment in {@code directory}, and returns them in the order of their indexes. */
+  public static List<StoredSegment> readAll(Path directory) throws IOException {
+    List<StoredSegment> segments = new ArrayList<>();
+    for (String name : DurableFiles.listNames(directory)) {
+      Matcher matcher = NAME_PATTERN.matcher(name);
+      LogSegmentPath file = LogSegmentPath.matchLogSegment(directory.resolve(name));
+      if (file != null && matcher.matches()) {
+        segments.add(readSegment(file, matcher));
+      }
+    }
+    segments.sort(Comparator.comparingLong(StoredSegment::startIndex));
+    return segments;
+  }
+
+  /** An open segment may end with a torn write, which Ratis truncates. */
+  boolean isUsable() {
+    return isOpen || (!hasReadError && entryTerms.size() == endIndex - startIndex + 1);
+  }
+
+  /** Returns whether this segment has an entry of another term at the index of {@code position}. */
+  boolean conflictsWith(LogPosition position) {
+    long offset = position.index() - startIndex;
+    return offset >= 0
+        && offset < entryTerms.size()
+        && entryTerms.get((int) offset) != position.term();
+  }
+
+  private static StoredSegment readSegment(LogSegmentPath file, Matcher name) throws IOException {
+    long startIndex = Long.parseLong(name.group(1));
+    boolean isOpen = name.group(2) == null;
+    List<Long> entryTerms = new ArrayList<>();
+    boolean hasReadError = false;
+    DurableFiles.requireReadable(file.getPath());
+    try {
+      LogSegment.readSegmentFile(
+          file.getPath().toFile(),
+          file.getStartEnd(),
+          SizeInBytes.valueOf(RatisServers.ENTRY_LIMIT_BYTES),
+          CorruptionPolicy.EXCEPTION,
+          null,
+          entry -> {
+            if (entry.getIndex() != startIndex + entryTerms.size()) {
+              throw new IllegalStateException("Unexpected log index " + entry.getIndex());
+            }
+            entryTerms.add(entry.getTerm());
+          });
+    } catch (IOException | IllegalStateException _) {
+      hasReadError = true;
+    }
+    long endIndex = isOpen ? startIndex + entryTerms.size() - 1 : Long.parseLong(name.group(2));
+    return new StoredSegment(
+        file.getPath(), isOpen, startIndex, endIndex, entryTerms, hasReadError);
+  }
+}

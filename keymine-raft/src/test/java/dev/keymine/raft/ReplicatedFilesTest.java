@@ -1,0 +1,209 @@
+package dev.keymine.raft;
+
+import static dev.keymine.raft.TestCluster.assertFailsWith;
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.raft.disk.LocalFiles;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.peer.MemberMessages.CopyFile;
+import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedFilesTest {
+  private static final byte[] CONTENT = new byte[5 * LocalFiles.CHUNK_BYTES + 17];
+
+  static {
+    new SplittableRandom(1).nextBytes(CONTENT);
+  }
+
+  @TempDir Path root;
+
+  @Test
+  void copiesFileToEveryMemberAndDeletesItWhenUnreferenced() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String laggingId = cluster.getOtherIds(leaderId).getFirst();
+      cluster.dropCalls(call -> call.involvesMember(laggingId));
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      FileReference emptyFile = commitFile(cluster, leaderId, new byte[0]);
+      cluster
+          .getOtherIds(laggingId)
+          .forEach(id -> assertThat(getPath(cluster, id, file)).hasBinaryContent(CONTENT));
+      cluster.deliverAllCalls();
+      waitForCopies(cluster, file);
+      cluster.submit(leaderId, "-" + file.id());
+      waitUntil(
+          "file is deleted",
+          () ->
+              cluster.getMemberIds().stream()
+                  .noneMatch(id -> Files.exists(getPath(cluster, id, file))));
+      waitForCopies(cluster, emptyFile);
+    }
+  }
+
+  @Test
+  void repairsCorruptAndMissingCopiesOnRead() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      ReplicatedFiles files = cluster.getStore(leaderId).getFiles();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      waitForCopies(cluster, file);
+      corruptCopy(cluster, leaderId, file);
+      corruptCopy(cluster, cluster.getOtherIds(leaderId).getFirst(), file);
+      assertThat(files.getVerifiedPath(file)).hasBinaryContent(CONTENT);
+      Files.delete(getPath(cluster, leaderId, file));
+      assertThat(files.getVerifiedPath(file)).hasBinaryContent(CONTENT);
+      cluster.dropCalls(call -> call.request() instanceof ReadFileChunk);
+      for (String id : cluster.getMemberIds()) {
+        corruptCopy(cluster, id, file);
+      }
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> files.getVerifiedPath(file));
+      cluster.deliverAllCalls();
+      assertFailsWith(ErrorCode.STATE_LOST, () -> files.getVerifiedPath(file));
+    }
+  }
+
+  @Test
+  void joinsOnlyAfterCopyingFiles() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      String wipedId = cluster.getOtherIds(leaderId).getFirst();
+      cluster.stop(wipedId);
+      cluster.wipeDisk(wipedId);
+      cluster.dropCalls(
+          call -> call.sourceId().equals(wipedId) && call.request() instanceof ReadFileChunk);
+      cluster.start(wipedId);
+      waitUntil(
+          "log is copied", () -> cluster.getState(wipedId).getReferencedFiles().contains(file));
+      assertThat(pollCondition(cluster.getStore(wipedId)::isJoined, Duration.ofMillis(500)))
+          .isFalse();
+      cluster.deliverAllCalls();
+      cluster.waitUntilJoined(wipedId);
+      assertThat(getPath(cluster, wipedId, file)).hasBinaryContent(CONTENT);
+    }
+  }
+
+  @Test
+  void restoresAcknowledgedFileOnMemberThatRejoinsBeforeCommit() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String wipedId = cluster.getOtherIds(leaderId).getFirst();
+      cluster.dropCalls(
+          call -> call.request() instanceof CopyFile && !call.targetId().equals(wipedId));
+      cluster
+          .getStore(leaderId)
+          .getFiles()
+          .commitFile(
+              output -> output.write(CONTENT),
+              file -> {
+                cluster.stop(wipedId);
+                cluster.wipeDisk(wipedId);
+                cluster.startAll();
+                assertThat(getPath(cluster, wipedId, file)).hasBinaryContent(CONTENT);
+                // Every member runs a deletion pass while the file is not yet referenced.
+                Futures.sleep(Duration.ofMillis(1500));
+                assertThat(getPath(cluster, leaderId, file)).exists();
+                assertThat(getPath(cluster, wipedId, file)).exists();
+                return ListState.encodeReference(file);
+              });
+      assertThat(cluster.getState(leaderId).getReferencedFiles()).hasSize(1);
+    }
+  }
+
+  @Test
+  void commitsNothingWithoutMajorityOfCopies() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      cluster.dropCalls(call -> call.request() instanceof ReadFileChunk);
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> commitFile(cluster, leaderId, CONTENT));
+      assertThat(cluster.getState(leaderId).getValues()).isEmpty();
+      waitUntil(
+          "upload is deleted",
+          () -> cluster.getDirectory(leaderId).resolve("files").toFile().list().length == 0);
+    }
+  }
+
+  @Test
+  void reportsFullDiskOfLeaderOrMajority() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      List<String> followerIds = cluster.getOtherIds(leaderId);
+      cluster.fillDisks(followerIds);
+      for (String id : followerIds) {
+        cluster.stop(id);
+        cluster.startAll();
+      }
+      assertFailsWith(ErrorCode.DISK_FULL, () -> commitFile(cluster, leaderId, CONTENT));
+      cluster.stop(leaderId);
+      String newLeaderId = cluster.waitForLeader(followerIds);
+      assertFailsWith(ErrorCode.DISK_FULL, () -> commitFile(cluster, newLeaderId, CONTENT));
+      assertThat(cluster.submit(newLeaderId, "log is still writable")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void reportsFailedWritesOfAMajorityAsAStorageFailure() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      for (String id : cluster.getOtherIds(leaderId)) {
+        Files.delete(cluster.getDirectory(id).resolve("files"));
+      }
+      assertFailsWith(ErrorCode.INTERNAL, () -> commitFile(cluster, leaderId, CONTENT));
+      assertThat(cluster.getState(leaderId).getReferencedFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesFileIdThatIsAPath() {
+    assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> new FileReference("../member", 1, 0));
+  }
+
+  private static FileReference commitFile(TestCluster cluster, String leaderId, byte[] content) {
+    AtomicReference<FileReference> committedFile = new AtomicReference<>();
+    cluster
+        .getStore(leaderId)
+        .getFiles()
+        .commitFile(
+            output -> output.write(content),
+            file -> {
+              committedFile.set(file);
+              return ListState.encodeReference(file);
+            });
+    return committedFile.get();
+  }
+
+  private static Path getPath(TestCluster cluster, String memberId, FileReference file) {
+    return cluster.getDirectory(memberId).resolve("files").resolve(file.id());
+  }
+
+  private static void waitForCopies(TestCluster cluster, FileReference file) {
+    waitUntil(
+        "every member has the file",
+        () ->
+            cluster.getMemberIds().stream()
+                .allMatch(id -> Files.exists(getPath(cluster, id, file))));
+  }
+
+  private static void corruptCopy(TestCluster cluster, String memberId, FileReference file)
+      throws IOException {
+    byte[] corruptContent = CONTENT.clone();
+    corruptContent[CONTENT.length / 2] ^= 1;
+    Files.write(getPath(cluster, memberId, file), corruptContent);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keymine.report.diff;
+
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.report.model.Blocks;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemSet;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.Expansion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Judges every item of one result by another. A class is expanded only into the parts whose columns
+ * the other result treats alike, so columns that are equivalent in both stay merged.
+ */
+final class DiffScanner {
+  private final ItemSet items;
+  private final ResultOracle oracle;
+  private final int limit;
+
+  /** For each table column, its class in the oracle. */
+  private final int[] oracleClasses;
+
+  private final List<List<Part>> partsByClass = new ArrayList<>();
+
+  private record Part(int[] columns, int oracleClass) {}
+
+  DiffScanner(ResultReader reader, ResultOracle oracle, int limit) {
+    this.oracle = oracle;
+    this.limit = limit;
+    items = reader.selectItems(ItemFilter.ALL);
+    oracleClasses =
+        reader.getColumnNames().stream()
+            .mapToInt(name -> oracle.findClass(name, reader.getHeader().nullsDistinct()))
+            .toArray();
+    for (int[] columnClass : items.classes()) {
+      partsByClass.add(
+          partsByClass.isEmpty()
+              ? List.of(new Part(Expansion.createKeyRhs(), ItemBlock.KEY_BIT))
+              : splitColumns(columnClass));
+    }
+  }
+
+  DiffTally classifyItems() {
+    Pass implicit = new Pass();
+    implicit.visitItem(List.of(), splitColumns(items.constantColumns()));
+    for (int column = 0; column < items.getColumnCount(); column++) {
+      implicit.visitItem(
+          List.of(splitColumns(new int[] {column})),
+          splitColumns(items.equivalentColumns()[column]));
+    }
+    IntStream.range(0, items.blocks().getBlockCount())
+        .parallel()
+        .forEach(blockIndex ->
+            implicit.tally.addAll(classifyBlock(items.blocks().readBlock(blockIndex))));
+    return implicit.tally;
+  }
+
+  private DiffTally classifyBlock(ItemBlock block) {
+    Pass pass = new Pass();
+    List<Part> rhsParts = new ArrayList<>();
+    for (int i = 0; i < block.size(); i++) {
+      rhsParts.clear();
+      for (int classIndex : Blocks.listBits(block.rhs(), i)) {
+        rhsParts.addAll(partsByClass.get(classIndex));
+      }
+      pass.visitItem(Blocks.listClasses(block, i, partsByClass), rhsParts);
+    }
+    return pass.tally;
+  }
+
+  private List<Part> splitColumns(int[] columns) {
+    Map<Integer, List<Integer>> groups =
+        Arrays.stream(columns)
+            .boxed()
+            .collect(Collectors.groupingBy(column -> oracleClasses[column]));
+    return groups.entrySet().stream()
+        .map(
+            group -> new Part(group.getValue().stream().mapToInt(i -> i).toArray(), group.getKey()))
+        .toList();
+  }
+
+  /** The state of one thread. */
+  private final class Pass {
+    final DiffTally tally = new DiffTally(limit);
+    final ResultOracle.Query query = oracle.new Query();
+    final List<int[]> chosenColumns = new ArrayList<>();
+    final int[] chosenClasses = new int[items.getColumnCount()];
+
+    /** Judges each choice of one part per LHS class that extends the parts already chosen. */
+    void visitItem(List<List<Part>> lhsParts, List<Part> rhsParts) {
+      int depth = chosenColumns.size();
+      if (depth < lhsParts.size()) {
+        for (Part part : lhsParts.get(depth)) {
+          chosenClasses[depth] = part.oracleClass();
+          chosenColumns.add(part.columns());
+          visitItem(lhsParts, rhsParts);
+          chosenColumns.removeLast();
+        }
+        return;
+      }
+      query.setLhs(chosenClasses, depth);
+      for (Part part : rhsParts) {
+        tally.addItems(
+            query.classifyItem(part.oracleClass()), new Expansion(chosenColumns, part.columns()));
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.keymine.report.diff;
+
+import dev.keymine.lattice.ItemCounter;
+import dev.keymine.report.format.Phrases;
+import dev.keymine.report.model.Names;
+import dev.keymine.report.model.ResultItem;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.ResultPage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between two results, with columns matched by name.
+ *
+ * @param removedColumns columns of the first table only
+ * @param addedColumns columns of the second table only
+ * @param unchangedCount items that are minimal in both
+ * @param lost items of the first result that the second proves not to hold
+ * @param gained items of the second result that the first proves not to have held
+ * @param noLongerMinimal items of the first result that still hold, through a smaller LHS
+ * @param newlyMinimal items of the second result that already held, through a smaller LHS
+ * @param undecidedBefore items of the first result that the second cannot decide: it is partial, or
+ *     differs in its columns, {@code --keys-only} or {@code --nulls}
+ * @param undecidedAfter items of the second result that the first cannot decide
+ * @param inconclusiveReason why the absence of a change proves nothing, or null
+ * @param levelLimit the highest level that both results checked, or null if both are complete
+ */
+public record ResultDiff(
+    List<String> removedColumns,
+    List<String> addedColumns,
+    long unchangedCount,
+    Change lost,
+    Change gained,
+    Change noLongerMinimal,
+    Change newlyMinimal,
+    Change undecidedBefore,
+    Change undecidedAfter,
+    @Nullable String inconclusiveReason,
+    @Nullable Integer levelLimit) {
+
+  /**
+   * The items of one category.
+   *
+   * @param items those with the smallest LHS, up to the limit
+   */
+  public record Change(long keyCount, long dependencyCount, List<ResultItem> items) {
+    boolean hasItems() {
+      return keyCount > 0 || dependencyCount > 0;
+    }
+  }
+
+  /** Compares all items, and lists up to {@code limit} of each category. */
+  public static ResultDiff compare(ResultReader before, ResultReader after, int limit) {
+    ResultPage.checkRange(0, limit);
+    DiffTally forward = new DiffScanner(before, new ResultOracle(after), limit).classifyItems();
+    DiffTally backward = new DiffScanner(after, new ResultOracle(before), limit).classifyItems();
+    List<String> beforeNames = before.getColumnNames();
+    List<String> afterNames = after.getColumnNames();
+    Change unchanged = forward.describeChange(Verdict.MINIMAL, beforeNames);
+    return new ResultDiff(
+        beforeNames.stream().filter(name -> !afterNames.contains(name)).toList(),
+        afterNames.stream().filter(name -> !beforeNames.contains(name)).toList(),
+        ItemCounter.addSaturated(unchanged.keyCount(), unchanged.dependencyCount()),
+        forward.describeChange(Verdict.VIOLATED, beforeNames),
+        backward.describeChange(Verdict.VIOLATED, afterNames),
+        forward.describeChange(Verdict.IMPLIED, beforeNames),
+        backward.describeChange(Verdict.IMPLIED, afterNames),
+        forward.describeChange(Verdict.UNDECIDED, beforeNames),
+        backward.describeChange(Verdict.UNDECIDED, afterNames),
+        findInconclusiveReason(after, "later")
+            .or(() -> findInconclusiveReason(before, "earlier"))
+            .orElse(null),
+        Stream.of(before, after)
+            .filter(result -> !result.isComplete())
+            .map(ResultReader::getCheckedLevel)
+            .min(Integer::compare)
+            .orElse(null));
+  }
+
+  private static Optional<String> findInconclusiveReason(ResultReader result, String adjective) {
+    if (result.getCheckedLevel() < 0) {
+      return Optional.of("the %s result has no checked level".formatted(adjective));
+    }
+    long rowCount = result.getHeader().rowCount();
+    return rowCount < 2
+        ? Optional.of(
+            "the %s table has %s, so every key and dependency holds on it"
+                .formatted(adjective, Phrases.formatCount(rowCount, "row", "rows")))
+        : Optional.empty();
+  }
+
+  public boolean hasLostItems() {
+    return lost.hasItems();
+  }
+
+  /** Returns whether the tables provably differ in their columns, keys or dependencies. */
+  public boolean hasChanges() {
+    return !removedColumns.isEmpty()
+        || !addedColumns.isEmpty()
+        || Stream.of(lost, gained, noLongerMinimal, newlyMinimal).anyMatch(Change::hasItems);
+  }
+
+  /** Returns the lines that {@code job diff} prints. */
+  public String formatText() {
+    StringBuilder text = new StringBuilder(formatVerdict());
+    text.append(Phrases.formatCount(unchangedCount, "item is", "items are"))
+        .append(" minimal in both results.\n");
+    if (!removedColumns.isEmpty()) {
+      text.append("Removed columns: ").append(Names.formatNames(removedColumns)).append('\n');
+    }
+    if (!addedColumns.isEmpty()) {
+      text.append("Added columns: ").append(Names.formatNames(addedColumns)).append('\n');
+    }
+    appendChange(text, "Lost (held before, violated now)", lost);
+    appendChange(text, "Gained (violated before, hold now)", gained);
+    appendChange(text, "No longer minimal (still hold)", noLongerMinimal);
+    appendChange(text, "Newly minimal (also held before)", newlyMinimal);
+    appendChange(text, "Undecided (held before, not checked now)", undecidedBefore);
+    appendChange(text, "Undecided (hold now, not checked before)", undecidedAfter);
+    return text.toString();
+  }
+
+  private String formatVerdict() {
+    if (inconclusiveReason != null) {
+      return "Inconclusive: " + inconclusiveReason + ". ";
+    }
+    if (hasChanges()) {
+      return "";
+    }
+    if (undecidedBefore.hasItems() || undecidedAfter.hasItems()) {
+      return "Inconclusive: some items were checked by only one result. ";
+    }
+    return levelLimit == null
+        ? "No change was found. "
+        : "No change was found up to level %d; higher levels were not compared. "
+            .formatted(levelLimit);
+  }
+
+  private static void appendChange(StringBuilder text, String title, Change change) {
+    if (!change.hasItems()) {
+      return;
+    }
+    text.append('\n')
+        .append(title)
+        .append(": ")
+        .append(Phrases.formatCount(change.keyCount(), "key", "keys"))
+        .append(", ")
+        .append(Phrases.formatCount(change.dependencyCount(), "dependency", "dependencies"))
+        .append('\n');
+    change.items().forEach(item -> text.append("  ").append(item.formatText()).append('\n'));
+    long omittedCount =
+        ItemCounter.addSaturated(change.keyCount(), change.dependencyCount())
+            - change.items().size();
+    if (omittedCount > 0) {
+      text.append("  (+").append(Phrases.formatCount(omittedCount)).append(" more)\n");
+    }
+  }
+}

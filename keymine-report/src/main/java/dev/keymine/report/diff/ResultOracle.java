@@ -1,0 +1,119 @@
+package dev.keymine.report.diff;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.model.Blocks;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemSet;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.SubsetIndex;
+import java.util.Arrays;
+
+/** Decides from a result alone whether a key or dependency holds on its table. */
+final class ResultOracle {
+  /** The class of a constant column. */
+  private static final int CONSTANT = -1;
+
+  /** The class of a column about which the result proves nothing. */
+  private static final int UNCHECKED = -2;
+
+  private final ResultReader reader;
+  private final ProfileResult header;
+  private final int[] classIndexes;
+  private final int wordCount;
+  private final SubsetIndex index;
+
+  /** Loads the merged items, or throws {@code LIMIT_EXCEEDED} if they need over half the heap. */
+  ResultOracle(ResultReader reader) {
+    this.reader = reader;
+    header = reader.getHeader();
+    ItemSet items = reader.selectItems(ItemFilter.ALL);
+    classIndexes = items.indexClassesByColumn();
+    wordCount = items.getWordCount();
+    long neededBytes =
+        items.blocks().getItemCount() * (2L * Long.BYTES * wordCount + SubsetIndex.BYTES_PER_ITEM);
+    long limitBytes = Runtime.getRuntime().maxMemory() / 2;
+    if (neededBytes > limitBytes) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Comparing this result needs "
+              + (neededBytes >> 20)
+              + " MiB, and half of the heap is "
+              + (limitBytes >> 20)
+              + " MiB; raise -Xmx, or compare jobs that ran with --max-lhs");
+    }
+    index = new SubsetIndex(Blocks.concatenate(wordCount, items.mapBlocks(block -> block)));
+  }
+
+  /** Returns the class of a column of another result, for use in a {@link Query}. */
+  int findClass(String columnName, boolean nullsDistinct) {
+    int column = reader.getColumnNames().indexOf(columnName);
+    // The NULL modes agree on columns without NULLs.
+    if (Arrays.binarySearch(header.selectedColumns(), column) < 0
+        || (nullsDistinct != header.nullsDistinct()
+            && header.columns().get(column).nullCount() > 0)) {
+      return UNCHECKED;
+    } else if (Arrays.binarySearch(header.constantColumns(), column) >= 0) {
+      return CONSTANT;
+    }
+    return classIndexes[column] == ItemBlock.KEY_BIT ? UNCHECKED : classIndexes[column];
+  }
+
+  /** The verdicts for one LHS at a time. Not thread-safe. */
+  final class Query {
+    private final long[] lhs = new long[wordCount];
+    private final long[] minimalRhs = new long[wordCount];
+    private final long[] impliedRhs = new long[wordCount];
+    private int columnCount;
+    private int classCount;
+    private boolean hasUncheckedColumn;
+    private boolean impliedRhsComputed;
+
+    /** Sets the LHS to one column from each of {@code lhsClasses[0, count)}. */
+    void setLhs(int[] lhsClasses, int count) {
+      Arrays.fill(lhs, 0);
+      Arrays.fill(minimalRhs, 0);
+      columnCount = count;
+      classCount = 0;
+      hasUncheckedColumn = false;
+      impliedRhsComputed = false;
+      for (int i = 0; i < count; i++) {
+        int classIndex = lhsClasses[i];
+        hasUncheckedColumn |= classIndex == UNCHECKED;
+        if (classIndex >= 0 && !Blocks.hasBit(lhs, classIndex)) {
+          Blocks.setBit(lhs, classIndex);
+          classCount++;
+        }
+      }
+      if (classCount == count) {
+        index.addRhs(index.findItem(lhs), minimalRhs);
+      }
+    }
+
+    /** Judges the item with an RHS column of {@code rhsClass}, or {@link ItemBlock#KEY_BIT}. */
+    Verdict classifyItem(int rhsClass) {
+      boolean searched = rhsClass == ItemBlock.KEY_BIT || !header.keysOnly();
+      if (hasUncheckedColumn || rhsClass == UNCHECKED || !searched) {
+        return Verdict.UNDECIDED;
+      } else if (rhsClass == CONSTANT) {
+        return columnCount == 0 ? Verdict.MINIMAL : Verdict.IMPLIED;
+      } else if (Blocks.hasBit(lhs, rhsClass)) {
+        return columnCount == 1 ? Verdict.MINIMAL : Verdict.IMPLIED;
+      } else if (Blocks.hasBit(minimalRhs, rhsClass)) {
+        return Verdict.MINIMAL;
+      }
+      if (!impliedRhsComputed) {
+        Arrays.fill(impliedRhs, 0);
+        index.addRhsOfSubsets(lhs, impliedRhs);
+        impliedRhsComputed = true;
+      }
+      if (Blocks.hasBit(impliedRhs, rhsClass)) {
+        return Verdict.IMPLIED;
+      }
+      // If the item held, a minimal one with at most classCount columns would be listed.
+      return classCount <= header.checkedLevel() ? Verdict.VIOLATED : Verdict.UNDECIDED;
+    }
+  }
+}

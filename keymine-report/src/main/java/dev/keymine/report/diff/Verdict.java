@@ -1,0 +1,11 @@
+package dev.keymine.report.diff;
+
+/** What one result proves about an item of another. */
+enum Verdict {
+  /** It lists the same item. */
+  MINIMAL,
+  /** The item holds, because the result lists one with a smaller LHS. */
+  IMPLIED,
+  VIOLATED,
+  UNDECIDED
+}

@@ -1,0 +1,137 @@
+package dev.keymine.report.file;
+
+import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.ItemCounts;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything in a result file but the items.
+ *
+ * @param header its items are not stored here
+ */
+record ResultFooter(
+    ProfileResult header, ItemCounts counts, String checksum, List<BlockEntry> blocks) {
+
+  /** The location and CRC-32C of a stored block. */
+  record BlockEntry(long offset, int length, int itemCount, int crc) {}
+
+  byte[] encode() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream output = new DataOutputStream(bytes);
+    output.writeInt(header.columns().size());
+    for (ColumnStatistics column : header.columns()) {
+      byte[] name = column.name().getBytes(StandardCharsets.UTF_8);
+      output.writeInt(name.length);
+      output.write(name);
+      output.writeLong(column.nullCount());
+      output.writeDouble(column.averageValueBytes());
+    }
+    output.writeLong(header.rowCount());
+    writeIndexes(output, header.selectedColumns());
+    output.writeBoolean(header.keysOnly());
+    output.writeBoolean(header.nullsDistinct());
+    writeIndexes(output, header.constantColumns());
+    output.writeInt(header.columnClasses().size());
+    for (int[] columnClass : header.columnClasses()) {
+      writeIndexes(output, columnClass);
+    }
+    output.writeInt(header.checkedLevel());
+    output.writeInt(header.lhsStatistics().size());
+    for (LhsStatistics statistics : header.lhsStatistics()) {
+      writeIndexes(output, statistics.classIndexes());
+      output.writeLong(statistics.distinctCount());
+      output.writeBoolean(statistics.exact());
+    }
+    output.writeLong(counts.keyCount());
+    output.writeLong(counts.dependencyCount());
+    output.writeUTF(checksum);
+    output.writeInt(blocks.size());
+    for (BlockEntry block : blocks) {
+      output.writeLong(block.offset());
+      output.writeInt(block.length());
+      output.writeInt(block.itemCount());
+      output.writeInt(block.crc());
+    }
+    // Last, because the files of release 0.1.0 end before it.
+    writeIndexes(
+        output, header.columns().stream().mapToInt(ColumnStatistics::maxValueBytes).toArray());
+    return bytes.toByteArray();
+  }
+
+  /** Decodes {@code bytes}, whose checksum the caller has verified. */
+  static ResultFooter decode(byte[] bytes) throws IOException {
+    DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
+    List<ColumnStatistics> columns = readList(input, ResultFooter::readColumn);
+    ProfileResult header =
+        new ProfileResult(
+            columns,
+            input.readLong(),
+            readIndexes(input),
+            input.readBoolean(),
+            input.readBoolean(),
+            readIndexes(input),
+            readList(input, ResultFooter::readIndexes),
+            List.of(),
+            input.readInt(),
+            readList(
+                input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())));
+    ItemCounts counts = new ItemCounts(input.readLong(), input.readLong());
+    String checksum = input.readUTF();
+    List<BlockEntry> blocks =
+        readList(
+            input, in -> new BlockEntry(in.readLong(), in.readInt(), in.readInt(), in.readInt()));
+    if (input.available() > 0) {
+      int[] maxValueBytes = readIndexes(input);
+      for (int i = 0; i < maxValueBytes.length; i++) {
+        ColumnStatistics column = columns.get(i);
+        columns.set(
+            i,
+            new ColumnStatistics(
+                column.name(), column.nullCount(), column.averageValueBytes(), maxValueBytes[i]));
+      }
+    }
+    return new ResultFooter(header, counts, checksum, blocks);
+  }
+
+  private interface ElementReader<T> {
+    T readElement(DataInputStream input) throws IOException;
+  }
+
+  private static <T> List<T> readList(DataInputStream input, ElementReader<T> reader)
+      throws IOException {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      elements.add(reader.readElement(input));
+    }
+    return elements;
+  }
+
+  private static ColumnStatistics readColumn(DataInputStream input) throws IOException {
+    String name = new String(input.readNBytes(input.readInt()), StandardCharsets.UTF_8);
+    return new ColumnStatistics(name, input.readLong(), input.readDouble());
+  }
+
+  private static void writeIndexes(DataOutputStream output, int[] indexes) throws IOException {
+    output.writeInt(indexes.length);
+    for (int index : indexes) {
+      output.writeInt(index);
+    }
+  }
+
+  private static int[] readIndexes(DataInputStream input) throws IOException {
+    int[] indexes = new int[input.readInt()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = input.readInt();
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.keymine.report.format;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.report.model.Names;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.KeyRanker;
+import dev.keymine.report.rank.Summary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The top-ranked keys as the data tests of a dbt properties file. */
+final class DbtExport {
+  /**
+   * Names that dbt would evaluate: it renders values as Jinja, calls arguments that look like its
+   * functions, and quotes identifiers without escaping.
+   */
+  private static final Pattern UNSAFE_NAME =
+      Pattern.compile("[{}\"`\\\\\\p{Cc}]|^\\s*(env_var|ref|var|source|doc)\\s*\\(|^$");
+
+  private DbtExport() {}
+
+  static String format(ResultReader reader, FormatOptions options) {
+    if (isUnsafe(options.tableName())) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The table name " + Names.quote(options.tableName()) + " is not a valid dbt model name");
+    }
+    List<Summary.Key> keys = new KeyRanker(reader, _ -> true).findTopKeys(options.getExportCount());
+    List<String> notes = new ArrayList<>(List.of(Phrases.describeExportedKeys(reader, keys)));
+    StringBuilder columnTests = new StringBuilder();
+    StringBuilder modelTests = new StringBuilder();
+    for (Summary.Key key : keys) {
+      if (key.columns().stream().anyMatch(DbtExport::isUnsafe)) {
+        notes.add(
+            "Omitted, because dbt would evaluate a column name as code: "
+                + Names.formatNames(key.columns()));
+      } else if (key.columns().size() == 1) {
+        columnTests.append(formatColumnTest(key));
+      } else if (!key.columns().isEmpty()) {
+        modelTests.append(formatModelTest(key, reader.getHeader().nullsDistinct()));
+      }
+    }
+    if (!modelTests.isEmpty()) {
+      notes.add("Composite keys need the dbt_utils package.");
+    }
+    return Phrases.formatExportHeader(reader, "#", notes)
+        + "version: 2\nmodels:\n  - name: "
+        + Names.quote(options.tableName())
+        + "\n"
+        + (columnTests.isEmpty() ? "" : "    columns:\n" + columnTests)
+        + (modelTests.isEmpty() ? "" : "    data_tests:\n" + modelTests);
+  }
+
+  private static boolean isUnsafe(String name) {
+    return UNSAFE_NAME.matcher(name).find();
+  }
+
+  private static String formatColumnTest(Summary.Key key) {
+    return "      - name: "
+        + Names.quote(key.columns().getFirst())
+        + "\n"
+        + "        quote: true\n"
+        + "        data_tests: "
+        + (key.nullableColumns().isEmpty() ? "[unique, not_null]\n" : "[unique]\n");
+  }
+
+  private static String formatModelTest(Summary.Key key, boolean nullsDistinct) {
+    String test =
+        "      - dbt_utils.unique_combination_of_columns:\n"
+            + "          arguments:\n"
+            + "            combination_of_columns: ["
+            + key.columns().stream().map(Names::quote).collect(Collectors.joining(", "))
+            + "]\n"
+            + "            quote_columns: true\n";
+    if (!nullsDistinct || key.nullableColumns().isEmpty()) {
+      return test;
+    }
+    // The test groups rows, which makes NULLs equal.
+    String condition =
+        key.nullableColumns().stream()
+            .map(name -> SqlIdentifiers.quote(name) + " is not null")
+            .collect(Collectors.joining(" and "));
+    return test + "          config:\n            where: " + Names.quote(condition) + "\n";
+  }
+}

@@ -1,0 +1,149 @@
+package dev.keymine.report.format;
+
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.report.model.Names;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.Decomposition;
+import dev.keymine.report.rank.KeyRanker;
+import dev.keymine.report.rank.Summary;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A {@link Decomposition} as PostgreSQL statements that leave the source table unchanged. */
+final class DecompositionExport {
+  private final ResultReader reader;
+  private final String sourceName;
+  private final Decomposition decomposition;
+  private final SqlIdentifiers identifiers;
+  private final IndexLimits limits;
+  private final StringBuilder sql = new StringBuilder();
+  private final Set<String> usedNames = new HashSet<>();
+
+  private DecompositionExport(ResultReader reader, FormatOptions options) {
+    this.reader = reader;
+    sourceName = options.tableName();
+    decomposition =
+        Decomposition.create(
+            reader, options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top());
+    identifiers = new SqlIdentifiers(reader.getColumnNames());
+    limits = new IndexLimits(reader.getHeader().columns());
+    usedNames.add(SqlIdentifiers.truncate(sourceName, ""));
+  }
+
+  static String format(ResultReader reader, FormatOptions options) {
+    DecompositionExport export = new DecompositionExport(reader, options);
+    if (export.decomposition.tables().isEmpty()) {
+      String reason =
+          reader.getHeader().keysOnly()
+              ? "dependencies were not searched."
+              : "no ranked dependency has an LHS without NULLs that repeats enough to save space.";
+      return Phrases.formatExportHeader(reader, "--", List.of("No decomposition: " + reason));
+    }
+    export.appendStatements();
+    return Phrases.formatExportHeader(
+            reader,
+            "--",
+            List.of(
+                "A lossless decomposition by the top-ranked dependencies; --top N limits the extracted tables."))
+        + export.sql;
+  }
+
+  private void appendStatements() {
+    List<Decomposition.Table> tables = decomposition.tables();
+    List<String> names = new ArrayList<>();
+    for (Decomposition.Table table : tables) {
+      List<String> key = listNames(table.keyColumns());
+      LhsStatistics statistics = table.statistics();
+      names.add(reserveName(String.join("_", key)));
+      appendTable(
+          names.getLast(),
+          (statistics.exact() ? "" : "An estimated ")
+              + Phrases.formatCount(statistics.distinctCount(), "row", "rows"),
+          "DISTINCT ",
+          table.columns(),
+          Optional.of(key));
+    }
+    BitSet mainColumns = decomposition.mainColumns();
+    names.add(reserveName("main"));
+    appendTable(
+        names.getLast(),
+        "One row for each source row",
+        "",
+        mainColumns,
+        KeyRanker.findPrimaryKey(reader, mainColumns::get));
+    sql.append('\n');
+    for (int i = 0; i < tables.size(); i++) {
+      appendForeignKey(names, i);
+    }
+    sql.append("\n-- Equal to the source table.\nCREATE VIEW ")
+        .append(SqlIdentifiers.quote(reserveName("joined")))
+        .append(" AS\n  SELECT ")
+        .append(identifiers.quoteColumns(reader.getColumnNames()))
+        .append("\n  FROM ")
+        .append(SqlIdentifiers.quote(names.getLast()));
+    for (int i = tables.size() - 1; i >= 0; i--) {
+      sql.append(
+          "\n  JOIN "
+              + SqlIdentifiers.quote(names.get(i))
+              + " USING ("
+              + quoteColumns(tables.get(i).keyColumns())
+              + ")");
+    }
+    sql.append(";\n");
+  }
+
+  private void appendTable(
+      String name,
+      String comment,
+      String quantifier,
+      BitSet columns,
+      Optional<List<String>> primaryKey) {
+    sql.append("\n-- " + comment + ".\nCREATE TABLE " + SqlIdentifiers.quote(name) + " AS\n")
+        .append("  SELECT " + quantifier + quoteColumns(columns) + "\n")
+        .append("  FROM " + SqlIdentifiers.quote(sourceName) + ";\n");
+    primaryKey.ifPresent(key ->
+        sql.append(SqlExport.formatKeyConstraint(identifiers, limits, name, "PRIMARY KEY", key)));
+  }
+
+  /** Refers to table {@code index} from the first later table that has its whole key, if any. */
+  private void appendForeignKey(List<String> names, int index) {
+    List<Decomposition.Table> tables = decomposition.tables();
+    BitSet key = tables.get(index).keyColumns();
+    if (limits.findExceededLimit(listNames(key)).isPresent()) {
+      return;
+    }
+    for (int i = index + 1; i < names.size(); i++) {
+      BitSet columns = i < tables.size() ? tables.get(i).columns() : decomposition.mainColumns();
+      if (key.stream().allMatch(columns::get)) {
+        sql.append(
+                "ALTER TABLE "
+                    + SqlIdentifiers.quote(names.get(i))
+                    + " ADD FOREIGN KEY ("
+                    + quoteColumns(key))
+            .append(") REFERENCES " + SqlIdentifiers.quote(names.get(index)) + ";\n");
+        return;
+      }
+    }
+  }
+
+  private String reserveName(String qualifier) {
+    String preferred = sourceName + "_" + qualifier;
+    String name = SqlIdentifiers.truncate(preferred, "");
+    for (int number = 2; !usedNames.add(name); number++) {
+      name = SqlIdentifiers.truncate(preferred, "_" + number);
+    }
+    return name;
+  }
+
+  private List<String> listNames(BitSet columns) {
+    return Names.getNames(reader.getColumnNames(), columns.stream().toArray());
+  }
+
+  private String quoteColumns(BitSet columns) {
+    return identifiers.quoteColumns(listNames(columns));
+  }
+}

@@ -1,0 +1,32 @@
+package dev.keymine.report.format;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.rank.Summary;
+
+/**
+ * Options of a {@link ResultFormat}.
+ *
+ * @param tableName the table or model that the output names
+ * @param filter the items to list; only {@code canonical}, {@code jsonl} and {@code csv} take one
+ * @param top the number of top-ranked keys and dependencies in the other formats, or 0 for the
+ *     format's default
+ */
+public record FormatOptions(String tableName, ItemFilter filter, int top) {
+  public static final FormatOptions DEFAULT =
+      new FormatOptions("profiled_table", ItemFilter.ALL, 0);
+  private static final int DEFAULT_EXPORT_COUNT = 10;
+
+  public FormatOptions {
+    Summary.checkTop(top);
+    if (tableName.isEmpty()) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The table name must not be empty");
+    }
+  }
+
+  /** Returns the number of keys to export as constraints. */
+  int getExportCount() {
+    return top == 0 ? DEFAULT_EXPORT_COUNT : top;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keymine.report.model;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Conditions on expanded items; an item passes if it meets all of them.
+ *
+ * @param kind null for both kinds
+ * @param minLevel the smallest LHS size
+ * @param maxLevel the largest LHS size; {@link Integer#MAX_VALUE} for no limit
+ * @param columns names that must each occur on either side
+ * @param lhsColumns names that must each occur in the LHS
+ * @param rhsColumn the name of the RHS, or null for any item
+ */
+public record ItemFilter(
+    @Nullable ItemKind kind,
+    int minLevel,
+    int maxLevel,
+    List<String> columns,
+    List<String> lhsColumns,
+    @Nullable String rhsColumn) {
+  public static final ItemFilter ALL =
+      new ItemFilter(null, 0, Integer.MAX_VALUE, List.of(), List.of(), null);
+
+  public ItemFilter {
+    if (minLevel < 0 || maxLevel < minLevel) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The level range is invalid: minLevel=" + minLevel + ", maxLevel=" + maxLevel);
+    }
+    columns = List.copyOf(columns);
+    lhsColumns = List.copyOf(lhsColumns);
+  }
+
+  public boolean acceptsAll() {
+    return kind == null
+        && minLevel == 0
+        && maxLevel == Integer.MAX_VALUE
+        && columns.isEmpty()
+        && lhsColumns.isEmpty()
+        && rhsColumn == null;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keymine.report.rank;
+
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.model.Blocks;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemSet;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.query.SubsetIndex;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
+public final class DependencyRanker {
+  /** Larger left-hand sides rank below all others, since most of them are accidental. */
+  public static final int MAX_SMALL_LEVEL = 2;
+
+  private static final Comparator<Group> BY_REDUNDANCY =
+      Comparator.comparingLong(group -> group.statistics().distinctCount());
+  private static final Comparator<Group> BY_LEVEL = Comparator.comparingInt(Group::getLevel);
+
+  private DependencyRanker() {}
+
+  /**
+   * The minimal dependencies of one LHS.
+   *
+   * @param rhsClasses empty for a class whose columns determine only each other
+   * @param directClasses those of {@code rhsClasses} for which this LHS is the best determinant:
+   *     the smallest, and among those the most redundant
+   */
+  record Group(LhsStatistics statistics, int[] rhsClasses, int[] directClasses) {
+    int getLevel() {
+      return statistics.classIndexes().length;
+    }
+  }
+
+  /** Returns the groups of non-key left-hand sides, by level and then by descending redundancy. */
+  static List<Group> findGroups(ResultReader reader) {
+    ProfileResult header = reader.getHeader();
+    if (header.keysOnly()) {
+      return List.of();
+    }
+    List<LhsStatistics> statistics = header.lhsStatistics();
+    ItemBlock items = findItems(reader.selectItems(ItemFilter.ALL), statistics);
+    long[] exactCounts = new long[header.columnClasses().size()];
+    for (LhsStatistics lhs : statistics) {
+      if (lhs.exact() && lhs.classIndexes().length == 1) {
+        exactCounts[lhs.classIndexes()[0]] = lhs.distinctCount();
+      }
+    }
+    List<Group> candidates = new ArrayList<>();
+    for (int i = 0; i < statistics.size(); i++) {
+      if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
+        int[] rhsClasses = Blocks.listBits(items.rhs(), i);
+        candidates.add(
+            new Group(
+                boundEstimate(statistics.get(i), rhsClasses, exactCounts), rhsClasses, new int[0]));
+      }
+    }
+    candidates.sort(
+        BY_LEVEL
+            .thenComparing(BY_REDUNDANCY)
+            .thenComparing(group -> group.statistics().classIndexes(), Arrays::compare));
+    BitSet determinedClasses = new BitSet();
+    List<Group> groups = new ArrayList<>();
+    for (Group candidate : candidates) {
+      int[] direct =
+          Arrays.stream(candidate.rhsClasses()).filter(i -> !determinedClasses.get(i)).toArray();
+      Arrays.stream(direct).forEach(determinedClasses::set);
+      groups.add(new Group(candidate.statistics(), candidate.rhsClasses(), direct));
+    }
+    return groups;
+  }
+
+  /**
+   * Returns up to {@code count} groups, the small and then the large left-hand sides by descending
+   * redundancy. Best determinants are chosen first, since an entity's columns combine into
+   * thousands of accidental left-hand sides that are as redundant as its identifier.
+   */
+  static List<Group> findTopGroups(ResultReader reader, int count) {
+    return findGroups(reader).stream()
+        .filter(group -> group.rhsClasses().length > 0)
+        .sorted(Comparator.comparing(group -> group.directClasses().length == 0))
+        .limit(count)
+        .sorted(
+            Comparator.comparing((Group group) -> group.getLevel() > MAX_SMALL_LEVEL)
+                .thenComparing(BY_REDUNDANCY)
+                .thenComparing(BY_LEVEL))
+        .toList();
+  }
+
+  /** An LHS has at least as many distinct values as each column that it contains or determines. */
+  private static LhsStatistics boundEstimate(
+      LhsStatistics lhs, int[] rhsClasses, long[] exactCounts) {
+    long distinctCount =
+        IntStream.concat(Arrays.stream(lhs.classIndexes()), Arrays.stream(rhsClasses))
+            .mapToLong(classIndex -> exactCounts[classIndex])
+            .reduce(lhs.distinctCount(), Math::max);
+    return lhs.exact() ? lhs : new LhsStatistics(lhs.classIndexes(), distinctCount, false);
+  }
+
+  /** Returns the item of each LHS in {@code statistics}, with an empty RHS where there is none. */
+  private static ItemBlock findItems(ItemSet items, List<LhsStatistics> statistics) {
+    ItemBlock found = Blocks.allocate(items.getWordCount(), statistics.size());
+    for (int i = 0; i < statistics.size(); i++) {
+      for (int classIndex : statistics.get(i).classIndexes()) {
+        found.lhs()[classIndex / Long.SIZE][i] |= 1L << classIndex;
+      }
+    }
+    SubsetIndex index = new SubsetIndex(found);
+    for (ItemBlock block :
+        items.mapBlocks(
+            all -> Blocks.selectItems(all, i -> findIndex(index, all, i) != SubsetIndex.ABSENT))) {
+      for (int i = 0; i < block.size(); i++) {
+        Blocks.copyItems(block, i, found, findIndex(index, block, i), 1);
+      }
+    }
+    return found;
+  }
+
+  private static int findIndex(SubsetIndex index, ItemBlock block, int itemIndex) {
+    long[] lhs = new long[block.wordCount()];
+    for (int word = 0; word < lhs.length; word++) {
+      lhs[word] = block.lhs()[word][itemIndex];
+    }
+    return index.findItem(lhs);
+  }
+}

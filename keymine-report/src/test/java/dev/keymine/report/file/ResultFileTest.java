@@ -1,0 +1,118 @@
+package dev.keymine.report.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ItemCounter;
+import dev.keymine.lattice.ItemCounts;
+import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.TestResults;
+import dev.keymine.report.TestResults.Expanded;
+import dev.keymine.report.TestTable;
+import dev.keymine.report.format.FormatOptions;
+import dev.keymine.report.format.ResultFormat;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ResultChecksum;
+import dev.keymine.report.model.ResultReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void preservesRandomResults() throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      ProfileResult result =
+          TestResults.generateResult(
+              random, 1 + random.nextInt(200), seed == 0 ? 40_000 : 10 * (seed - 1));
+      List<Expanded> expected = TestResults.expandResult(result);
+      long keyCount = expected.stream().filter(item -> item.rhs() < 0).count();
+      try (ResultReader reader = ResultFile.open(writeFile(result))) {
+        assertThat(reader.getCounts())
+            .as("seed=%d", seed)
+            .isEqualTo(new ItemCounts(keyCount, expected.size() - keyCount))
+            .isEqualTo(ItemCounter.countItems(result));
+        assertThat(ResultChecksum.computeChecksum(reader.selectItems(ItemFilter.ALL)))
+            .isEqualTo(reader.getChecksum());
+        assertThat(TestResults.format(ResultFormat.CANONICAL, reader, FormatOptions.DEFAULT))
+            .isEqualTo(TestResults.formatCanonical(expected));
+      }
+    }
+  }
+
+  @Test
+  void detectsEveryChangedByteAndEveryTruncation() throws IOException {
+    Path file = writeFile(TestTable.createOrderLines().computeResult());
+    byte[] original = Files.readAllBytes(file);
+    for (int offset = 0; offset < original.length; offset++) {
+      byte[] changed = original.clone();
+      changed[offset] ^= (byte) (1 << offset % 8);
+      assertCorrupt(Files.write(file, changed));
+      assertCorrupt(Files.write(file, Arrays.copyOf(original, offset)));
+    }
+    assertCorrupt(Files.write(file, Arrays.copyOf(original, original.length + 1)));
+  }
+
+  @Test
+  void opensVersion1File() throws IOException, URISyntaxException {
+    ProfileResult expected = TestTable.createOrderLines().computeResult();
+    try (ResultReader reader =
+        ResultFile.open(Path.of(getClass().getResource("/version-1.result").toURI()))) {
+      assertThat(reader.getChecksum()).isEqualTo(ResultReader.of(expected).getChecksum());
+      for (ResultFormat format : ResultFormat.values()) {
+        assertThat(TestResults.format(format, reader, FormatOptions.DEFAULT))
+            .isEqualTo(TestResults.format(format, expected));
+      }
+    }
+  }
+
+  @Test
+  void derivesChecksumFromExpandedItemsOnly() throws IOException {
+    Map<String, String> listingsByChecksum = new HashMap<>();
+    for (int seed = 0; seed < 200; seed++) {
+      TestTable table =
+          TestTable.generateTable(new Random(seed), List.of("a", "b", "c", "d", "e"), seed % 9);
+      ProfileResult merged = table.computeResult();
+      String checksum = ResultReader.of(merged).getChecksum();
+      assertThat(ResultReader.of(table.computeResult(5, false, false)).getChecksum())
+          .as("seed=%d", seed)
+          .isEqualTo(checksum);
+      String listing = TestResults.format(ResultFormat.CANONICAL, merged);
+      assertThat(listingsByChecksum.computeIfAbsent(checksum, _ -> listing)).isEqualTo(listing);
+    }
+    assertThat(listingsByChecksum.values()).hasSizeGreaterThan(100).doesNotHaveDuplicates();
+  }
+
+  private Path writeFile(ProfileResult result) throws IOException {
+    Path file = directory.resolve("result");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      ResultFile.write(result, output);
+    }
+    return file;
+  }
+
+  private static void assertCorrupt(Path file) {
+    assertThatThrownBy(
+            () -> {
+              try (ResultReader reader = ResultFile.open(file)) {
+                TestResults.format(ResultFormat.CANONICAL, reader, FormatOptions.DEFAULT);
+              }
+            })
+        .isInstanceOfSatisfying(
+            KeymineException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STATE_LOST));
+  }
+}

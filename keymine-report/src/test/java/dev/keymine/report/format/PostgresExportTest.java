@@ -1,0 +1,152 @@
+package dev.keymine.report.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.report.TestResults;
+import dev.keymine.report.TestTable;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.Decomposition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PostgresExportTest {
+  private static final String LIST_CONSTRAINTS =
+      "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace AND contype <> 'n' ORDER BY 1;";
+
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws IOException {
+    server = PostgresServer.start(directory);
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @Test
+  void makesPrimaryKeyOfBestKeyWithoutNulls() throws IOException {
+    assertThat(
+            runExport(TestTable.createOrderLines(), ResultFormat.SQL, "t", LIST_CONSTRAINTS)
+                .lines())
+        .containsExactly("PRIMARY KEY (\"order\", line)", "UNIQUE NULLS NOT DISTINCT (note)");
+  }
+
+  @Test
+  void omitsConstraintsWhoseIndexRowCouldExceedTheLimit() throws IOException {
+    byte[] noise = new byte[1600];
+    new Random(1).nextBytes(noise);
+    String longValue = HexFormat.of().formatHex(noise);
+    TestTable table = TestTable.parse("id body", "1 short", "2 " + longValue, "3 other");
+    assertThat(runExport(table, ResultFormat.SQL, "t", LIST_CONSTRAINTS).lines())
+        .containsExactly("PRIMARY KEY (id)");
+    assertThat(TestResults.format(ResultFormat.SQL, table.computeResult()))
+        .contains(
+            "-- Omitted, because its values could exceed the 2704 bytes of an index row: body");
+
+    // Each value fits alone, and the pair does not.
+    String first = longValue.substring(0, 1600);
+    String second = longValue.substring(1600);
+    TestTable pairs = TestTable.parse("a b", first + " " + second, first + " x", "y x");
+    assertThat(runExport(pairs, ResultFormat.SQL, "t", LIST_CONSTRAINTS)).isEmpty();
+  }
+
+  @Test
+  void enforcesNullModeOfJob() throws IOException {
+    TestTable table = TestTable.parse("a", "1", "-");
+    String insertNull = "INSERT INTO t VALUES (NULL); SELECT count(*) FROM t;";
+    assertThatThrownBy(() -> runExport(table, ResultFormat.SQL, "t", insertNull))
+        .hasMessageContaining("duplicate key");
+    assertThat(runExport(table.withNullsDistinct(true), ResultFormat.SQL, "t", insertNull))
+        .isEqualTo("3\n");
+  }
+
+  @Test
+  void decomposesIntoEntities() throws IOException {
+    String query =
+        "SELECT table_name, string_agg(column_name, ' ' ORDER BY ordinal_position) FROM information_schema.columns"
+            + " WHERE table_schema = 'public' AND table_name NOT IN ('t', 't_joined') GROUP BY 1 ORDER BY 1;";
+    assertThat(
+            runExport(TestTable.createOrderLines(), ResultFormat.DECOMPOSITION, "t", query).lines())
+        .containsExactly(
+            "t_customer|customer_name customer nation",
+            "t_main|order line note",
+            "t_nation|nation region",
+            "t_order|order customer");
+  }
+
+  @Test
+  void appliesExportsOfRandomTablesWithUnusualNamesLosslessly() throws IOException {
+    int decomposedCount = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      TestTable table = TestTable.generateTable(new Random(seed), TestTable.UNUSUAL_NAMES, 30);
+      String tableName = seed % 2 == 0 ? "my \"table\"\n" : "é".repeat(40);
+      String source = quoteIdentifier(tableName);
+      assertThat(
+              runExport(table, ResultFormat.SQL, tableName, "SELECT count(*) FROM " + source + ";"))
+          .isEqualTo("30\n");
+      if (!Decomposition.create(ResultReader.of(table.computeResult()), 1).tables().isEmpty()) {
+        decomposedCount++;
+        String compareRows =
+            "SELECT viewname AS joined FROM pg_views WHERE schemaname = 'public' \\gset\n"
+                + "SELECT count(*) FROM ((TABLE :\"joined\" EXCEPT ALL TABLE %1$s) UNION ALL (TABLE %1$s EXCEPT ALL TABLE :\"joined\")) AS d;";
+        assertThat(
+                runExport(
+                    table, ResultFormat.DECOMPOSITION, tableName, compareRows.formatted(source)))
+            .as("seed=%d", seed)
+            .isEqualTo("0\n");
+      }
+    }
+    assertThat(decomposedCount).isGreaterThan(20);
+  }
+
+  @Test
+  void refusesNamesThatTruncationMakesAmbiguous() {
+    TestTable table =
+        TestTable.parse("a b", "1 1", "1 2")
+            .withNames(List.of("x".repeat(63) + "a", "x".repeat(63) + "b"));
+    assertThatThrownBy(() -> TestResults.format(ResultFormat.SQL, table.computeResult()))
+        .hasMessageContaining("same first 63 bytes");
+  }
+
+  /** Loads {@code table}, applies its export, and returns the output of {@code query}. */
+  private static String runExport(
+      TestTable table, ResultFormat format, String tableName, String query) throws IOException {
+    String columns =
+        table.names().stream()
+            .map(name -> quoteIdentifier(name) + " text")
+            .collect(Collectors.joining(", "));
+    String rows =
+        table.rows().stream()
+            .map(row ->
+                row.stream()
+                    .map(value -> value == null ? "NULL" : "'" + value + "'")
+                    .collect(Collectors.joining(", ", "(", ")")))
+            .collect(Collectors.joining(", "));
+    return server.runScript(
+        "CREATE TABLE %1$s (%2$s); INSERT INTO %1$s VALUES %3$s;\n"
+                .formatted(quoteIdentifier(tableName), columns, rows)
+            + TestResults.format(
+                format,
+                ResultReader.of(table.computeResult()),
+                new FormatOptions(tableName, ItemFilter.ALL, 0))
+            + query);
+  }
+
+  private static String quoteIdentifier(String name) {
+    return "\"" + name.replace("\"", "\"\"") + "\"";
+  }
+}

@@ -1,0 +1,6 @@
+package dev.keymine.rpc;
+
+/** The reply to a request that returns nothing. */
+public record Acknowledgement() {
+  public static final Acknowledgement INSTANCE = new Acknowledgement();
+}

@@ -1,0 +1,7 @@
+/**
+ * Request and reply between nodes: the {@code Transport} interface, the dispatch of requests to
+ * handlers, and a transport within one process.
+ *
+ * <p>Runs on every node.
+ */
+package dev.keymine.rpc;

@@ -1,0 +1,116 @@
+package dev.keymine.rpc.socket;
+
+import dev.keymine.rpc.codec.EncodedMessage;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a connection that sends requests. It sends heartbeats while any is outstanding. */
+final class ClientConnection extends Connection {
+  /** A request waits less behind this many bytes than for a handshake. */
+  static final int MAX_SHARED_BYTES = 256 << 10;
+
+  /** Excludes a connection with large replies. */
+  private static final int MAX_SHARED_RECENT_BYTES = 2 << 20;
+
+  private final TransportConfig config;
+  private final Consumer<ClientConnection> closeListener;
+  private final Map<Long, Call> calls = new HashMap<>();
+  private final Map<String, Integer> callCountsByFlow = new HashMap<>();
+  private int exclusiveCallCount;
+  private long outstandingBytes;
+  private int idleTicks;
+
+  /** Carries over from call to call, so that calls with short timeouts also detect a dead peer. */
+  private int silentTicks;
+
+  ClientConnection(
+      EventLoop loop, TransportConfig config, Consumer<ClientConnection> closeListener) {
+    super(loop);
+    this.config = config;
+    this.closeListener = closeListener;
+  }
+
+  void startCall(Call call, EncodedMessage request) {
+    idleTicks = 0;
+    calls.put(call.id(), call);
+    callCountsByFlow.merge(call.flowId(), 1, Integer::sum);
+    exclusiveCallCount += call.sharesConnection() ? 0 : 1;
+    outstandingBytes += call.requestBytes();
+    sendMessage(call.id(), request);
+  }
+
+  void cancelCall(long callId) {
+    if (removeCall(callId) != null) {
+      removeMessage(callId);
+      sendControlFrame(FrameHeader.Type.CANCEL, callId);
+    }
+  }
+
+  boolean isIdle() {
+    return calls.isEmpty();
+  }
+
+  /** Returns whether this carries only little traffic, of flows that share connections. */
+  boolean isShareable() {
+    return exclusiveCallCount == 0
+        && outstandingBytes < MAX_SHARED_BYTES
+        && getRecentBytes() < MAX_SHARED_RECENT_BYTES;
+  }
+
+  boolean carriesFlow(String flowId) {
+    return callCountsByFlow.containsKey(flowId);
+  }
+
+  @Override
+  public void handleMessage(long messageId, IncomingMessage message) {
+    Call call = removeCall(messageId);
+    if (call != null) {
+      call.completeWith(message);
+    }
+  }
+
+  @Override
+  public void handleCancel(long messageId) {
+    // The server dropped the reply to a call that has already been cancelled here.
+  }
+
+  @Override
+  boolean checkLiveness(boolean receivedData) throws IOException {
+    if (receivedData) {
+      silentTicks = 0;
+    }
+    if (calls.isEmpty()) {
+      if (++idleTicks > config.getIdleTimeoutTicks()) {
+        throw new SocketTimeoutException("No request for " + config.idleTimeout());
+      }
+      return false;
+    }
+    if (silentTicks++ >= EventLoop.TICKS_PER_SILENCE_TIMEOUT) {
+      throw new SocketTimeoutException("No data for " + config.silenceTimeout().toMillis() + " ms");
+    }
+    return true;
+  }
+
+  @Override
+  void handleClose(Throwable cause) {
+    closeListener.accept(this);
+    for (Call call : calls.values()) {
+      call.failWith(cause);
+    }
+    calls.clear();
+  }
+
+  private @Nullable Call removeCall(long callId) {
+    Call call = calls.remove(callId);
+    if (call != null) {
+      callCountsByFlow.computeIfPresent(call.flowId(), (_, count) -> count == 1 ? null : count - 1);
+      exclusiveCallCount -= call.sharesConnection() ? 0 : 1;
+      outstandingBytes -= call.requestBytes();
+    }
+    return call;
+  }
+}

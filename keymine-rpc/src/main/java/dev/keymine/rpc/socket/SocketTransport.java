@@ -1,0 +1,158 @@
+package dev.keymine.rpc.socket;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.FlowTag;
+import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.Transport;
+import dev.keymine.rpc.codec.EncodedMessage;
+import dev.keymine.rpc.codec.RequestCodec;
+import dev.keymine.rpc.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Request and reply over authenticated TCP connections, for a node that also serves a {@link
+ * RequestRouter}. Handlers run on virtual threads, and are interrupted when their request is
+ * cancelled or their connection is lost.
+ */
+public final class SocketTransport implements Transport, AutoCloseable {
+  private static final int MAX_EVENT_LOOPS = 4;
+  private static final int LISTEN_BACKLOG = 4096;
+
+  private final String nodeId;
+  private final InetSocketAddress localAddress;
+  private final InMemoryTransport localTransport = new InMemoryTransport();
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final List<ConnectionPool> pools = new ArrayList<>();
+  private final SendWindows windows = new SendWindows();
+  private final AtomicLong nextCallId = new AtomicLong();
+
+  private SocketTransport(String nodeId, InetSocketAddress localAddress) {
+    this.nodeId = nodeId;
+    this.localAddress = localAddress;
+  }
+
+  /** Binds {@code config.bindAddress()}, and serves {@code router} until {@link #close}. */
+  public static SocketTransport start(
+      TransportConfig config,
+      NodeCredentials credentials,
+      RequestRouter router,
+      AddressResolver resolver) {
+    ServerSocketChannel listener = null;
+    try {
+      listener = ServerSocketChannel.open();
+      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      listener.bind(config.bindAddress(), LISTEN_BACKLOG);
+      SocketTransport transport =
+          new SocketTransport(config.nodeId(), (InetSocketAddress) listener.getLocalAddress());
+      transport.startLoops(listener, config, new Handshake(config, credentials), router, resolver);
+      return transport;
+    } catch (IOException e) {
+      if (listener != null) {
+        EventLoop.closeChannel(listener);
+      }
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Cannot listen on " + config.bindAddress() + ": " + e, e);
+    }
+  }
+
+  /** Returns the bound address, with the actual port. */
+  public InetSocketAddress getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The codec decodes the reply type that the request declares.
+  public <R> CompletableFuture<R> send(String targetNodeId, Request<R> request) {
+    if (targetNodeId.equals(nodeId)) {
+      return localTransport.send(targetNodeId, request);
+    }
+    try {
+      return (CompletableFuture<R>) startCall(targetNodeId, request);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return CompletableFuture.failedFuture(KeymineException.from(e));
+    } catch (KeymineException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Closes all connections. Outstanding requests fail with {@code UNAVAILABLE}. */
+  @Override
+  public void close() {
+    localTransport.removeNode(nodeId);
+    loops.forEach(EventLoop::close);
+  }
+
+  private void startLoops(
+      ServerSocketChannel listener,
+      TransportConfig config,
+      Handshake handshake,
+      RequestRouter router,
+      AddressResolver resolver)
+      throws IOException {
+    localTransport.addNode(nodeId, router);
+    int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
+    for (int i = 0; i < loopCount; i++) {
+      loops.add(new EventLoop("network-" + i, config.silenceTimeout()));
+      pools.add(new ConnectionPool(loops.getLast(), config, handshake, resolver));
+    }
+    AtomicInteger acceptedCount = new AtomicInteger();
+    EventLoop acceptLoop = loops.getFirst();
+    Acceptor acceptor =
+        new Acceptor(
+            acceptLoop,
+            listener,
+            handshake,
+            peer ->
+                new ServerConnection(
+                    loops.get(Math.floorMod(acceptedCount.getAndIncrement(), loopCount)),
+                    config,
+                    router,
+                    peer.isCoordinator()));
+    acceptLoop.submitTask(() -> {
+      acceptLoop.addHandler(acceptor);
+      acceptor.handleTick();
+    });
+  }
+
+  private CompletableFuture<?> startCall(String targetNodeId, Request<?> request)
+      throws InterruptedException {
+    RequestCodec codec = RequestCodec.forType(request.getClass());
+    EncodedMessage message = codec.encodeRequest(request);
+    FlowTag tag = codec.findTag(request);
+    Call call =
+        new Call(
+            nextCallId.incrementAndGet(),
+            targetNodeId,
+            codec.getFlowId(request),
+            message.getByteCount(),
+            tag != null && !tag.isGuaranteed(),
+            codec,
+            new CompletableFuture<>());
+    Runnable releaseWindow =
+        windows.acquireBytes(targetNodeId, call.flowId(), message.getByteCount());
+    ConnectionPool pool = pools.get(Math.floorMod(targetNodeId.hashCode(), pools.size()));
+    var _ =
+        call.reply()
+            .whenComplete((_, failure) -> {
+              releaseWindow.run();
+              // Also covers a future that its holder failed, for example with orTimeout.
+              if (failure != null) {
+                pool.cancelCall(call);
+              }
+            });
+    pool.startCall(call, message);
+    return call.reply();
+  }
+}

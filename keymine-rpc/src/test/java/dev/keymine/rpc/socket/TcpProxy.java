@@ -1,0 +1,92 @@
+package dev.keymine.rpc.socket;
+
+import dev.keymine.common.Futures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** A loopback relay to one node that can discard, throttle, corrupt and record its traffic. */
+final class TcpProxy implements AutoCloseable {
+  final Direction upstream = new Direction();
+  final Direction downstream = new Direction();
+  final AtomicInteger acceptedCount = new AtomicInteger();
+  final AtomicInteger openCount = new AtomicInteger();
+
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+
+  static final class Direction {
+    final AtomicBoolean corruptsNextChunk = new AtomicBoolean();
+    final AtomicLong byteCount = new AtomicLong();
+    volatile boolean discards;
+    volatile Duration delayPerChunk = Duration.ZERO;
+    volatile Consumer<String> observer = _ -> {};
+  }
+
+  TcpProxy(InetSocketAddress target) throws IOException {
+    Thread.ofPlatform().daemon().start(() -> acceptConnections(target));
+  }
+
+  InetSocketAddress getAddress() {
+    return (InetSocketAddress) listener.getLocalSocketAddress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    sockets.forEach(EventLoop::closeChannel);
+  }
+
+  private void acceptConnections(InetSocketAddress target) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(target.getAddress(), target.getPort());
+        sockets.addAll(List.of(client, server));
+        acceptedCount.incrementAndGet();
+        openCount.incrementAndGet();
+        Thread.ofPlatform().daemon().start(() -> relayBytes(server, client, downstream));
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> {
+              relayBytes(client, server, upstream);
+              openCount.decrementAndGet();
+            });
+      }
+    } catch (IOException e) {
+      EventLoop.closeChannel(listener);
+    }
+  }
+
+  private static void relayBytes(Socket source, Socket target, Direction direction) {
+    try (source;
+        target) {
+      InputStream input = source.getInputStream();
+      byte[] chunk = new byte[8192];
+      for (int length = input.read(chunk); length > 0; length = input.read(chunk)) {
+        direction.byteCount.addAndGet(length);
+        direction.observer.accept(new String(chunk, 0, length, StandardCharsets.ISO_8859_1));
+        if (direction.corruptsNextChunk.getAndSet(false)) {
+          chunk[length - 1] ^= 1;
+        }
+        if (!direction.discards) {
+          target.getOutputStream().write(chunk, 0, length);
+        }
+        Futures.sleep(direction.delayPerChunk);
+      }
+    } catch (IOException e) {
+      EventLoop.closeChannel(target);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.keymine.server.auth;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.util.List;
+
+/** The authorization rules. The checks throw {@code PERMISSION_DENIED}. */
+public final class Permissions {
+  private static final String EVERY_USER = "*";
+  private static final int MAX_READER_COUNT = 1_000;
+
+  private Permissions() {}
+
+  public static void checkAdmin(User caller) {
+    checkAllowed(caller.admin(), "User '" + caller.name() + "' is not an administrator");
+  }
+
+  public static void checkOwner(User caller, String owner, String subject) {
+    checkAllowed(
+        isOwnerOrAdmin(caller, owner),
+        "%s belongs to user '%s', not to '%s'".formatted(subject, owner, caller.name()));
+  }
+
+  public static void checkPriority(User caller, JobOptions.Priority priority) {
+    checkAllowed(
+        priority != JobOptions.Priority.HIGH || allowsHighPriority(caller),
+        "User '" + caller.name() + "' may not submit jobs with high priority");
+  }
+
+  public static boolean allowsHighPriority(User caller) {
+    return caller.highPriority() || caller.admin();
+  }
+
+  public static boolean allowsRead(User caller, SnapshotAccess access) {
+    return isOwnerOrAdmin(caller, access.owner())
+        || access.readers().contains(caller.name())
+        || access.readers().contains(EVERY_USER);
+  }
+
+  public static void checkReader(User caller, String snapshotName, SnapshotAccess access) {
+    checkAllowed(
+        allowsRead(caller, access),
+        "User '%s' is not a reader of snapshot '%s', whose owner is '%s'"
+            .formatted(caller.name(), snapshotName, access.owner()));
+  }
+
+  /** Throws unless {@code readers} are valid as {@link SnapshotAccess#readers}. */
+  public static void checkReaderNames(List<String> readers) {
+    if (readers.size() > MAX_READER_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A snapshot has at most %d readers, not %d".formatted(MAX_READER_COUNT, readers.size()));
+    }
+    readers.stream()
+        .filter(reader -> !reader.equals(EVERY_USER))
+        .forEach(reader -> Identifiers.checkName("user", reader));
+  }
+
+  private static boolean isOwnerOrAdmin(User caller, String owner) {
+    return caller.admin() || caller.name().equals(owner);
+  }
+
+  private static void checkAllowed(boolean allowed, String message) {
+    if (!allowed) {
+      throw new KeymineException(ErrorCode.PERMISSION_DENIED, message);
+    }
+  }
+}

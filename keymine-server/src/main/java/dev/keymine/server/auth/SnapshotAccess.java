@@ -1,0 +1,15 @@
+package dev.keymine.server.auth;
+
+import dev.keymine.api.SnapshotView;
+import java.util.List;
+
+/**
+ * Who may profile a snapshot and read its metadata, rows and results, beside admins.
+ *
+ * @param readers user names; {@code *} is every user
+ */
+public record SnapshotAccess(String owner, List<String> readers) {
+  public static SnapshotAccess of(SnapshotView view) {
+    return new SnapshotAccess(view.owner(), view.readers());
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * Authorization: permissions, path grants, tokens and the limits of each user.
+ *
+ * <p>Runs on coordinators.
+ */
+package dev.keymine.server.auth;

@@ -1,9 +1,0 @@
-package dev.keymine.server.coordinator;
-
-/**
- * The worker process that hosts a driver.
- *
- * @param large whether the driver has the large share of the worker's driver memory
- */
-record DriverPlacement(
-    String workerId, String incarnation, boolean large, long memoryBytes, long startTimeMillis) {}

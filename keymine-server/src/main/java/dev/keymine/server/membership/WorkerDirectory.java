@@ -1,0 +1,298 @@
+package dev.keymine.server.membership;
+
+import dev.keymine.api.JobProgress;
+import dev.keymine.api.JobState;
+import dev.keymine.common.Signal;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.MembershipDelta;
+import dev.keymine.server.protocol.MembershipVersion;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader of one term knows of the workers' processes: which are alive, and what they last
+ * reported. A worker is dead when its heartbeat is overdue and a probe fails too, so a pause of the
+ * leader, or a backlog of heartbeats, marks no worker as dead.
+ */
+public final class WorkerDirectory {
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(1_500).toNanos();
+
+  /** A worker that answers this many probes in a row, but sends no heartbeat, is dead too. */
+  private static final int MAX_PROBE_COUNT = 20;
+
+  private static final System.Logger LOGGER = System.getLogger(WorkerDirectory.class.getName());
+
+  /** A registered worker is unknown until a new leader has heard it or failed to reach it. */
+  public enum Liveness {
+    UNKNOWN,
+    ALIVE,
+    DEAD
+  }
+
+  /** One worker process. The directory guards its mutable fields. */
+  private static final class Session {
+    final WorkerRegistration registration;
+    final Signal replySignal = new Signal();
+    Liveness liveness = Liveness.UNKNOWN;
+    long changeSequence;
+    long lastContactNanos = System.nanoTime();
+    long heartbeatCount;
+    int probeCount;
+    boolean probing;
+    @Nullable Heartbeat lastHeartbeat;
+
+    Session(WorkerRegistration registration) {
+      this.registration = registration;
+    }
+  }
+
+  private final long directoryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final Predicate<WorkerRegistration> probe;
+  private final Runnable changeListener;
+
+  // All guarded by this.
+  private final Map<String, Session> sessions = new HashMap<>();
+  private final TreeMap<Long, Session> sessionsByChange = new TreeMap<>();
+  private Map<String, List<DriverId>> assignmentsByIncarnation = Map.of();
+  private Set<String> activeJobIds = Set.of();
+  private Set<String> drainingIds = Set.of();
+  private long stateVersion;
+  private long sequence;
+  private long announcedSequence;
+
+  /**
+   * Creates a directory in which the {@code registered} workers are unknown.
+   *
+   * @param probe blocks, and returns whether that very process answers
+   */
+  public WorkerDirectory(
+      List<WorkerRecord> registered, Predicate<WorkerRegistration> probe, Runnable changeListener) {
+    this.probe = probe;
+    this.changeListener = changeListener;
+    for (WorkerRecord worker : registered) {
+      sessions.put(worker.registration().getWorkerId(), new Session(worker.registration()));
+    }
+    publishDraining(registered);
+  }
+
+  /** Adds the workers whose draining flag has changed to the next membership delta. */
+  public synchronized void publishDraining(List<WorkerRecord> registered) {
+    Set<String> previous = drainingIds;
+    drainingIds =
+        registered.stream()
+            .filter(WorkerRecord::draining)
+            .map(worker -> worker.registration().getWorkerId())
+            .collect(Collectors.toSet());
+    sessions.forEach((workerId, session) -> {
+      if (session.liveness != Liveness.UNKNOWN
+          && previous.contains(workerId) != drainingIds.contains(workerId)) {
+        recordChange(session);
+      }
+    });
+  }
+
+  /** Records the heartbeat of a registered process, and waits until a reply is due. */
+  public Heartbeat.Reply answerHeartbeat(Heartbeat heartbeat) {
+    Session session = recordHeartbeat(heartbeat);
+    if (heartbeat.previousReplyReceived()) {
+      session.replySignal.await(HEARTBEAT_INTERVAL);
+    }
+    synchronized (this) {
+      MembershipVersion known = heartbeat.membershipVersion();
+      return new Heartbeat.Reply(
+          stateVersion,
+          assignmentsByIncarnation.getOrDefault(session.registration.incarnation(), List.of()),
+          known == null || known.equals(getVersion()) ? null : getChanges(known),
+          heartbeat.checkpointJobIds().stream().filter(id -> !activeJobIds.contains(id)).toList());
+    }
+  }
+
+  /** Sets the drivers that each process must run, and wakes those whose set has changed. */
+  public synchronized void publishAssignments(ClusterState.ActiveJobs active) {
+    Map<String, List<DriverId>> previous = assignmentsByIncarnation;
+    stateVersion = active.version();
+    activeJobIds = active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
+    assignmentsByIncarnation =
+        active.jobs().stream()
+            .filter(job -> job.state() == JobState.RUNNING)
+            .collect(
+                Collectors.groupingBy(
+                    job -> job.getPlacement().incarnation(),
+                    Collectors.mapping(JobRecord::getDriverId, Collectors.toList())));
+    for (Session session : sessions.values()) {
+      String incarnation = session.registration.incarnation();
+      if (!Objects.equals(previous.get(incarnation), assignmentsByIncarnation.get(incarnation))) {
+        session.replySignal.notifyWaiter();
+      }
+    }
+  }
+
+  /** Probes the overdue workers, and sends membership changes to the workers that need them. */
+  public synchronized void checkWorkers() {
+    long nowNanos = System.nanoTime();
+    for (Session session : sessions.values()) {
+      if (session.liveness != Liveness.DEAD
+          && !session.probing
+          && nowNanos - session.lastContactNanos > PROBE_INTERVAL_NANOS) {
+        session.probing = true;
+        long heartbeatCount = session.heartbeatCount;
+        Thread.startVirtualThread(
+            () -> recordProbe(session, heartbeatCount, probe.test(session.registration)));
+      }
+      if (announcedSequence != sequence
+          && session.lastHeartbeat != null
+          && session.lastHeartbeat.membershipVersion() != null) {
+        session.replySignal.notifyWaiter();
+      }
+    }
+    announcedSequence = sequence;
+  }
+
+  public synchronized MembershipVersion getVersion() {
+    return new MembershipVersion(directoryId, sequence);
+  }
+
+  /** Unknown workers are left out, so that a change of leader does not disturb running drivers. */
+  public synchronized MembershipDelta getChanges(MembershipVersion known) {
+    long knownSequence = known.directoryId() == directoryId ? known.sequence() : 0;
+    List<MembershipDelta.Entry> entries = new ArrayList<>();
+    for (Session session : sessionsByChange.tailMap(knownSequence, false).values()) {
+      WorkerRegistration worker = session.registration;
+      entries.add(
+          new MembershipDelta.Entry(
+              worker.capacity().withDraining(drainingIds.contains(worker.getWorkerId())),
+              worker.host(),
+              worker.port(),
+              session.liveness == Liveness.ALIVE));
+    }
+    return new MembershipDelta(getVersion(), entries);
+  }
+
+  public boolean isAlive(String workerId) {
+    return getLiveness(workerId) == Liveness.ALIVE;
+  }
+
+  public synchronized int countLiveWorkers() {
+    return (int) sessions.keySet().stream().filter(this::isAlive).count();
+  }
+
+  public synchronized Liveness getLiveness(String workerId) {
+    Session session = sessions.get(workerId);
+    return session == null ? Liveness.DEAD : session.liveness;
+  }
+
+  /** Returns the ids of the shards all of whose copies are on dead workers. */
+  public synchronized List<String> listUnreachableShards(Snapshot snapshot) {
+    return snapshot.shards().stream()
+        .filter(shard ->
+            shard.locations().stream()
+                .allMatch(location -> getLiveness(location.workerId()) == Liveness.DEAD))
+        .map(Shard::id)
+        .toList();
+  }
+
+  /** Returns the live workers that have shards, or none unless they have all shards. */
+  public synchronized Set<String> findShardWorkers(Snapshot snapshot) {
+    Set<String> workerIds = new HashSet<>();
+    for (Shard shard : snapshot.shards()) {
+      List<String> liveIds =
+          shard.locations().stream().map(ShardLocation::workerId).filter(this::isAlive).toList();
+      if (liveIds.isEmpty()) {
+        return Set.of();
+      }
+      workerIds.addAll(liveIds);
+    }
+    return workerIds;
+  }
+
+  public synchronized long getReservedMemoryBytes(String workerId) {
+    Heartbeat heartbeat = findLastHeartbeat(workerId);
+    return heartbeat == null ? 0 : heartbeat.reservedMemoryBytes();
+  }
+
+  /** Returns what the driver of a running job last reported. */
+  public synchronized @Nullable JobProgress findProgress(JobRecord job) {
+    Heartbeat heartbeat = findLastHeartbeat(job.getPlacement().workerId());
+    if (heartbeat != null) {
+      for (Heartbeat.Driver driver : heartbeat.drivers()) {
+        if (driver.id().equals(job.getDriverId())) {
+          return driver.progress();
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Heartbeat findLastHeartbeat(String workerId) {
+    Session session = sessions.get(workerId);
+    return session == null ? null : session.lastHeartbeat;
+  }
+
+  private synchronized Session recordHeartbeat(Heartbeat heartbeat) {
+    WorkerRegistration registration = heartbeat.registration();
+    Session session = sessions.get(registration.getWorkerId());
+    if (session == null || !session.registration.equals(registration)) {
+      if (session != null) {
+        sessionsByChange.remove(session.changeSequence);
+      }
+      session = new Session(registration);
+      sessions.put(registration.getWorkerId(), session);
+    }
+    session.lastHeartbeat = heartbeat;
+    if (heartbeat.previousReplyReceived()) {
+      session.heartbeatCount++;
+      session.probeCount = 0;
+      session.lastContactNanos = System.nanoTime();
+      setLiveness(session, Liveness.ALIVE);
+    }
+    return session;
+  }
+
+  private synchronized void recordProbe(Session session, long heartbeatCount, boolean answered) {
+    session.probing = false;
+    if (session.heartbeatCount == heartbeatCount
+        && session.equals(sessions.get(session.registration.getWorkerId()))) {
+      session.lastContactNanos = System.nanoTime();
+      if (!answered || ++session.probeCount >= MAX_PROBE_COUNT) {
+        setLiveness(session, Liveness.DEAD);
+        LOGGER.log(Level.WARNING, "worker=" + session.registration.getWorkerId() + " is dead");
+      }
+    }
+  }
+
+  private void setLiveness(Session session, Liveness liveness) {
+    if (session.liveness != liveness) {
+      session.liveness = liveness;
+      recordChange(session);
+    }
+  }
+
+  private void recordChange(Session session) {
+    sessionsByChange.remove(session.changeSequence);
+    session.changeSequence = ++sequence;
+    sessionsByChange.put(sequence, session);
+    changeListener.run();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.keymine.server.node;
+
+import dev.keymine.common.Signal;
+import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.rpc.DeferredTransport;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.socket.SocketTransport;
+import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.http.ApiServer;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.service.LeaderLoop;
+import dev.keymine.server.service.ReplicatedClusterService;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.StateCodec;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator: the replicated state, the scheduler and the HTTP API. */
+public final class CoordinatorNode implements AutoCloseable {
+  private final NodeLifetime lifetime;
+  private final ClusterService service;
+
+  private CoordinatorNode(NodeLifetime lifetime, ClusterService service) {
+    this.lifetime = lifetime;
+    this.service = service;
+  }
+
+  /** Returns once the ports are open, which may be before the cluster has a leader. */
+  public static CoordinatorNode start(CoordinatorConfig config, NodeCredentials credentials) {
+    NodeLifetime lifetime = new NodeLifetime();
+    try {
+      ClusterService service = startService(config, credentials, lifetime);
+      boolean https = config.findMember(config.getId()).orElseThrow().apiUrl().startsWith("https:");
+      lifetime.addResource(
+          ApiServer.start(
+              service, config.apiBindAddress(), https ? credentials.getSslContext() : null));
+      Thread.startVirtualThread(StateCodec::prefetchCodecs);
+      return new CoordinatorNode(lifetime, service);
+    } catch (RuntimeException e) {
+      lifetime.close();
+      throw e;
+    }
+  }
+
+  public ClusterService getService() {
+    return service;
+  }
+
+  /** Returns when the node is closed, or throws if its log can no longer be written. */
+  public void awaitTermination() {
+    lifetime.awaitTermination();
+  }
+
+  @Override
+  public void close() {
+    lifetime.close();
+  }
+
+  private static ClusterService startService(
+      CoordinatorConfig config, NodeCredentials credentials, NodeLifetime lifetime) {
+    String adminToken = credentials.readAdminToken();
+    Signal changeSignal = new Signal();
+    ClusterState state = new ClusterState(changeSignal::notifyWaiter);
+    RequestRouter router = new RequestRouter();
+    DeferredTransport transport = new DeferredTransport();
+    List<String> memberIds = config.members().stream().map(CoordinatorConfig.Member::id).toList();
+    ReplicatedStore store =
+        lifetime.addResource(
+            ReplicatedStore.start(
+                new StoreConfig(config.getId(), memberIds, config.stateDirectory()),
+                state,
+                transport,
+                router,
+                _ -> changeSignal.notifyWaiter()));
+    var _ = store.getFailure().thenAccept(lifetime::reportFailure);
+    LeaderLoop leaderLoop =
+        lifetime.addResource(new LeaderLoop(state, store, transport, changeSignal));
+    leaderLoop.start(router);
+    transport.connect(
+        lifetime.addResource(
+            SocketTransport.start(
+                config.transport(),
+                credentials.toCoordinator(),
+                router,
+                nodeId -> resolveAddress(config, state, nodeId))));
+    return new ReplicatedClusterService(config, adminToken, state, store, leaderLoop);
+  }
+
+  private static @Nullable InetSocketAddress resolveAddress(
+      CoordinatorConfig config, ClusterState state, String nodeId) {
+    Optional<CoordinatorConfig.Member> member = config.findMember(nodeId);
+    if (member.isPresent()) {
+      return member.get().nodeAddress();
+    }
+    WorkerRegistration worker = state.findRegistration(nodeId);
+    return worker == null ? null : InetSocketAddress.createUnresolved(worker.host(), worker.port());
+  }
+}

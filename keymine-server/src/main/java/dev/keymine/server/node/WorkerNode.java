@@ -1,0 +1,192 @@
+package dev.keymine.server.node;
+
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobProgress;
+import dev.keymine.common.ComputePool;
+import dev.keymine.engine.WorkerEngine;
+import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.rpc.DeferredTransport;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.socket.SocketTransport;
+import dev.keymine.server.config.WorkerConfig;
+import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.server.protocol.IdentifyWorker;
+import dev.keymine.server.protocol.ReadResultChunk;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.worker.CacheReconciler;
+import dev.keymine.server.worker.DriverHost;
+import dev.keymine.server.worker.JobRunner;
+import dev.keymine.server.worker.LeaderClient;
+import dev.keymine.server.worker.MembershipCache;
+import dev.keymine.server.worker.PeerConnector;
+import dev.keymine.server.worker.WorkerAgent;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A worker: the engine's operators, the drivers that it hosts, and its link to the leader. */
+public final class WorkerNode implements AutoCloseable {
+  private final NodeLifetime lifetime = new NodeLifetime();
+  private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
+
+  private final CompletableFuture<ComputePool> computePool = new CompletableFuture<>();
+  private final CompletableFuture<PeerConnector> peerConnector = new CompletableFuture<>();
+
+  private WorkerNode() {}
+
+  /** Returns once the port is open. The worker registers as soon as the cluster has a leader. */
+  public static WorkerNode start(WorkerConfig config, NodeCredentials credentials) {
+    return start(config, credentials, DiscoveryJob::runJob);
+  }
+
+  /** Starts a worker whose drivers run {@code runner} instead of the search. */
+  public static WorkerNode start(
+      WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
+    WorkerNode node = new WorkerNode();
+    try {
+      node.startServices(config, credentials, runner);
+      return node;
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Returns the advertised host and the bound port, as {@code host:port}. */
+  public String getAddress() {
+    return registration.join().getAddress();
+  }
+
+  /** Returns how long no job has used the compute threads. */
+  public Duration getIdleTime() {
+    return computePool.join().getIdleTime();
+  }
+
+  /** Connects to the other workers before a job needs them, until the node is closed. */
+  public void keepPeersConnected() {
+    Thread thread = Thread.startVirtualThread(peerConnector.join()::maintainConnections);
+    lifetime.addResource(thread::interrupt);
+  }
+
+  /** Returns when the node is closed, or throws if another process has its id. */
+  public void awaitTermination() {
+    lifetime.awaitTermination();
+  }
+
+  @Override
+  public void close() {
+    lifetime.close();
+  }
+
+  private void startServices(WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
+    CacheLock.lockDirectory(config.engine().cacheDirectory(), config.engine().workerId(), lifetime);
+    DeferredTransport transport = new DeferredTransport();
+    LeaderClient leader = new LeaderClient(transport, config.coordinators().keySet());
+    MembershipCache membership = new MembershipCache(leader::call);
+    WorkerEngine engine =
+        lifetime.addResource(
+            new WorkerEngine(
+                config.engine(), transport, DirectoryDataRoot.createConfined(config.dataRoot())));
+    WorkerContext context = engine.getContext();
+    computePool.complete(context.computePool());
+    DriverHost driverHost =
+        new DriverHost(
+            (specification, listener) -> runner.runJob(context, specification, listener),
+            leader,
+            membership);
+    RequestRouter router = new RequestRouter();
+    engine.registerHandlers(router);
+    router.register(IdentifyWorker.class, _ -> registration.join());
+    router.register(ReadResultChunk.class, driverHost::readResultChunk);
+    router.register(ExplainItem.class, request -> explainItem(context, membership, request));
+    SocketTransport sockets =
+        lifetime.addResource(
+            SocketTransport.start(
+                config.transport(),
+                credentials,
+                router,
+                nodeId -> {
+                  InetSocketAddress coordinator = config.coordinators().get(nodeId);
+                  return coordinator == null ? membership.resolveAddress(nodeId) : coordinator;
+                }));
+    transport.connect(sockets);
+    registration.complete(
+        new WorkerRegistration(
+            engine.getCapacity(),
+            UUID.randomUUID().toString(),
+            config.advertisedHost(),
+            sockets.getLocalAddress().getPort(),
+            config.driverMemoryBytes()));
+    peerConnector.complete(
+        new PeerConnector(
+            sockets,
+            () -> {
+              membership.subscribe();
+              return membership.listLiveWorkers();
+            },
+            config.transport().idleTimeout()));
+    // Closed before the sockets, so that no driver reports the shutdown as its own failure.
+    lifetime.addResource(driverHost);
+    CacheReconciler reconciler =
+        new CacheReconciler(
+            leader,
+            engine::listCachedSnapshotIds,
+            snapshotId -> sockets.call(config.transport().nodeId(), new DropSnapshot(snapshotId)));
+    lifetime.addResource(Thread.startVirtualThread(reconciler::runRounds)::interrupt);
+    startAgent(
+        new WorkerAgent(
+            registration.join(),
+            leader,
+            membership,
+            driverHost,
+            reconciler,
+            engine.getCheckpoints(),
+            context.memory()::getReservedBytes));
+  }
+
+  /** A platform thread, so that busy virtual threads cannot delay the heartbeats. */
+  private void startAgent(WorkerAgent agent) {
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("heartbeat")
+            .uncaughtExceptionHandler((_, failure) -> lifetime.reportFailure(failure))
+            .start(agent::sendHeartbeats);
+    lifetime.addResource(() -> {
+      thread.interrupt();
+      thread.join();
+    });
+  }
+
+  private static Explanation explainItem(
+      WorkerContext context, MembershipCache membership, ExplainItem request) {
+    membership.refreshMembership();
+    JobListener listener =
+        new JobListener() {
+          @Override
+          public List<WorkerCapacity> listLiveWorkers() {
+            return membership.listLiveWorkers();
+          }
+
+          @Override
+          public void reportProgress(JobProgress progress) {}
+        };
+    return Explainer.explain(
+        context,
+        request.tag(),
+        request.snapshot(),
+        request.lhs(),
+        request.rhs(),
+        request.nullsDistinct(),
+        listener);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keymine.server.scheduler;
+
+import dev.keymine.api.JobProgress;
+import dev.keymine.api.JobState;
+import dev.keymine.api.JobStatistics;
+import dev.keymine.api.JobView;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.ResultSummary;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.DriverPlacement;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.StoredResult;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the replicated state of a job with what only the leader knows of it. */
+public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler scheduler) {
+  public JobView createView(JobRecord job) {
+    JobSubmission submission = job.submission();
+    JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
+    StoredResult result = job.state().isFinal() ? job.result() : null;
+    ResultSummary summary = result == null ? summarizeProgress(job, progress) : result.summary();
+    JobState shownState =
+        job.state().isFinal() || summary.unreachableShards().isEmpty()
+            ? job.state()
+            : JobState.HELD;
+    Map<String, Integer> positions = scheduler.getQueueStatus().positions();
+    DriverPlacement placement = job.execution().placement();
+    long endTimeMillis =
+        job.state().isFinal() ? job.finishTimeMillis() : System.currentTimeMillis();
+    String reusedJobId =
+        result == null || result.producerJobId().equals(job.getId())
+            ? null
+            : result.producerJobId();
+    return new JobView(
+        job.getId(),
+        submission.snapshotName(),
+        submission.snapshotId(),
+        submission.owner(),
+        submission.options(),
+        shownState,
+        job.reason(),
+        reusedJobId == null
+            ? job.message()
+            : "Answered from the stored result of job %s, without a search; the statistics are that job's"
+                .formatted(reusedJobId),
+        shownState == JobState.QUEUED
+            ? positions.getOrDefault(job.getId(), positions.size() + 1)
+            : 0,
+        summary.checkedLevel(),
+        summary.unreachableShards(),
+        summary.keyCount(),
+        summary.dependencyCount(),
+        result == null ? null : summary.checksum(),
+        summary.statistics(),
+        progress,
+        placement == null ? null : placement.workerId(),
+        reusedJobId,
+        submission.submitTimeMillis(),
+        job.execution().firstStartTimeMillis(),
+        job.finishTimeMillis(),
+        Math.max(0, endTimeMillis - submission.submitTimeMillis()) / 1e3);
+  }
+
+  /** Returns the statistics of a job that has done no work. */
+  public static JobStatistics createEmptyStatistics(long rowCount) {
+    return new JobStatistics(rowCount, 0, 0, 0, Map.of(), List.of(), Map.of());
+  }
+
+  private ResultSummary summarizeProgress(JobRecord job, @Nullable JobProgress progress) {
+    if (progress != null) {
+      return new ResultSummary(
+          null,
+          progress.unreachableShards(),
+          progress.checkedLevel(),
+          progress.keyCount(),
+          progress.dependencyCount(),
+          "",
+          progress.statistics());
+    }
+    List<String> unreachableShards =
+        job.state() == JobState.QUEUED
+            ? scheduler.getQueueStatus().unreachableShards().getOrDefault(job.getId(), List.of())
+            : List.of();
+    Snapshot snapshot = state.findSnapshot(job.submission());
+    JobStatistics statistics = createEmptyStatistics(snapshot == null ? 0 : snapshot.countRows());
+    return new ResultSummary(null, unreachableShards, -1, 0, 0, "", statistics);
+  }
+}

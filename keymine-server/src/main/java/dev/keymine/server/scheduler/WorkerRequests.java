@@ -1,0 +1,185 @@
+package dev.keymine.server.scheduler;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Transport;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.DeliverResult;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.FetchSpecification;
+import dev.keymine.server.protocol.FindDeletedSnapshots;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.IdentifyWorker;
+import dev.keymine.server.protocol.ReadResultChunk;
+import dev.keymine.server.protocol.ReportFailure;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.Command;
+import dev.keymine.server.state.JobExecution;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.TermLog;
+import java.lang.System.Logger.Level;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The leader's handlers of the requests that register workers and that drivers send. */
+public final class WorkerRequests {
+  private static final System.Logger LOGGER = System.getLogger(WorkerRequests.class.getName());
+
+  private final ClusterState state;
+  private final TermLog log;
+  private final Transport transport;
+  private final WorkerDirectory directory;
+  private final Set<String> registeringWorkerIds = ConcurrentHashMap.newKeySet();
+
+  public WorkerRequests(
+      ClusterState state, TermLog log, Transport transport, WorkerDirectory directory) {
+    this.state = state;
+    this.log = log;
+    this.transport = transport;
+    this.directory = directory;
+  }
+
+  /** Returns whether the process of {@code registration} answers at its registered address. */
+  public static boolean probeWorker(Transport transport, WorkerRegistration registration) {
+    try {
+      return transport.call(registration.getWorkerId(), new IdentifyWorker()).equals(registration);
+    } catch (KeymineException e) {
+      return false;
+    }
+  }
+
+  /** Throws {@code CONFLICT} if the worker runs: once removed, it would register again. */
+  public void checkStopped(String workerId) {
+    WorkerRegistration registration = state.findRegistration(workerId);
+    if (registration != null && probeWorker(transport, registration)) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "Worker '" + workerId + "' is running; drain it and stop it first");
+    }
+  }
+
+  public Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
+    WorkerRegistration registration = heartbeat.registration();
+    if (!registration.equals(state.findRegistration(registration.getWorkerId()))) {
+      registerWorker(registration);
+    }
+    return directory.answerHeartbeat(heartbeat);
+  }
+
+  /** Reports a deletion only on current state: a deposed leader lacks the newest snapshots. */
+  public FindDeletedSnapshots.Reply findDeletedSnapshots(FindDeletedSnapshots request) {
+    if (!listUnknownIds(request.snapshotIds()).isEmpty()) {
+      log.awaitReadBarrier();
+      return new FindDeletedSnapshots.Reply(listUnknownIds(request.snapshotIds()));
+    }
+    return new FindDeletedSnapshots.Reply(List.of());
+  }
+
+  private List<String> listUnknownIds(List<String> snapshotIds) {
+    Set<String> unknownIds = new HashSet<>(snapshotIds);
+    state.listSnapshots().forEach(view -> unknownIds.remove(view.snapshot().id()));
+    return List.copyOf(unknownIds);
+  }
+
+  public JobSpecification fetchSpecification(FetchSpecification request) {
+    // No read barrier: whatever a driver started by a deposed leader sends is fenced by its epoch.
+    JobRecord job = getRunningJob(request.driver());
+    JobSubmission submission = job.submission();
+    JobOptions options = submission.options();
+    return new JobSpecification(
+        new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority()),
+        state.getSnapshot(submission.snapshotName()).snapshot(),
+        options,
+        options.timeoutMillis() == 0
+            ? 0
+            : Math.max(1, submission.getRemainingMillis(System.currentTimeMillis())),
+        job.getPlacement().memoryBytes());
+  }
+
+  public Acknowledgement deliverResult(DeliverResult request) {
+    DriverId driver = request.driver();
+    String workerId = getRunningJob(driver).getPlacement().workerId();
+    // Before the commit, which withdraws the driver, whose host then cancels this request.
+    LOGGER.log(
+        Level.INFO,
+        "job=%s epoch=%d: storing the result of %s, partialReason=%s"
+            .formatted(
+                driver.jobId(), driver.epoch(), workerId, request.summary().partialReason()));
+    log.commitResult(
+        driver,
+        request.summary(),
+        output -> {
+          output.write(request.firstChunk());
+          for (int i = 1; i < request.chunkCount(); i++) {
+            output.write(transport.call(workerId, new ReadResultChunk(driver, i)).data());
+          }
+        });
+    return Acknowledgement.INSTANCE;
+  }
+
+  public Acknowledgement reportFailure(ReportFailure request) {
+    DriverId driver = request.driver();
+    JobRecord job = getRunningJob(driver);
+    JobExecution.WithdrawalCause cause =
+        switch (request.code()) {
+          case UNAVAILABLE, STATE_LOST, STALE_EPOCH, CANCELLED ->
+              JobExecution.WithdrawalCause.DRIVER_LOST;
+          case MEMORY_EXHAUSTED ->
+              job.getPlacement().large() ? null : JobExecution.WithdrawalCause.SHARE_EXHAUSTED;
+          default -> null;
+        };
+    long nowMillis = System.currentTimeMillis();
+    String reason = request.code().name().toLowerCase(Locale.ROOT);
+    log.submitCommand(
+        cause == null
+            ? new Command.FailJob(driver, reason, request.message(), nowMillis)
+            : new Command.ScheduleDrivers(
+                List.of(new Command.Withdrawal(driver, cause, "it failed: " + request.message())),
+                List.of(),
+                nowMillis));
+    LOGGER.log(
+        Level.WARNING,
+        "job=%s epoch=%d: driver failed with %s".formatted(driver.jobId(), driver.epoch(), reason));
+    return Acknowledgement.INSTANCE;
+  }
+
+  /**
+   * Throws {@code STALE_EPOCH} only on current state: the driver stops permanently when it sees it.
+   */
+  private JobRecord getRunningJob(DriverId driver) {
+    if (state.readJobs(jobs -> jobs.findCurrentJob(driver) == null)) {
+      log.awaitReadBarrier();
+    }
+    return state.readJobs(jobs -> jobs.getCurrentJob(driver));
+  }
+
+  private void registerWorker(WorkerRegistration registration) {
+    String workerId = registration.getWorkerId();
+    if (!registeringWorkerIds.add(workerId)) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "A registration of worker '" + workerId + "' is in progress");
+    }
+    try {
+      WorkerRegistration previous = state.findRegistration(workerId);
+      if (previous != null && !previous.equals(registration) && probeWorker(transport, previous)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT,
+            "Worker id '%s' is in use by the process at %s"
+                .formatted(workerId, previous.getAddress()));
+      }
+      log.submitCommand(new Command.RegisterWorker(registration));
+      LOGGER.log(
+          Level.INFO, "worker=%s registered at %s".formatted(workerId, registration.getAddress()));
+    } finally {
+      registeringWorkerIds.remove(workerId);
+    }
+  }
+}

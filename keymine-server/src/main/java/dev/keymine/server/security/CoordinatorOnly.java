@@ -1,6 +1,0 @@
-package dev.keymine.server.security;
-
-/**
- * Marks a request that a node accepts only from a peer with {@link NodeCredentials#toCoordinator}.
- */
-public interface CoordinatorOnly {}

@@ -1,0 +1,158 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.CoordinatorView;
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
+import dev.keymine.api.JobView;
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.api.User;
+import dev.keymine.api.WorkerView;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations that users have on a cluster, with their authorization. Methods block, and are
+ * linearizable unless they say otherwise.
+ *
+ * <p>A snapshot, its jobs and their results are limited to its owner, its readers and admins; lists
+ * omit the others. The owner of a job can always read its status.
+ *
+ * <p>On a coordinator that is not the leader, all methods but {@link #authenticateLocally}, {@link
+ * #getNodeStatus}, {@link #forceRejoin} and {@link #getMetrics} throw {@link
+ * LeaderRedirectException}. Other failures are {@code KeymineException}s. After {@code UNAVAILABLE}
+ * a change may or may not have been made.
+ */
+public interface ClusterService {
+  /** Returns the user who holds {@code token}, or throws {@code UNAUTHENTICATED}. */
+  User authenticate(String token);
+
+  /** Like {@link #authenticate}, on this coordinator's own replica, which may be out of date. */
+  User authenticateLocally(String token);
+
+  /** Adds {@code user} and returns the new token, of which only a hash is stored. Admins only. */
+  String addUser(User caller, User user);
+
+  /** Invalidates the token of {@code userName}, whose jobs and snapshots stay. Admins only. */
+  void revokeUser(User caller, String userName);
+
+  /** Admins only. */
+  List<User> listUsers(User caller);
+
+  /**
+   * Scans the shards and stores the manifest, which can take minutes. A repeated {@code requestId}
+   * joins the scan in progress or returns the stored snapshot, unless its files have changed, which
+   * is a {@code CONFLICT}.
+   *
+   * @param readers beside the caller and admins; {@code *} is every user
+   */
+  SnapshotView createSnapshot(
+      User caller, SnapshotDefinition definition, List<String> readers, @Nullable String requestId);
+
+  SnapshotView getSnapshot(User caller, String name);
+
+  /** Returns the snapshots in name order. */
+  List<SnapshotView> listSnapshots(User caller);
+
+  /** For the owner and admins. Adds and then removes readers, and returns the snapshot. */
+  SnapshotView changeReaders(User caller, String name, List<String> added, List<String> removed);
+
+  /** For the owner and admins. Throws {@code CONFLICT} while a job that is not final uses it. */
+  void deleteSnapshot(User caller, String name);
+
+  /**
+   * Queues a job. A {@code requestId} that the caller has used before returns the same job, or
+   * throws {@code CONFLICT} if the snapshot's name or the options differ. On a re-created snapshot
+   * it queues a new job.
+   *
+   * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
+   */
+  JobView submitJob(
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      @Nullable String requestId);
+
+  /** Queues a job on the snapshot that has the name now. */
+  default JobView submitJob(
+      User caller, String snapshotName, JobOptions options, @Nullable String requestId) {
+    return submitJob(caller, snapshotName, null, options, requestId);
+  }
+
+  JobView getJob(User caller, String jobId);
+
+  /** Returns the job as soon as its state is final, or as it is after {@code timeout}. */
+  JobView waitForJob(User caller, String jobId, Duration timeout);
+
+  /** Returns up to {@code limit} jobs, newest first. A null filter matches every job. */
+  List<JobView> listJobs(User caller, @Nullable String owner, @Nullable JobState state, int limit);
+
+  /** For the owner and admins. Returns the job, which is unchanged if it was already final. */
+  JobView cancelJob(User caller, String jobId);
+
+  /** For the owner and admins. Deletes a final job with its result, or throws {@code CONFLICT}. */
+  void deleteJob(User caller, String jobId);
+
+  /**
+   * Returns the local result file of a complete or partial job, verified against its checksum.
+   * Throws {@code CONFLICT} for a job in any other state.
+   */
+  Path getResultFile(User caller, String jobId);
+
+  /**
+   * Checks a key ({@code rhs} is null) or a dependency on all rows.
+   *
+   * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
+   */
+  Explanation explain(
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      List<String> lhs,
+      @Nullable String rhs,
+      boolean nullsDistinct);
+
+  /** Checks an item on the snapshot that has the name now. */
+  default Explanation explain(
+      User caller,
+      String snapshotName,
+      List<String> lhs,
+      @Nullable String rhs,
+      boolean nullsDistinct) {
+    return explain(caller, snapshotName, null, lhs, rhs, nullsDistinct);
+  }
+
+  /** Returns the registered workers in id order. */
+  List<WorkerView> listWorkers();
+
+  /** Stops or resumes the assignment of new drivers to a worker. Admins only. */
+  void setWorkerDraining(User caller, String workerId, boolean draining);
+
+  /** Unregisters a stopped worker, or throws {@code CONFLICT} if it is alive. Admins only. */
+  void removeWorker(User caller, String workerId);
+
+  /** Declares how many workers a snapshot without a shard count requires. Admins only. */
+  void setClusterSize(User caller, int workerCount);
+
+  /** Returns the declared number of workers, or 0 if none is declared. */
+  int getClusterSize();
+
+  List<CoordinatorView> listCoordinators();
+
+  /** Returns this coordinator's own state, without contacting another node. */
+  NodeStatus getNodeStatus();
+
+  /**
+   * Lets the coordinators rejoin without {@code excludedIds}, at the risk of losing commits.
+   *
+   * @return the ids of the coordinators that were rejoining
+   */
+  List<String> forceRejoin(User caller, List<String> excludedIds);
+
+  /** Returns this coordinator's own figures, without contacting another node. */
+  ClusterMetrics getMetrics();
+}

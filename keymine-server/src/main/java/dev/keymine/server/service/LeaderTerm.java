@@ -1,0 +1,40 @@
+package dev.keymine.server.service;
+
+import dev.keymine.rpc.Transport;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.scheduler.JobExpiry;
+import dev.keymine.server.scheduler.JobViews;
+import dev.keymine.server.scheduler.Scheduler;
+import dev.keymine.server.scheduler.WorkerRequests;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.TermLog;
+
+/** The state that a coordinator has only while it is the leader of one term. */
+record LeaderTerm(
+    TermLog log,
+    WorkerDirectory directory,
+    WorkerRequests workerRequests,
+    Scheduler scheduler,
+    SnapshotOperations snapshots,
+    JobViews jobViews) {
+  /** Starts from the replicated state, once that has every command of the earlier terms. */
+  static LeaderTerm start(
+      ClusterState state, TermLog log, Transport transport, Runnable changeListener) {
+    log.awaitReadBarrier();
+    WorkerDirectory directory =
+        new WorkerDirectory(
+            state.listWorkers(),
+            worker -> WorkerRequests.probeWorker(transport, worker),
+            changeListener);
+    directory.publishAssignments(state.getActiveJobs());
+    Scheduler scheduler =
+        new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
+    return new LeaderTerm(
+        log,
+        directory,
+        new WorkerRequests(state, log, transport, directory),
+        scheduler,
+        new SnapshotOperations(state, log, transport, directory),
+        new JobViews(state, directory, scheduler));
+  }
+}

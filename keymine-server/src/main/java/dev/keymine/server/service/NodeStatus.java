@@ -1,0 +1,17 @@
+package dev.keymine.server.service;
+
+import dev.keymine.raft.model.RejoinWait;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one coordinator knows of itself.
+ *
+ * @param ready whether it knows a leader, so that a request is served or redirected
+ * @param rejoinWait why it takes no part in elections, or null if it does
+ */
+public record NodeStatus(
+    String id,
+    boolean leader,
+    boolean ready,
+    @Nullable String leaderUrl,
+    @Nullable RejoinWait rejoinWait) {}

@@ -1,0 +1,463 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.CoordinatorView;
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
+import dev.keymine.api.JobView;
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.api.User;
+import dev.keymine.api.WorkerView;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.server.auth.Identifiers;
+import dev.keymine.server.auth.PathGrants;
+import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.scheduler.JobViews;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.Command;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.StoredResult;
+import dev.keymine.server.state.UserRecord;
+import dev.keymine.server.state.WorkerRecord;
+import java.lang.System.Logger.Level;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves users' operations from the replicated state. Reads pass a Raft read barrier first. */
+public final class ReplicatedClusterService implements ClusterService {
+  /** How soon a waiting client is redirected when this coordinator stops being the leader. */
+  private static final Duration LEADERSHIP_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final System.Logger LOGGER = System.getLogger(ClusterService.class.getName());
+
+  private final CoordinatorConfig config;
+  private final byte[] adminTokenHash;
+  private final ClusterState state;
+  private final ReplicatedStore store;
+  private final LeaderLoop leaderLoop;
+
+  public ReplicatedClusterService(
+      CoordinatorConfig config,
+      String adminToken,
+      ClusterState state,
+      ReplicatedStore store,
+      LeaderLoop leaderLoop) {
+    this.config = config;
+    this.adminTokenHash = Identifiers.hashToken(adminToken).getBytes(StandardCharsets.UTF_8);
+    this.state = state;
+    this.store = store;
+    this.leaderLoop = leaderLoop;
+  }
+
+  @Override
+  public User authenticate(String token) {
+    // The token of the built-in user cannot be revoked, so it needs no current state.
+    if (isAdminToken(token)) {
+      var _ = getTerm();
+    } else {
+      awaitCurrentState();
+    }
+    return authenticateLocally(token);
+  }
+
+  @Override
+  public User authenticateLocally(String token) {
+    User user = isAdminToken(token) ? User.ADMIN : state.findUser(Identifiers.hashToken(token));
+    if (user == null) {
+      throw new KeymineException(ErrorCode.UNAUTHENTICATED, "The token is unknown or revoked");
+    }
+    return user;
+  }
+
+  @Override
+  public String addUser(User caller, User user) {
+    Identifiers.checkName("user", user.name());
+    PathGrants.checkGrants(user.paths());
+    String token = Identifiers.generateToken();
+    submitAsAdmin(caller, new Command.AddUser(new UserRecord(user, Identifiers.hashToken(token))));
+    LOGGER.log(Level.INFO, "%s added by %s".formatted(user, caller.name()));
+    return token;
+  }
+
+  @Override
+  public void revokeUser(User caller, String userName) {
+    if (userName.equals(User.ADMIN.name())) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "To revoke the token of 'admin', replace it in the credentials of every coordinator");
+    }
+    submitAsAdmin(caller, new Command.RevokeUser(userName));
+    LOGGER.log(Level.INFO, "user=%s revoked by %s".formatted(userName, caller.name()));
+  }
+
+  @Override
+  public List<User> listUsers(User caller) {
+    Permissions.checkAdmin(caller);
+    awaitCurrentState();
+    return Stream.concat(Stream.of(User.ADMIN), state.listUsers().stream())
+        .sorted(Comparator.comparing(User::name))
+        .toList();
+  }
+
+  @Override
+  public SnapshotView createSnapshot(
+      User caller,
+      SnapshotDefinition definition,
+      List<String> readers,
+      @Nullable String requestId) {
+    return awaitCurrentState().snapshots().createSnapshot(caller, definition, readers, requestId);
+  }
+
+  @Override
+  public SnapshotView getSnapshot(User caller, String name) {
+    awaitCurrentState();
+    return getReadableSnapshot(caller, name, null);
+  }
+
+  @Override
+  public List<SnapshotView> listSnapshots(User caller) {
+    awaitCurrentState();
+    return state.listSnapshots().stream()
+        .filter(view -> Permissions.allowsRead(caller, SnapshotAccess.of(view)))
+        .toList();
+  }
+
+  @Override
+  public SnapshotView changeReaders(
+      User caller, String name, List<String> added, List<String> removed) {
+    Permissions.checkReaderNames(added);
+    Permissions.checkReaderNames(removed);
+    getTerm().log().submitCommand(new Command.ChangeReaders(caller, name, added, removed));
+    LOGGER.log(
+        Level.INFO,
+        "snapshot=%s: %s added readers %s and removed %s"
+            .formatted(name, caller.name(), added, removed));
+    return getReadableSnapshot(caller, name, null);
+  }
+
+  @Override
+  public void deleteSnapshot(User caller, String name) {
+    getTerm().snapshots().deleteSnapshot(caller, name);
+  }
+
+  @Override
+  public JobView submitJob(
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      @Nullable String requestId) {
+    Identifiers.checkRequestId(requestId);
+    Permissions.checkPriority(caller, options.priority());
+    long submitTimeMillis = System.currentTimeMillis();
+    LeaderTerm term = awaitCurrentState();
+    // Before the snapshot is looked up: it may have been deleted since the first request.
+    JobRecord repeated =
+        state.findRepeatedJob(caller.name(), requestId, snapshotName, snapshotId, options);
+    if (repeated != null) {
+      return term.jobViews().createView(repeated);
+    }
+    JobSubmission submission =
+        JobSubmission.create(
+            Identifiers.generateId(),
+            caller.name(),
+            requestId,
+            getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
+            options,
+            submitTimeMillis);
+    String jobId =
+        term.log()
+            .submitCommand(new Command.SubmitJob(submission, findUnreadableResults(submission)));
+    LOGGER.log(
+        Level.INFO,
+        "job=%s submitted by %s on snapshot %s".formatted(jobId, caller.name(), snapshotName));
+    return createJobView(term, jobId);
+  }
+
+  @Override
+  public JobView getJob(User caller, String jobId) {
+    return awaitCurrentState().jobViews().createView(getVisibleJob(caller, jobId));
+  }
+
+  @Override
+  public JobView waitForJob(User caller, String jobId, Duration timeout) {
+    long startNanos = System.nanoTime();
+    LeaderTerm term = awaitCurrentState();
+    var _ = getVisibleJob(caller, jobId);
+    while (true) {
+      Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+      Duration interval = Collections.min(List.of(remaining, LEADERSHIP_CHECK_INTERVAL));
+      if (state.awaitFinalState(jobId, interval)) {
+        return term.jobViews().createView(getVisibleJob(caller, jobId));
+      }
+      if (remaining.compareTo(interval) <= 0) {
+        return getJob(caller, jobId);
+      }
+      term = getTerm();
+    }
+  }
+
+  @Override
+  public List<JobView> listJobs(
+      User caller, @Nullable String owner, @Nullable JobState jobState, int limit) {
+    JobViews views = awaitCurrentState().jobViews();
+    return state.readJobs(JobTable::listJobs).reversed().stream()
+        .filter(job -> owner == null || job.submission().owner().equals(owner))
+        .filter(job -> isVisible(caller, job.submission()))
+        .map(views::createView)
+        .filter(view -> jobState == null || view.state() == jobState)
+        .limit(Math.max(0, limit))
+        .toList();
+  }
+
+  @Override
+  public JobView cancelJob(User caller, String jobId) {
+    LeaderTerm term = getTerm();
+    term.log().submitCommand(new Command.CancelJob(caller, jobId, System.currentTimeMillis()));
+    LOGGER.log(Level.INFO, "job=%s: cancellation by %s".formatted(jobId, caller.name()));
+    return createJobView(term, jobId);
+  }
+
+  @Override
+  public void deleteJob(User caller, String jobId) {
+    getTerm().log().submitCommand(new Command.DeleteJob(caller, jobId));
+    LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
+  }
+
+  @Override
+  public Path getResultFile(User caller, String jobId) {
+    JobViews views = awaitCurrentState().jobViews();
+    JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+    checkReader(caller, job.submission());
+    if (!job.state().isFinal() || job.result() == null) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Job %s has no result: it is %s"
+              .formatted(jobId, views.createView(job).state().name().toLowerCase(Locale.ROOT)));
+    }
+    return store.getFiles().getVerifiedPath(job.result().file());
+  }
+
+  @Override
+  public Explanation explain(
+      User caller,
+      String snapshotName,
+      @Nullable String snapshotId,
+      List<String> lhs,
+      @Nullable String rhs,
+      boolean nullsDistinct) {
+    SnapshotOperations snapshots = awaitCurrentState().snapshots();
+    return snapshots.explain(
+        caller, getReadableSnapshot(caller, snapshotName, snapshotId), lhs, rhs, nullsDistinct);
+  }
+
+  @Override
+  public List<WorkerView> listWorkers() {
+    WorkerDirectory directory = awaitCurrentState().directory();
+    Map<String, Integer> driverCounts = new HashMap<>();
+    for (JobRecord job : state.getActiveJobs().jobs()) {
+      if (job.state() == JobState.RUNNING) {
+        driverCounts.merge(job.getPlacement().workerId(), 1, Integer::sum);
+      }
+    }
+    List<WorkerView> views = new ArrayList<>();
+    for (WorkerRecord worker : state.listWorkers()) {
+      WorkerRegistration process = worker.registration();
+      String workerId = process.getWorkerId();
+      views.add(
+          new WorkerView(
+              workerId,
+              process.getAddress(),
+              directory.isAlive(workerId),
+              worker.draining(),
+              process.capacity().threadCount(),
+              process.capacity().memoryBytes(),
+              directory.getReservedMemoryBytes(workerId),
+              driverCounts.getOrDefault(workerId, 0)));
+    }
+    return views;
+  }
+
+  @Override
+  public void setWorkerDraining(User caller, String workerId, boolean draining) {
+    submitAsAdmin(caller, new Command.SetWorkerDraining(workerId, draining));
+  }
+
+  @Override
+  public void removeWorker(User caller, String workerId) {
+    Permissions.checkAdmin(caller);
+    LeaderTerm term = awaitCurrentState();
+    term.workerRequests().checkStopped(workerId);
+    term.log().submitCommand(new Command.RemoveWorker(workerId));
+    LOGGER.log(Level.INFO, "worker=%s removed by %s".formatted(workerId, caller.name()));
+  }
+
+  @Override
+  public void setClusterSize(User caller, int workerCount) {
+    submitAsAdmin(caller, new Command.SetClusterSize(workerCount));
+    LOGGER.log(Level.INFO, "workerCount=%d declared by %s".formatted(workerCount, caller.name()));
+  }
+
+  @Override
+  public int getClusterSize() {
+    awaitCurrentState();
+    return state.getDeclaredWorkerCount();
+  }
+
+  @Override
+  public List<CoordinatorView> listCoordinators() {
+    awaitCurrentState();
+    return config.members().stream()
+        .map(member ->
+            new CoordinatorView(member.id(), member.apiUrl(), member.id().equals(config.getId())))
+        .toList();
+  }
+
+  @Override
+  public NodeStatus getNodeStatus() {
+    boolean leader = leaderLoop.findTerm() != null;
+    String leaderId = store.getLeadership().leaderId();
+    // A leader that has not started its term yet is not named, or clients would loop on it.
+    String leaderUrl =
+        config
+            .findMember(leaderId)
+            .filter(member -> leader || !member.id().equals(config.getId()))
+            .map(CoordinatorConfig.Member::apiUrl)
+            .orElse(null);
+    return new NodeStatus(
+        config.getId(),
+        leader,
+        store.isJoined() && leaderUrl != null,
+        leaderUrl,
+        store.findRejoinWait());
+  }
+
+  @Override
+  public List<String> forceRejoin(User caller, List<String> excludedIds) {
+    // The stored users may come from an old disk, and include an admin who was revoked since.
+    if (!caller.equals(User.ADMIN)) {
+      throw new KeymineException(
+          ErrorCode.PERMISSION_DENIED, "Only the built-in user 'admin' may force a rejoin");
+    }
+    return store.forceRejoin(excludedIds);
+  }
+
+  @Override
+  public ClusterMetrics getMetrics() {
+    LeaderTerm term = leaderLoop.findTerm();
+    Map<JobState, Integer> jobCounts = new EnumMap<>(JobState.class);
+    Arrays.stream(JobState.values()).forEach(jobState -> jobCounts.put(jobState, 0));
+    long restartCount = 0;
+    long shuffledBytes = 0;
+    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
+      JobState jobState =
+          term == null || job.state().isFinal()
+              ? job.state()
+              : term.jobViews().createView(job).state();
+      jobCounts.merge(jobState, 1, Integer::sum);
+      restartCount += Math.max(0, job.execution().startCount() - 1);
+      if (job.result() != null && job.result().producerJobId().equals(job.getId())) {
+        shuffledBytes += job.result().summary().statistics().shuffledBytes();
+      }
+    }
+    return new ClusterMetrics(
+        term != null,
+        state.listWorkers().size(),
+        term == null ? 0 : term.directory().countLiveWorkers(),
+        state.listSnapshots().size(),
+        jobCounts,
+        restartCount,
+        state.getReferencedFiles().stream().mapToLong(FileReference::sizeBytes).sum(),
+        shuffledBytes);
+  }
+
+  /** Returns the ids of the equal jobs' result files of which no intact copy is reachable. */
+  private List<String> findUnreadableResults(JobSubmission submission) {
+    List<StoredResult> results = state.readJobs(jobs -> jobs.listReusableResults(submission));
+    List<String> fileIds = new ArrayList<>();
+    for (FileReference file : results.stream().map(StoredResult::file).distinct().toList()) {
+      try {
+        var _ = store.getFiles().getVerifiedPath(file);
+      } catch (KeymineException e) {
+        LOGGER.log(
+            Level.WARNING, "job=%s: no reuse: %s".formatted(submission.id(), e.getMessage()));
+        fileIds.add(file.id());
+      }
+    }
+    return fileIds;
+  }
+
+  private boolean isAdminToken(String token) {
+    return MessageDigest.isEqual(
+        adminTokenHash, Identifiers.hashToken(token).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void submitAsAdmin(User caller, Command command) {
+    Permissions.checkAdmin(caller);
+    getTerm().log().submitCommand(command);
+  }
+
+  private SnapshotView getReadableSnapshot(User caller, String name, @Nullable String id) {
+    SnapshotView view = state.getSnapshot(name, id);
+    Permissions.checkReader(caller, name, SnapshotAccess.of(view));
+    return view;
+  }
+
+  private JobRecord getVisibleJob(User caller, String jobId) {
+    JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+    if (!isVisible(caller, job.submission())) {
+      checkReader(caller, job.submission());
+    }
+    return job;
+  }
+
+  private boolean isVisible(User caller, JobSubmission job) {
+    return job.owner().equals(caller.name())
+        || Permissions.allowsRead(caller, state.getAccess(job));
+  }
+
+  private void checkReader(User caller, JobSubmission job) {
+    Permissions.checkReader(caller, job.snapshotName(), state.getAccess(job));
+  }
+
+  private JobView createJobView(LeaderTerm term, String jobId) {
+    return term.jobViews().createView(state.readJobs(jobs -> jobs.getJob(jobId)));
+  }
+
+  private LeaderTerm getTerm() {
+    LeaderTerm term = leaderLoop.findTerm();
+    if (term == null) {
+      throw new LeaderRedirectException(getNodeStatus());
+    }
+    return term;
+  }
+
+  private LeaderTerm awaitCurrentState() {
+    LeaderTerm term = getTerm();
+    term.log().awaitReadBarrier();
+    return term;
+  }
+}

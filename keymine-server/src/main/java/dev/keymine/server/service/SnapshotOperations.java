@@ -1,0 +1,225 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.Explanation;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.api.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.SnapshotBuilder;
+import dev.keymine.engine.snapshot.SnapshotVerifier;
+import dev.keymine.rpc.Transport;
+import dev.keymine.server.auth.Identifiers;
+import dev.keymine.server.auth.PathGrants;
+import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.UserConcurrencyLimit;
+import dev.keymine.server.membership.HostLimitedTransport;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.ExplainItem;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.Command;
+import dev.keymine.server.state.SnapshotRecord;
+import dev.keymine.server.state.StateCodec;
+import dev.keymine.server.state.TermLog;
+import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.storage.spi.Snapshot;
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's operations on snapshots that involve workers: create, delete and explain. */
+final class SnapshotOperations {
+  private static final System.Logger LOGGER = System.getLogger(SnapshotOperations.class.getName());
+
+  private record Creation(String requestDigest, Future<SnapshotView> outcome) {}
+
+  /** {@code joinedScan} if an earlier request started the scan. */
+  private record Attempt(Future<SnapshotView> outcome, boolean joinedScan) {}
+
+  private final ClusterState state;
+  private final TermLog log;
+  private final Transport transport;
+  private final WorkerDirectory directory;
+  private final UserConcurrencyLimit creationLimit =
+      new UserConcurrencyLimit("snapshot creations", 64);
+  private final UserConcurrencyLimit explainLimit =
+      new UserConcurrencyLimit("explain requests", 16);
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  // Guarded by this. Scans are keyed by name, and verifications by name and snapshot id.
+  private final Map<String, Creation> creationsByKey = new HashMap<>();
+
+  SnapshotOperations(
+      ClusterState state, TermLog log, Transport transport, WorkerDirectory directory) {
+    this.state = state;
+    this.log = log;
+    this.transport = transport;
+    this.directory = directory;
+  }
+
+  /** The scan runs on its own thread, so that a client that reconnects can join it again. */
+  SnapshotView createSnapshot(
+      User caller,
+      SnapshotDefinition definition,
+      List<String> readers,
+      @Nullable String requestId) {
+    Identifiers.checkName("snapshot", definition.name());
+    Identifiers.checkRequestId(requestId);
+    Permissions.checkReaderNames(readers);
+    PathGrants.checkAccess(caller, definition);
+    List<Object> request =
+        List.of(
+            caller.name(),
+            requestId == null ? Identifiers.generateToken() : requestId,
+            definition,
+            readers);
+    String requestDigest = Identifiers.computeDigest(StateCodec.encodeValue(request));
+    try {
+      Attempt attempt = joinCreation(caller, definition, readers, requestDigest);
+      SnapshotView view = attempt.outcome().get();
+      // A file may have been replaced between its scan and this request.
+      return attempt.joinedScan()
+          ? joinCreation(caller, definition, readers, requestDigest).outcome().get()
+          : view;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } catch (ExecutionException e) {
+      throw executor.isShutdown() ? createLeadershipLoss() : KeymineException.from(e);
+    }
+  }
+
+  /** A worker that misses the request deletes its files when it reconciles its cache. */
+  void deleteSnapshot(User caller, String name) {
+    String snapshotId = log.submitCommand(new Command.DeleteSnapshot(caller, name));
+    for (WorkerRecord worker : state.listWorkers()) {
+      var _ = transport.send(worker.registration().getWorkerId(), new DropSnapshot(snapshotId));
+    }
+    LOGGER.log(Level.INFO, "snapshot=%s deleted by %s".formatted(name, caller.name()));
+  }
+
+  Explanation explain(
+      User caller, SnapshotView view, List<String> lhs, @Nullable String rhs, boolean distinct) {
+    JobTag tag =
+        new JobTag(
+            "explain-" + Identifiers.generateId(), 1, caller.name(), JobOptions.Priority.NORMAL);
+    ExplainItem request = new ExplainItem(tag, view.snapshot(), lhs, rhs, distinct);
+    return explainLimit.runLimited(caller, () -> transport.call(selectWorker(view), request));
+  }
+
+  /** Interrupts the scans. Their clients repeat the request at the next leader. */
+  synchronized void cancelCreations() {
+    executor.shutdownNow();
+  }
+
+  /** Joins or starts the scan of a new snapshot, or the verification of the stored one. */
+  private synchronized Attempt joinCreation(
+      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    String name = definition.name();
+    SnapshotView existing = state.findCreatedSnapshot(name, requestDigest);
+    if (executor.isShutdown()) {
+      throw createLeadershipLoss();
+    }
+    String key = existing == null ? name : name + "/" + existing.snapshot().id();
+    Creation creation = creationsByKey.get(key);
+    if (creation != null) {
+      if (!creation.requestDigest().equals(requestDigest)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT, "Another request is creating snapshot '" + name + "'");
+      }
+      return new Attempt(creation.outcome(), /* joinedScan= */ existing == null);
+    }
+    Callable<SnapshotView> task =
+        () -> {
+          try {
+            return creationLimit.runLimited(
+                caller,
+                () ->
+                    existing == null
+                        ? buildSnapshot(caller, definition, readers, requestDigest)
+                        : verifySnapshot(definition, existing));
+          } finally {
+            removeCreation(key);
+          }
+        };
+    creation = new Creation(requestDigest, executor.submit(task));
+    creationsByKey.put(key, creation);
+    return new Attempt(creation.outcome(), /* joinedScan= */ false);
+  }
+
+  private synchronized void removeCreation(String key) {
+    creationsByKey.remove(key);
+  }
+
+  private SnapshotView verifySnapshot(SnapshotDefinition definition, SnapshotView view) {
+    List<WorkerRegistration> workers = listRegistrations();
+    SnapshotVerifier.verifyFiles(
+        new HostLimitedTransport(transport, workers),
+        workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+        definition,
+        view.snapshot());
+    return view;
+  }
+
+  private List<WorkerRegistration> listRegistrations() {
+    return state.listWorkers().stream().map(WorkerRecord::registration).toList();
+  }
+
+  private SnapshotView buildSnapshot(
+      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    // The scan is the first part of the nightly job, so it has the highest priority of its user.
+    JobTag tag =
+        new JobTag(
+            "snapshot-" + Identifiers.generateId(),
+            1,
+            caller.name(),
+            Permissions.allowsHighPriority(caller)
+                ? JobOptions.Priority.HIGH
+                : JobOptions.Priority.NORMAL);
+    List<WorkerRegistration> workers = listRegistrations();
+    Snapshot snapshot =
+        SnapshotBuilder.buildOnCluster(
+            new HostLimitedTransport(transport, workers),
+            workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+            state.getDeclaredWorkerCount(),
+            tag,
+            definition);
+    SnapshotView view =
+        new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
+    log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));
+    LOGGER.log(
+        Level.INFO,
+        "snapshot=%s created by %s with %d shards"
+            .formatted(snapshot.name(), caller.name(), snapshot.shards().size()));
+    return state.getSnapshot(snapshot.name());
+  }
+
+  private String selectWorker(SnapshotView view) {
+    List<String> workerIds = List.copyOf(directory.findShardWorkers(view.snapshot()));
+    if (!workerIds.isEmpty()) {
+      return workerIds.get(ThreadLocalRandom.current().nextInt(workerIds.size()));
+    }
+    List<String> shardIds = directory.listUnreachableShards(view.snapshot());
+    throw shardIds.isEmpty()
+        ? new KeymineException(ErrorCode.UNAVAILABLE, "The workers have not reached the leader yet")
+        : new KeymineException(
+            ErrorCode.SHARD_UNAVAILABLE, "No live worker has shards " + shardIds);
+  }
+
+  private static KeymineException createLeadershipLoss() {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE, "The leader changed while the snapshot was created; retry");
+  }
+}

@@ -1,0 +1,351 @@
+package dev.keymine.server.state;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.api.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.raft.model.ReplicatedState;
+import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state machine: a deterministic function of the sequence of {@link Command}s. */
+public final class ClusterState implements ReplicatedState {
+  private record Image(
+      long version,
+      List<WorkerRecord> workers,
+      List<UserRecord> users,
+      List<SnapshotRecord> snapshots,
+      List<JobRecord> jobs,
+      int declaredWorkerCount,
+      @Nullable Map<String, SnapshotAccess> deletedSnapshots) {}
+
+  /** The jobs that are not final, in submit order, after {@code version} commands. */
+  public record ActiveJobs(long version, List<JobRecord> jobs) {}
+
+  private final Runnable changeListener;
+
+  // All guarded by this.
+  private final Map<String, WorkerRecord> workers = new TreeMap<>();
+  private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
+  private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
+
+  /** By snapshot id. Each deletion of a snapshot removes the entries that no job refers to. */
+  private final Map<String, SnapshotAccess> deletedSnapshots = new TreeMap<>();
+
+  private JobTable jobs = new JobTable();
+  private long version;
+  private int declaredWorkerCount;
+
+  /** Creates the empty state. {@code changeListener} runs after each command and must not block. */
+  public ClusterState(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  @Override
+  public byte[] applyCommand(byte[] entry) {
+    Command.Reply reply = executeCommand(StateCodec.decodeValue(entry, Command.class));
+    changeListener.run();
+    return StateCodec.encodeValue(reply);
+  }
+
+  @Override
+  public void writeSnapshot(OutputStream output) {
+    Image image;
+    synchronized (this) {
+      image =
+          new Image(
+              version,
+              listWorkers(),
+              List.copyOf(usersByTokenHash.values()),
+              List.copyOf(snapshots.values()),
+              jobs.listJobs(),
+              declaredWorkerCount,
+              new TreeMap<>(deletedSnapshots));
+    }
+    StateCodec.writeValue(image, output);
+  }
+
+  @Override
+  public void readSnapshot(InputStream input) {
+    Image image = StateCodec.readValue(input, Image.class);
+    synchronized (this) {
+      version = image.version();
+      declaredWorkerCount = image.declaredWorkerCount();
+      workers.clear();
+      image.workers().forEach(this::putWorker);
+      usersByTokenHash.clear();
+      image.users().forEach(this::addUser);
+      snapshots.clear();
+      image.snapshots().forEach(this::addSnapshot);
+      deletedSnapshots.clear();
+      deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
+      jobs = new JobTable();
+      image.jobs().forEach(jobs::putJob);
+    }
+  }
+
+  @Override
+  public Set<FileReference> getReferencedFiles() {
+    return readJobs(JobTable::listJobs).stream()
+        .map(JobRecord::result)
+        .filter(Objects::nonNull)
+        .map(StoredResult::file)
+        .collect(Collectors.toSet());
+  }
+
+  /** Applies a {@code query} that does not change the table. */
+  public synchronized <T extends @Nullable Object> T readJobs(Function<JobTable, T> query) {
+    return query.apply(jobs);
+  }
+
+  public synchronized ActiveJobs getActiveJobs() {
+    return new ActiveJobs(version, jobs.listActiveJobs());
+  }
+
+  /** Returns whether the job became final within {@code timeout}. */
+  public synchronized boolean awaitFinalState(String jobId, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!jobs.getJob(jobId).state().isFinal()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw KeymineException.from(e);
+      }
+    }
+    return true;
+  }
+
+  public synchronized List<WorkerRecord> listWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  /** Returns how many workers the cluster should have, or 0 if that was never declared. */
+  public synchronized int getDeclaredWorkerCount() {
+    return declaredWorkerCount;
+  }
+
+  public synchronized @Nullable WorkerRegistration findRegistration(String workerId) {
+    WorkerRecord worker = workers.get(workerId);
+    return worker == null ? null : worker.registration();
+  }
+
+  public synchronized List<User> listUsers() {
+    return usersByTokenHash.values().stream().map(UserRecord::user).toList();
+  }
+
+  public synchronized @Nullable User findUser(String tokenHash) {
+    UserRecord user = usersByTokenHash.get(tokenHash);
+    return user == null ? null : user.user();
+  }
+
+  public synchronized List<SnapshotView> listSnapshots() {
+    return snapshots.values().stream().map(SnapshotRecord::view).toList();
+  }
+
+  public synchronized SnapshotView getSnapshot(String name) {
+    SnapshotRecord snapshot = snapshots.get(name);
+    if (snapshot == null) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not exist");
+    }
+    return snapshot.view();
+  }
+
+  /** Throws {@code NOT_FOUND} unless the snapshot has {@code expectedId}, if that is given. */
+  public SnapshotView getSnapshot(String name, @Nullable String expectedId) {
+    SnapshotView view = getSnapshot(name);
+    if (expectedId != null && !view.snapshot().id().equals(expectedId)) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND,
+          "Snapshot '%s' no longer has the id %s: it was deleted and re-created, and may have other rows"
+              .formatted(name, expectedId));
+    }
+    return view;
+  }
+
+  /** Returns the job that an earlier request created on the snapshot that this request selects. */
+  public synchronized @Nullable JobRecord findRepeatedJob(
+      String owner,
+      @Nullable String requestId,
+      String snapshotName,
+      @Nullable String expectedId,
+      JobOptions options) {
+    SnapshotRecord current = snapshots.get(snapshotName);
+    String snapshotId =
+        expectedId == null && current != null ? current.view().snapshot().id() : expectedId;
+    return jobs.findRepeatedRequest(owner, requestId, snapshotName, snapshotId, options);
+  }
+
+  /** Returns the snapshot of a job, which a final job may have outlived. */
+  public synchronized @Nullable Snapshot findSnapshot(JobSubmission job) {
+    SnapshotRecord stored = snapshots.get(job.snapshotName());
+    return stored != null && stored.view().snapshot().id().equals(job.snapshotId())
+        ? stored.view().snapshot()
+        : null;
+  }
+
+  /**
+   * Returns who may read the result of {@code job}. Release 0.1.0 retained no readers of a deleted
+   * snapshot, so such a result is limited to the job's owner.
+   */
+  public synchronized SnapshotAccess getAccess(JobSubmission job) {
+    return findSnapshot(job) != null
+        ? SnapshotAccess.of(getSnapshot(job.snapshotName()))
+        : deletedSnapshots.getOrDefault(
+            job.snapshotId(), new SnapshotAccess(job.owner(), List.of()));
+  }
+
+  /** Returns the snapshot that the same request created, or throws if another one has the name. */
+  public synchronized @Nullable SnapshotView findCreatedSnapshot(
+      String name, String requestDigest) {
+    SnapshotRecord snapshot = snapshots.get(name);
+    if (snapshot != null && !snapshot.requestDigest().equals(requestDigest)) {
+      throw new KeymineException(ErrorCode.CONFLICT, "Snapshot '" + name + "' already exists");
+    }
+    return snapshot == null ? null : snapshot.view();
+  }
+
+  private synchronized Command.Reply executeCommand(Command command) {
+    version++;
+    notifyAll();
+    try {
+      return new Command.Reply(null, changeState(command));
+    } catch (RuntimeException e) {
+      // Every replica fails in the same way. To rethrow would stop them all, again at each restart.
+      KeymineException refusal = KeymineException.from(e);
+      return new Command.Reply(refusal.getCode(), String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  private String changeState(Command command) {
+    switch (command) {
+      case Command.RegisterWorker(var registration) -> {
+        WorkerRecord previous = workers.get(registration.getWorkerId());
+        putWorker(new WorkerRecord(registration, previous != null && previous.draining()));
+      }
+      case Command.SetWorkerDraining(var workerId, var draining) ->
+          putWorker(new WorkerRecord(getWorker(workerId).registration(), draining));
+      case Command.RemoveWorker(var workerId) ->
+          workers.remove(getWorker(workerId).registration().getWorkerId());
+      case Command.SetClusterSize(var workerCount) -> declaredWorkerCount = workerCount;
+      case Command.AddUser(var user) -> addUser(user);
+      case Command.RevokeUser(var userName) -> revokeUser(userName);
+      case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
+      case Command.ChangeReaders(var caller, var name, var added, var removed) ->
+          changeReaders(caller, name, added, removed);
+      case Command.DeleteSnapshot(var caller, var name) -> {
+        return deleteSnapshot(caller, name);
+      }
+      case Command.SubmitJob(var submission, var unreadableFileIds) -> {
+        return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
+      }
+      case Command.ScheduleDrivers(var withdrawals, var starts, var timeMillis) -> {
+        withdrawals.forEach(withdrawal -> jobs.withdrawDriver(withdrawal, timeMillis));
+        starts.forEach(start -> jobs.startDriver(start.queued(), start.placement()));
+      }
+      case Command.CommitResult(var driver, var result, var timeMillis) ->
+          jobs.commitResult(driver, result, timeMillis);
+      case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
+          jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
+      case Command.CancelJob(var caller, var jobId, var timeMillis) ->
+          jobs.cancelJob(caller, jobId, timeMillis);
+      case Command.DeleteJob(var caller, var jobId) -> jobs.deleteJob(caller, jobId);
+    }
+    return "";
+  }
+
+  private WorkerRecord getWorker(String workerId) {
+    WorkerRecord worker = workers.get(workerId);
+    if (worker == null) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "Worker '" + workerId + "' is not registered");
+    }
+    return worker;
+  }
+
+  private void putWorker(WorkerRecord worker) {
+    workers.put(worker.registration().getWorkerId(), worker);
+  }
+
+  private void addUser(UserRecord added) {
+    String name = added.user().name();
+    if (name.equals(User.ADMIN.name())
+        || usersByTokenHash.values().stream().anyMatch(other -> other.user().name().equals(name))) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "User '" + name + "' already exists; revoke it to replace its token");
+    }
+    usersByTokenHash.put(added.tokenHash(), added);
+  }
+
+  private void revokeUser(String name) {
+    if (!usersByTokenHash.values().removeIf(user -> user.user().name().equals(name))) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
+    }
+  }
+
+  private void addSnapshot(SnapshotRecord snapshot) {
+    String name = snapshot.view().snapshot().name();
+    if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
+      snapshots.put(name, snapshot);
+    }
+  }
+
+  private void changeReaders(User caller, String name, List<String> added, List<String> removed) {
+    SnapshotView view = getSnapshot(name);
+    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
+    Set<String> readers = new LinkedHashSet<>(view.readers());
+    readers.addAll(added);
+    removed.forEach(readers::remove);
+    Permissions.checkReaderNames(List.copyOf(readers));
+    snapshots.computeIfPresent(name, (_, stored) -> stored.withReaders(List.copyOf(readers)));
+  }
+
+  private String deleteSnapshot(User caller, String name) {
+    SnapshotView view = getSnapshot(name);
+    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
+    for (JobRecord job : jobs.listActiveJobs()) {
+      if (job.submission().snapshotName().equals(name)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT, "Snapshot '%s' is in use by job %s".formatted(name, job.getId()));
+      }
+    }
+    snapshots.remove(name);
+    deletedSnapshots.put(view.snapshot().id(), SnapshotAccess.of(view));
+    deletedSnapshots
+        .keySet()
+        .retainAll(
+            jobs.listJobs().stream()
+                .map(job -> job.submission().snapshotId())
+                .collect(Collectors.toSet()));
+    return view.snapshot().id();
+  }
+
+  private String submitJob(JobSubmission submission, List<String> unreadableFileIds) {
+    if (findSnapshot(submission) == null) {
+      throw new KeymineException(
+          ErrorCode.NOT_FOUND, "Snapshot '" + submission.snapshotName() + "' has been deleted");
+    }
+    return jobs.submitJob(submission, unreadableFileIds);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keymine.server.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.keymine.api.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.WorkerRegistration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of {@link ClusterState}. A command carries every time and random value that it needs.
+ * The names of these records and of their components are the format of the Raft log.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+  record RegisterWorker(WorkerRegistration registration) implements Command {}
+
+  record SetWorkerDraining(String workerId, boolean draining) implements Command {}
+
+  record RemoveWorker(String workerId) implements Command {}
+
+  record SetClusterSize(int workerCount) implements Command {}
+
+  record AddUser(UserRecord user) implements Command {}
+
+  record RevokeUser(String userName) implements Command {}
+
+  record AddSnapshot(SnapshotRecord snapshot) implements Command {}
+
+  record ChangeReaders(User caller, String name, List<String> added, List<String> removed)
+      implements Command {}
+
+  /** Returns the snapshot's id. */
+  record DeleteSnapshot(User caller, String name) implements Command {}
+
+  /**
+   * Returns the job's id.
+   *
+   * @param unreadableFileIds result files that must not answer the job; null in older log entries
+   */
+  record SubmitJob(JobSubmission submission, @Nullable List<String> unreadableFileIds)
+      implements Command {
+    public SubmitJob(JobSubmission submission) {
+      this(submission, List.of());
+    }
+  }
+
+  /** Entries whose epoch is over are skipped. */
+  record ScheduleDrivers(List<Withdrawal> withdrawals, List<DriverStart> starts, long timeMillis)
+      implements Command {}
+
+  record CommitResult(DriverId driver, StoredResult result, long timeMillis) implements Command {}
+
+  record FailJob(DriverId driver, String reason, String message, long timeMillis)
+      implements Command {}
+
+  record CancelJob(User caller, String jobId, long timeMillis) implements Command {}
+
+  record DeleteJob(User caller, String jobId) implements Command {}
+
+  /** Returns a running job to the queue. */
+  record Withdrawal(DriverId driver, JobExecution.WithdrawalCause cause, String description) {}
+
+  /** Starts the job that is queued at the epoch of {@code queued}. */
+  record DriverStart(DriverId queued, DriverPlacement placement) {}
+
+  /** The outcome of a command: its value, or the code and the message of its refusal. */
+  record Reply(@Nullable ErrorCode errorCode, String text) {
+    String getValue() {
+      if (errorCode != null) {
+        throw new KeymineException(errorCode, text);
+      }
+      return text;
+    }
+  }
+}

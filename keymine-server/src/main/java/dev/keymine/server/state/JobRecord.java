@@ -1,0 +1,71 @@
+package dev.keymine.server.state;
+
+import dev.keymine.api.JobState;
+import dev.keymine.server.protocol.DriverId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a job. {@link JobState#HELD} is not stored: the leader derives it.
+ *
+ * @param result for a job that is not final, the partial result of an earlier driver, which becomes
+ *     the job's result if the timeout passes while it has no driver
+ */
+public record JobRecord(
+    JobSubmission submission,
+    JobState state,
+    JobExecution execution,
+    @Nullable StoredResult result,
+    @Nullable String reason,
+    @Nullable String message,
+    long finishTimeMillis) {
+  public static JobRecord createQueued(JobSubmission submission) {
+    return new JobRecord(submission, JobState.QUEUED, JobExecution.INITIAL, null, null, null, 0);
+  }
+
+  public String getId() {
+    return submission.id();
+  }
+
+  public DriverId getDriverId() {
+    return new DriverId(getId(), execution.epoch());
+  }
+
+  /** Returns the placement of a running job. */
+  public DriverPlacement getPlacement() {
+    return Objects.requireNonNull(execution.placement());
+  }
+
+  public JobRecord start(DriverPlacement placement) {
+    return new JobRecord(
+        submission, JobState.RUNNING, execution.startDriver(placement), result, null, null, 0);
+  }
+
+  public JobRecord requeueJob(
+      JobExecution.WithdrawalCause cause, @Nullable StoredResult interimResult) {
+    return new JobRecord(
+        submission,
+        JobState.QUEUED,
+        execution.withdrawDriver(cause),
+        interimResult == null ? result : interimResult,
+        null,
+        null,
+        0);
+  }
+
+  JobRecord finishJob(StoredResult finalResult, long timeMillis) {
+    String partialReason = finalResult.summary().partialReason();
+    JobState target = partialReason == null ? JobState.COMPLETE : JobState.PARTIAL;
+    return new JobRecord(
+        submission, target, execution, finalResult, partialReason, null, timeMillis);
+  }
+
+  JobRecord failJob(String failureReason, String failureMessage, long timeMillis) {
+    return new JobRecord(
+        submission, JobState.FAILED, execution, null, failureReason, failureMessage, timeMillis);
+  }
+
+  JobRecord cancel(long timeMillis) {
+    return new JobRecord(submission, JobState.CANCELLED, execution, null, null, null, timeMillis);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keymine.server.state;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableSchema;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable part of a job.
+ *
+ * @param resultKey equal for two jobs whose finished searches have the same result
+ */
+public record JobSubmission(
+    String id,
+    String owner,
+    @Nullable String requestId,
+    String snapshotName,
+    String snapshotId,
+    JobOptions options,
+    int selectedColumnCount,
+    String resultKey,
+    long submitTimeMillis) {
+  /** Throws {@code INVALID_ARGUMENT} if {@code options} do not fit {@code snapshot}. */
+  public static JobSubmission create(
+      String id,
+      String owner,
+      @Nullable String requestId,
+      Snapshot snapshot,
+      JobOptions options,
+      long submitTimeMillis) {
+    if (options.maxLhs() < -1 || options.timeoutMillis() < 0 || options.reducerCount() < 0) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Job options must not be negative: maxLhs=%d, timeoutMillis=%d, reducerCount=%d"
+              .formatted(options.maxLhs(), options.timeoutMillis(), options.reducerCount()));
+    }
+    // The lists are stored with the job, and repeated names could make them megabytes long.
+    int nameCount = Math.max(options.columns().size(), options.excludedColumns().size());
+    if (nameCount > TableSchema.MAX_COLUMN_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A list of columns has at most %d names, not %d"
+              .formatted(TableSchema.MAX_COLUMN_COUNT, nameCount));
+    }
+    int[] columns = options.selectColumns(snapshot.schema());
+    BitSet columnSet = new BitSet();
+    Arrays.stream(columns).forEach(columnSet::set);
+    String resultKey =
+        String.join(
+            "/",
+            snapshot.id(),
+            Arrays.toString(columnSet.toLongArray()),
+            Integer.toString(options.maxLhs() >= columns.length ? -1 : options.maxLhs()),
+            Boolean.toString(options.keysOnly()),
+            Boolean.toString(options.nullsDistinct()));
+    return new JobSubmission(
+        id,
+        owner,
+        requestId,
+        snapshot.name(),
+        snapshot.id(),
+        options,
+        columns.length,
+        resultKey,
+        submitTimeMillis);
+  }
+
+  /** Returns the rest of the timeout, which is negative once it has passed. */
+  public long getRemainingMillis(long nowMillis) {
+    return options.timeoutMillis() == 0
+        ? Long.MAX_VALUE
+        : options.timeoutMillis() - Math.max(0, nowMillis - submitTimeMillis);
+  }
+}

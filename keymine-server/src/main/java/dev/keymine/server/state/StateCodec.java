@@ -1,0 +1,102 @@
+package dev.keymine.server.state;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/** The format of log entries and state snapshots: a version byte, then the records as JSON. */
+public final class StateCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Precedes a value that is compressed with zlib, version byte included. */
+  private static final int COMPRESSION_MARKER = 0xFF;
+
+  private static final int MAX_UNCOMPRESSED_COMMAND_BYTES = 1 << 20;
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .visibility(PropertyAccessor.ALL, Visibility.NONE)
+          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
+          .registerSubtypes(Command.class.getPermittedSubclasses())
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .build();
+
+  private StateCodec() {}
+
+  /** Builds the codecs of all commands, for which the first job would otherwise wait. */
+  public static void prefetchCodecs() {
+    for (Class<?> type : Command.class.getPermittedSubclasses()) {
+      var _ = MAPPER.readerFor(type);
+      var _ = MAPPER.writerFor(type);
+    }
+  }
+
+  static void writeValue(Object value, OutputStream output) {
+    try {
+      output.write(FORMAT_VERSION);
+      MAPPER.writeValue(output, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static <T> T readValue(InputStream input, Class<T> type) {
+    try {
+      int version = input.read();
+      if (version == COMPRESSION_MARKER) {
+        try (InputStream inflated = new InflaterInputStream(input)) {
+          return readValue(inflated, type);
+        }
+      }
+      if (version != FORMAT_VERSION) {
+        throw new KeymineException(
+            ErrorCode.INTERNAL,
+            "The coordinator state has formatVersion=%d, but this release reads %d"
+                .formatted(version, FORMAT_VERSION));
+      }
+      return MAPPER.readValue(input, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static byte[] encodeValue(Object value) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writeValue(value, output);
+    return output.toByteArray();
+  }
+
+  /** Compresses a large command, so that a snapshot of the most files fits one log entry. */
+  static byte[] encodeCommand(Command command) {
+    byte[] encoded = encodeValue(command);
+    if (encoded.length <= MAX_UNCOMPRESSED_COMMAND_BYTES) {
+      return encoded;
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(COMPRESSION_MARKER);
+    try (OutputStream deflated = new DeflaterOutputStream(output)) {
+      deflated.write(encoded);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  static <T> T decodeValue(byte[] bytes, Class<T> type) {
+    return readValue(new ByteArrayInputStream(bytes), type);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keymine.server.state;
+
+import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.ResultSummary;
+import java.util.function.Function;
+
+/** The replicated log as the leader of one term uses it. A refused command throws its error. */
+public record TermLog(ReplicatedStore store, long term) {
+  public String submitCommand(Command command) {
+    return decodeReply(store.submit(term, StateCodec.encodeCommand(command)));
+  }
+
+  /** Syncs a result file on a majority of the coordinators, and then commits it for a driver. */
+  public void commitResult(DriverId driver, ResultSummary summary, ContentWriter writer) {
+    Function<FileReference, byte[]> createCommand =
+        file ->
+            StateCodec.encodeValue(
+                new Command.CommitResult(
+                    driver,
+                    new StoredResult(driver.jobId(), file, summary),
+                    System.currentTimeMillis()));
+    decodeReply(store.getFiles().commitFile(writer, createCommand));
+  }
+
+  /** Returns once the local state has every command that was committed before the call. */
+  public void awaitReadBarrier() {
+    store.awaitReadBarrier();
+  }
+
+  private static String decodeReply(byte[] reply) {
+    return StateCodec.decodeValue(reply, Command.Reply.class).getValue();
+  }
+}

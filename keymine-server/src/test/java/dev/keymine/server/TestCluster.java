@@ -1,0 +1,141 @@
+package dev.keymine.server;
+
+import static dev.keymine.testsupport.Conditions.waitUntil;
+
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.socket.TransportConfig;
+import dev.keymine.server.config.CoordinatorConfig;
+import dev.keymine.server.config.WorkerConfig;
+import dev.keymine.server.node.CoordinatorNode;
+import dev.keymine.server.node.WorkerNode;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.worker.JobRunner;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Coordinators and workers in this process, over loopback sockets. */
+public final class TestCluster implements AutoCloseable {
+
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final Path directory;
+  private final NodeCredentials credentials;
+  private final List<CoordinatorConfig.Member> members = new ArrayList<>();
+  private final Map<String, CoordinatorNode> coordinators = new TreeMap<>();
+  private final Map<String, WorkerNode> workers = new TreeMap<>();
+  private volatile JobRunner runner = DiscoveryJob::runJob;
+
+  public TestCluster(Path directory, int coordinatorCount, int workerCount) throws IOException {
+    this.directory = directory;
+    CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
+    credentials = NodeCredentials.load(directory.resolve("credentials"));
+    for (int i = 0; i < coordinatorCount; i++) {
+      try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
+        InetSocketAddress address = new InetSocketAddress(LOOPBACK, socket.getLocalPort());
+        members.add(new CoordinatorConfig.Member("coordinator-" + i, address, "http://api-" + i));
+      }
+    }
+    members.forEach(member -> startCoordinator(member.id()));
+    for (int i = 0; i < workerCount; i++) {
+      Files.createDirectories(getDataRoot("worker-" + i));
+      startWorker("worker-" + i);
+    }
+    waitForLiveWorkers(workerCount);
+  }
+
+  /** Replaces the work of the drivers that start from now on. */
+  public void setRunner(JobRunner next) {
+    runner = next;
+  }
+
+  public String getAdminToken() {
+    return credentials.readAdminToken();
+  }
+
+  public Path getDataRoot(String workerId) {
+    return directory.resolve("data").resolve(workerId);
+  }
+
+  public List<ClusterService> listServices() {
+    return coordinators.values().stream().map(CoordinatorNode::getService).toList();
+  }
+
+  /** Waits for a leader. */
+  public ClusterService getLeader() {
+    List<ClusterService> leaders = new ArrayList<>();
+    waitUntil(() ->
+        leaders.addAll(
+            listServices().stream().filter(service -> service.getNodeStatus().leader()).toList()));
+    return leaders.getFirst();
+  }
+
+  public void waitForLiveWorkers(int expectedCount) {
+    waitUntil(() -> getLeader().getMetrics().liveWorkerCount() == expectedCount);
+  }
+
+  public void startCoordinator(String id) {
+    InetSocketAddress address =
+        members.stream()
+            .filter(member -> member.id().equals(id))
+            .findAny()
+            .orElseThrow()
+            .nodeAddress();
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            new TransportConfig(id, address),
+            directory.resolve("state").resolve(id),
+            new InetSocketAddress(LOOPBACK, 0),
+            members);
+    coordinators.put(id, CoordinatorNode.start(config, credentials));
+  }
+
+  public void stopCoordinator(String id) {
+    coordinators.remove(id).close();
+  }
+
+  public void startWorker(String id) {
+    workers.put(id, createWorker(id, id));
+  }
+
+  /** Starts a worker, on a new port, that the caller must close. */
+  public WorkerNode createWorker(String id, String cacheName) {
+    Path cacheDirectory = directory.resolve("state").resolve(cacheName);
+    WorkerConfig config =
+        new WorkerConfig(
+            new EngineConfig(id, 2, 64 << 20, cacheDirectory, 64 << 20, true, 64),
+            getDataRoot(id),
+            new TransportConfig(id, new InetSocketAddress(LOOPBACK, 0)),
+            LOOPBACK.getHostAddress(),
+            members.stream()
+                .collect(
+                    Collectors.toMap(
+                        CoordinatorConfig.Member::id, CoordinatorConfig.Member::nodeAddress)),
+            64 << 20);
+    return WorkerNode.start(
+        config,
+        credentials,
+        (context, specification, listener) -> runner.runJob(context, specification, listener));
+  }
+
+  public void stopWorker(String id) {
+    workers.remove(id).close();
+  }
+
+  @Override
+  public void close() {
+    workers.values().forEach(WorkerNode::close);
+    coordinators.values().forEach(CoordinatorNode::close);
+  }
+}

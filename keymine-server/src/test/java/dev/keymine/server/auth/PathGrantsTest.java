@@ -1,0 +1,57 @@
+package dev.keymine.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardLocation;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PathGrantsTest {
+  private static final User ANA = new User("ana", false, false, List.of("sales/", "hr/sites.csv"));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sales", "./sales/**/*.csv", "hr/sites.csv", "users/ana/a.csv"})
+  void acceptsPathUnderGrant(String path) {
+    for (SnapshotDefinition definition : createDefinitions(path)) {
+      assertThatCode(() -> PathGrants.checkAccess(ANA, definition)).doesNotThrowAnyException();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {".", "**", "hr", "sales*", "sales-2/a", "sales/*/../../hr", "users/ben", "/sales"})
+  void refusesOtherPathUnlessAllAreGranted(String path) {
+    for (SnapshotDefinition definition : createDefinitions(path)) {
+      assertThatThrownBy(() -> PathGrants.checkAccess(ANA, definition))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+      for (User user : List.of(User.ADMIN, new User("ben", false, false, List.of(".")))) {
+        assertThatCode(() -> PathGrants.checkAccess(user, definition)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/data", "a/../..", "sales/*", "a\0"})
+  void refusesInvalidGrant(String path) {
+    assertThatThrownBy(() -> PathGrants.checkGrants(List.of(path)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+  }
+
+  /** Returns a pattern definition and a manifest, each with a granted path before {@code path}. */
+  private static List<SnapshotDefinition> createDefinitions(String path) {
+    List<ShardLocation> locations =
+        List.of(new ShardLocation("worker-0", "sales/a"), new ShardLocation("worker-1", path));
+    return List.of(
+        SnapshotDefinition.ofPatterns("name", List.of("sales", path), InputOptions.DEFAULT),
+        SnapshotDefinition.ofManifest(
+            "name",
+            List.of(new SnapshotDefinition.ManifestShard("shard", locations)),
+            InputOptions.DEFAULT));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keymine.server.membership;
+
+import static dev.keymine.server.Fixtures.createWorker;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.server.Fixtures;
+import dev.keymine.server.membership.WorkerDirectory.Liveness;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.MembershipDelta;
+import dev.keymine.server.protocol.MembershipVersion;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WorkerDirectoryTest {
+  private static final ClusterState.ActiveJobs NO_JOBS = new ClusterState.ActiveJobs(0, List.of());
+
+  @Test
+  void sendsOnlyTheChangesAndOnlyToWorkersThatNeedThem() {
+    WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
+    assertThat(sendHeartbeat(directory, 0, null).membership()).isNull();
+    MembershipDelta first = sendHeartbeat(directory, 1, MembershipVersion.NONE).membership();
+    assertThat(first.entries()).hasSize(2);
+    MembershipDelta second = sendHeartbeat(directory, 2, first.version()).membership();
+    assertThat(second.entries()).extracting(MembershipDelta.Entry::port).containsExactly(1002);
+    assertThat(sendHeartbeat(directory, 2, second.version()).membership()).isNull();
+    MembershipVersion otherTerm = new MembershipVersion(-1, second.version().sequence());
+    assertThat(directory.getChanges(otherTerm).entries()).hasSize(3);
+  }
+
+  @Test
+  void aWorkerIsDeadOnlyWhenItsProbeFailsToo() {
+    List<WorkerRecord> registered =
+        List.of(new WorkerRecord(createWorker(0), false), new WorkerRecord(createWorker(1), false));
+    AtomicInteger slowProbeCount = new AtomicInteger();
+    WorkerDirectory directory =
+        new WorkerDirectory(
+            registered,
+            worker -> worker.equals(createWorker(1)) && slowProbeCount.incrementAndGet() > 0,
+            () -> {});
+    Snapshot snapshot = Fixtures.createSnapshot("orders", 1);
+    assertThat(directory.listUnreachableShards(snapshot)).isEmpty();
+    assertThat(directory.findShardWorkers(snapshot)).isEmpty();
+
+    waitUntil(() -> {
+      // Heartbeats that arrive while the replies are lost, as in a one-way cut, do not count.
+      directory.answerHeartbeat(
+          new Heartbeat(createWorker(0), false, null, 0, List.of(), List.of()));
+      directory.checkWorkers();
+      return directory.getLiveness("worker-0") == Liveness.DEAD && slowProbeCount.get() > 0;
+    });
+    assertThat(directory.getLiveness("worker-1")).isEqualTo(Liveness.UNKNOWN);
+    assertThat(directory.listUnreachableShards(snapshot)).containsExactly("s0");
+    sendHeartbeat(directory, 0, null);
+    assertThat(directory.findShardWorkers(snapshot)).containsExactly("worker-0");
+  }
+
+  /** Sends the heartbeat of a worker that receives replies, and ends its long poll early. */
+  private static Heartbeat.Reply sendHeartbeat(
+      WorkerDirectory directory, int workerIndex, @Nullable MembershipVersion version) {
+    WorkerRegistration worker = createWorker(workerIndex);
+    directory.answerHeartbeat(new Heartbeat(worker, false, null, 0, List.of(), List.of()));
+    JobSubmission submission =
+        JobSubmission.create(
+            "j", "ana", null, Fixtures.createSnapshot("t", 1), JobOptions.DEFAULT, 0);
+    JobRecord job =
+        JobRecord.createQueued(submission).start(Fixtures.createPlacement(workerIndex, false, 0));
+    directory.publishAssignments(NO_JOBS);
+    directory.publishAssignments(new ClusterState.ActiveJobs(1, List.of(job)));
+    Heartbeat.Reply reply =
+        directory.answerHeartbeat(new Heartbeat(worker, true, version, 0, List.of(), List.of()));
+    assertThat(reply.assignments()).containsExactly(job.getDriverId());
+    return reply;
+  }
+}

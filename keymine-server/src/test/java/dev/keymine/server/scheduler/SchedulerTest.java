@@ -1,0 +1,208 @@
+package dev.keymine.server.scheduler;
+
+import static dev.keymine.testsupport.Conditions.TIMEOUT;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobProgress;
+import dev.keymine.api.JobState;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.server.Fixtures;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.Command;
+import dev.keymine.server.state.JobExecution;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.SnapshotRecord;
+import dev.keymine.server.state.TermLog;
+import dev.keymine.storage.spi.Snapshot;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs scheduling rounds at chosen times, on a real log with one member. */
+class SchedulerTest {
+  private static final String JOB_ID = "job";
+  private static final Snapshot SNAPSHOT = Fixtures.createSnapshot("orders", 3);
+
+  @TempDir Path stateDirectory;
+
+  private final ClusterState state = new ClusterState(() -> {});
+  private final WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
+  private ReplicatedStore store;
+  private TermLog log;
+  private Scheduler scheduler;
+
+  @BeforeEach
+  void startLeader() {
+    startStore("state", 0);
+    for (int i = 0; i < 2; i++) {
+      log.submitCommand(new Command.RegisterWorker(Fixtures.createWorker(i)));
+      sendHeartbeat(i, List.of());
+    }
+    log.submitCommand(
+        new Command.AddSnapshot(
+            new SnapshotRecord(new SnapshotView(SNAPSHOT, "ana", List.of(), 0), "digest")));
+  }
+
+  @AfterEach
+  void stopLeader() {
+    store.close();
+  }
+
+  @Test
+  void movesAHeldDriverWhoseShardsTheLeaderReaches() {
+    DriverId first = startJob(0);
+    assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-0");
+    reportHold(first);
+
+    scheduler.runRound(1_000);
+    scheduler.runRound(15_999);
+    assertThat(getJob().getDriverId()).isEqualTo(first);
+    scheduler.runRound(16_000);
+    scheduler.runRound(16_001);
+    assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-1");
+    assertThat(getJob().getDriverId().epoch()).isGreaterThan(first.epoch());
+  }
+
+  @Test
+  void endsAJobWhoseDriverIsTwoMinutesPastItsTimeout() {
+    startJob(1_000);
+    scheduler.runRound(121_000);
+    assertThat(state.awaitFinalState(JOB_ID, Duration.ofMillis(300))).isFalse();
+
+    scheduler.runRound(121_001);
+    assertThat(state.awaitFinalState(JOB_ID, TIMEOUT)).isTrue();
+    assertThat(getJob().state()).isEqualTo(JobState.PARTIAL);
+    assertThat(getJob().reason()).isEqualTo("timeout");
+    scheduler.runRound(121_002);
+    assertThat(
+            directory.answerHeartbeat(
+                new Heartbeat(
+                    Fixtures.createWorker(0), false, null, 0, List.of(), List.of(JOB_ID))))
+        .returns(List.of(), Heartbeat.Reply::assignments)
+        .returns(List.of(JOB_ID), Heartbeat.Reply::finishedJobIds);
+  }
+
+  @Test
+  void aBrieflyHeldDriverKeepsItsSlotAndAPreemptedOneResumesWhenTheWorkersChange() {
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
+    DriverId first = startJob(0);
+    for (int i = 0; i < DriverPlanner.SLOTS_PER_HOST; i++) {
+      log.submitCommand(
+          new Command.SubmitJob(
+              JobSubmission.create(
+                  "other-" + i, "user-" + i, null, SNAPSHOT, JobOptions.DEFAULT, 0)));
+    }
+    reportHold(first);
+    scheduler.runRound(1_000);
+    scheduler.runRound(5_999);
+    assertThat(getJob().getDriverId()).isEqualTo(first);
+    scheduler.runRound(6_000);
+    assertThat(getJob().state()).isEqualTo(JobState.QUEUED);
+
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", false));
+    scheduler.runRound(6_001);
+    assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void failsAJobOnlyAfterTwentyRestartsOfItsHost() {
+    startJob(0);
+    for (int i = 0; i < JobTable.MAX_LOST_HOST_COUNT; i++) {
+      assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+      restartHost("restart-" + i);
+    }
+    assertThat(getJob().reason()).isEqualTo("driver_lost");
+    assertThat(getJob().message()).startsWith("The job lost 20 drivers");
+  }
+
+  @Test
+  void doesNotCountTheLostHostOfAHeldDriver() {
+    reportHold(startJob(0));
+    scheduler.runRound(0);
+    restartHost("restart");
+    assertThat(getJob().execution())
+        .returns(2, JobExecution::startCount)
+        .returns(0, JobExecution::lostHostCount)
+        .returns(0, JobExecution::lostDriverCount);
+  }
+
+  @Test
+  void failsAnExpiredJobWhoseResultDoesNotFitTheDisk() {
+    store.close();
+    startStore("full", Long.MAX_VALUE / 2);
+    startJob(1_000);
+    scheduler.runRound(121_001);
+    assertThat(state.awaitFinalState(JOB_ID, TIMEOUT)).isTrue();
+    assertThat(getJob().state()).isEqualTo(JobState.FAILED);
+    assertThat(getJob().reason()).isEqualTo("disk_full");
+  }
+
+  /** Restarts worker-0, and runs the rounds that withdraw its driver and start the next one. */
+  private void restartHost(String incarnation) {
+    WorkerRegistration first = Fixtures.createWorker(0);
+    WorkerRegistration next =
+        new WorkerRegistration(
+            first.capacity(), incarnation, first.host(), first.port(), first.driverMemoryBytes());
+    log.submitCommand(new Command.RegisterWorker(next));
+    directory.answerHeartbeat(new Heartbeat(next, true, null, 0, List.of(), List.of()));
+    scheduler.runRound(0);
+    scheduler.runRound(0);
+  }
+
+  private void startStore(String directoryName, long reservedDiskBytes) {
+    StoreConfig config =
+        new StoreConfig(
+            "leader",
+            List.of("leader"),
+            stateDirectory.resolve(directoryName),
+            4096,
+            reservedDiskBytes);
+    store =
+        ReplicatedStore.start(config, state, new InMemoryTransport(), new RequestRouter(), _ -> {});
+    waitUntil(() -> store.getLeadership().isLeader());
+    log = new TermLog(store, store.getLeadership().term());
+    scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
+  }
+
+  private void reportHold(DriverId driver) {
+    JobProgress held =
+        new JobProgress(
+            "encode", List.of("s0"), 0, 0, -1, 0, 0, -1, JobViews.createEmptyStatistics(5));
+    sendHeartbeat(0, List.of(new Heartbeat.Driver(driver, held)));
+  }
+
+  /** Submits the job and starts its driver, both at time 0. */
+  private DriverId startJob(long timeoutMillis) {
+    JobOptions options = Fixtures.createOptions(-1, timeoutMillis, JobOptions.Priority.NORMAL);
+    log.submitCommand(
+        new Command.SubmitJob(JobSubmission.create(JOB_ID, "ana", null, SNAPSHOT, options, 0)));
+    scheduler.runRound(0);
+    assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+    return getJob().getDriverId();
+  }
+
+  private JobRecord getJob() {
+    return state.readJobs(jobs -> jobs.getJob(JOB_ID));
+  }
+
+  private void sendHeartbeat(int workerIndex, List<Heartbeat.Driver> drivers) {
+    directory.answerHeartbeat(
+        new Heartbeat(Fixtures.createWorker(workerIndex), true, null, 0, drivers, List.of()));
+  }
+}

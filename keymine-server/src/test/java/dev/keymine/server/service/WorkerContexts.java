@@ -1,0 +1,40 @@
+package dev.keymine.server.service;
+
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.runtime.FinishJob;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Worker contexts that control the order of requests. */
+final class WorkerContexts {
+  private WorkerContexts() {}
+
+  /** Both requests are asynchronous, and a worker refuses a checkpoint after the job's finish. */
+  static WorkerContext orderFinishAfterSave(WorkerContext context) {
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    Transport ordered =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            if (request instanceof FinishJob finish && finish.tag().epoch() == 1) {
+              saved.orTimeout(30, TimeUnit.SECONDS).join();
+            }
+            CompletableFuture<R> reply = context.transport().send(nodeId, request);
+            if (request instanceof Checkpoint.Save) {
+              var _ = reply.thenRun(() -> saved.complete(true));
+            }
+            return reply;
+          }
+        };
+    return new WorkerContext(
+        context.config(),
+        ordered,
+        context.dataRoot(),
+        context.computePool(),
+        context.memory(),
+        context.jobs());
+  }
+}

@@ -1,4 +1,0 @@
-package dev.keymine.storage;
-
-/** One copy of a shard: a file at {@code path}, relative to the data root of {@code workerId}. */
-public record ShardLocation(String workerId, String path) {}

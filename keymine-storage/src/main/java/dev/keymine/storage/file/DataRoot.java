@@ -1,0 +1,26 @@
+package dev.keymine.storage.file;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files that a worker may read. */
+public interface DataRoot {
+  /** Returns the file at {@code path}, or throws {@code PERMISSION_DENIED} if it is outside. */
+  Path resolveFile(String path);
+
+  /** Returns the sorted paths of the data files that a glob, file or directory name matches. */
+  default List<String> listFiles(String pattern) {
+    return expandPattern(pattern).paths();
+  }
+
+  /** Like {@link #listFiles}, and also reports where the pattern found nothing. */
+  Expansion expandPattern(String pattern);
+
+  /**
+   * The sorted matches of a pattern.
+   *
+   * @param unmatchedDirectories those that a wildcard or a recursion entered, and that have no
+   *     match below them, like the mount point of a missing disk
+   */
+  record Expansion(List<String> paths, List<String> unmatchedDirectories) {}
+}

@@ -1,0 +1,96 @@
+package dev.keymine.storage.file;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.InputErrors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+
+/** The files of the local file system, optionally confined to one directory. */
+public final class DirectoryDataRoot implements DataRoot {
+  private final Path directory;
+  private final boolean confined;
+
+  private DirectoryDataRoot(Path directory, boolean confined) {
+    this.directory = directory.toAbsolutePath().normalize();
+    this.confined = confined;
+  }
+
+  /** Returns a root that no path, glob or symbolic link leaves. The directory may appear later. */
+  public static DataRoot createConfined(Path directory) {
+    return new DirectoryDataRoot(directory, true);
+  }
+
+  /** Returns all files that the process may read, relative to its working directory. */
+  public static DataRoot createUnconfined() {
+    return new DirectoryDataRoot(Path.of(""), false);
+  }
+
+  @Override
+  public Path resolveFile(String path) {
+    Path file = resolvePath(parsePath(path));
+    if (!Files.isRegularFile(file)) {
+      throw new KeymineException(
+          ErrorCode.SHARD_UNAVAILABLE,
+          path + (Files.exists(file) ? " is not a regular file" : " does not exist"));
+    }
+    return file;
+  }
+
+  @Override
+  public Expansion expandPattern(String pattern) {
+    return new GlobExpander(this::resolvePath).expandPattern(parsePath(pattern));
+  }
+
+  private Path parsePath(String text) {
+    Path path;
+    try {
+      path = Path.of(text);
+    } catch (InvalidPathException e) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "Invalid path: " + e.getMessage(), e);
+    }
+    if (text.isEmpty()) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The path is empty");
+    }
+    if (!confined) {
+      return path;
+    }
+    Path absolutePath = directory.resolve(path).normalize();
+    if (!absolutePath.startsWith(directory)) {
+      throw createOutsideError(path);
+    }
+    return directory.relativize(absolutePath);
+  }
+
+  /** Resolves all symbolic links, and applies the confinement to the result. */
+  private Path resolvePath(Path path) {
+    Path realPath = findRealPath(directory.resolve(path));
+    if (confined && !realPath.startsWith(findRealPath(directory))) {
+      throw createOutsideError(path);
+    }
+    return realPath;
+  }
+
+  /** Resolves the existing prefix, so that a refusal does not reveal whether a file exists. */
+  private static Path findRealPath(Path path) {
+    Path parent = path.getParent();
+    try {
+      if (parent != null && Files.notExists(path)) {
+        return findRealPath(parent).resolve(path.getFileName());
+      }
+      // A pipe, such as /dev/stdin, has no real path; resolveFile refuses it.
+      return parent != null && Files.readAttributes(path, BasicFileAttributes.class).isOther()
+          ? findRealPath(parent).resolve(path.getFileName())
+          : path.toRealPath();
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(path, e);
+    }
+  }
+
+  private static KeymineException createOutsideError(Path path) {
+    return new KeymineException(ErrorCode.PERMISSION_DENIED, path + " is outside the data root");
+  }
+}

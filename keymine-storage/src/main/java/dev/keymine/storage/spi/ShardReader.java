@@ -1,0 +1,39 @@
+package dev.keymine.storage.spi;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one shard file as a sequence of splits, which can be parsed concurrently. Malformed content
+ * throws {@code INVALID_INPUT} with the file, line and cause; an I/O error, {@code
+ * SHARD_UNAVAILABLE}.
+ */
+public interface ShardReader extends AutoCloseable {
+  /** A run of whole rows. */
+  interface Split {
+    /** Returns the position in the file, from 0. Rows are ordered by split, and then by batch. */
+    int getIndex();
+
+    /** Passes the rows to {@code consumer} in order, and releases the split. Call it once. */
+    void parse(Consumer<RowBatch> consumer);
+  }
+
+  /**
+   * Reads the next split, or returns null at the end of the file. Callers serialize their calls.
+   */
+  @Nullable Split readSplit();
+
+  /** Returns the size of the file, once {@link #readSplit} has returned null. */
+  long getSizeBytes();
+
+  /** Returns the checksum of the bytes that the splits parse, once all splits have been read. */
+  String getChecksum();
+
+  /** Returns the evidence of the text's character set, once all splits have been parsed. */
+  default TextEvidence getTextEvidence() {
+    return TextEvidence.NONE;
+  }
+
+  @Override
+  void close();
+}

@@ -1,0 +1,46 @@
+package dev.keymine.storage.spi;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a snapshot.
+ *
+ * @param name unique within the table
+ * @param type the type under which all shards' values are compared, such as {@code text}
+ * @param unsupportedReason why the column cannot be profiled, or null
+ */
+public record TableColumn(
+    String name, String type, @Nullable String unsupportedReason, Origin origin) {
+  /** Where the values of a column are stored. */
+  public enum Origin {
+    EVERY_FILE,
+    /** The column is NULL in the other files. */
+    SOME_FILES,
+    /** In the {@code name=value} directory above each file. */
+    DIRECTORY
+  }
+
+  public TableColumn {
+    // Absent from the snapshots that release 0.1.0 stored.
+    origin = Objects.requireNonNullElse(origin, Origin.EVERY_FILE);
+  }
+
+  public TableColumn(String name, String type, @Nullable String unsupportedReason) {
+    this(name, type, unsupportedReason, Origin.EVERY_FILE);
+  }
+
+  /**
+   * Returns this column as one that the file at {@code path} lacks. It is unsupported unless {@code
+   * unionByName}.
+   */
+  public TableColumn markMissing(String path, boolean unionByName) {
+    return new TableColumn(
+        name,
+        type,
+        unsupportedReason != null || unionByName
+            ? unsupportedReason
+            : "it is missing from " + path + "; --union-by-name reads it as NULL there",
+        origin == Origin.EVERY_FILE ? Origin.SOME_FILES : origin);
+  }
+}

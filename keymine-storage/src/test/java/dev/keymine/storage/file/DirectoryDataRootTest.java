@@ -1,0 +1,106 @@
+package dev.keymine.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DirectoryDataRootTest {
+  @TempDir Path directory;
+  private DataRoot root;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    for (String name :
+        List.of(
+            "root/t/a.csv",
+            "root/t/b[1].csv",
+            "root/t/_day=1/c.csv",
+            "root/t/_SUCCESS",
+            "root/t/.a.csv.crc",
+            "root/t/a.csv.crc",
+            "root/t/_temporary/d.csv",
+            "root-other/secret.csv")) {
+      Files.createDirectories(directory.resolve(name).getParent());
+      Files.createFile(directory.resolve(name));
+    }
+    Path links = Files.createDirectory(directory.resolve("root/links"));
+    Files.createSymbolicLink(links.resolve("file.csv"), directory.resolve("root-other/secret.csv"));
+    Files.createSymbolicLink(links.resolve("directory"), Path.of("../../root-other"));
+    Files.createSymbolicLink(directory.resolve("root/t/cycle"), Path.of("."));
+    root = DirectoryDataRoot.createConfined(directory.resolve("root"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          t | t/_day=1/c.csv t/a.csv t/b[1].csv
+          t/* | t/_day=1/c.csv t/a.csv t/b[1].csv
+          t/*.csv | t/a.csv t/b[1].csv
+          t/**/{a,c}.csv | t/_day=1/c.csv t/a.csv
+          t/b[1].csv | t/b[1].csv
+          t/_SUCCESS | t/_SUCCESS
+          t/../t/a.csv | t/a.csv
+          missing/*.csv | ''
+          """)
+  void listsDataFiles(String pattern, String expected) {
+    assertThat(String.join(" ", root.listFiles(pattern))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "../root-other/secret.csv",
+        "t/../../root-other/missing.csv",
+        "links/file.csv",
+        "links/directory/secret.csv",
+        "links/directory/missing.csv"
+      })
+  void refusesPathOutsideRoot(String path) {
+    assertThatThrownBy(() -> root.resolveFile(path))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"../*", "links", "links/*.csv", "**/secret.csv", "*/../../root-other/*", "."})
+  void refusesGlobThatLeavesRoot(String pattern) {
+    assertThatThrownBy(() -> root.listFiles(pattern))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void acceptsAbsolutePathOnlyInsideRoot() {
+    assertThat(root.listFiles(directory + "/root/t/a.*")).containsExactly("t/a.csv");
+    String outside = directory + "/root-other/secret.csv";
+    assertThatThrownBy(() -> root.resolveFile(outside))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+    assertThat(DirectoryDataRoot.createUnconfined().listFiles(outside)).containsExactly(outside);
+  }
+
+  @Test
+  void listsDanglingLinkSoThatItIsNotSilentlyOmitted() throws IOException {
+    Files.createSymbolicLink(directory.resolve("root/t/lost.csv"), Path.of("unmounted/lost.csv"));
+    assertThat(root.listFiles("t/*.csv")).contains("t/lost.csv");
+    assertThatThrownBy(() -> root.resolveFile("t/lost.csv"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE);
+  }
+
+  @Test
+  void listsNothingUnderMissingRoot() {
+    assertThat(DirectoryDataRoot.createConfined(directory.resolve("unmounted")).listFiles("*.csv"))
+        .isEmpty();
+  }
+}

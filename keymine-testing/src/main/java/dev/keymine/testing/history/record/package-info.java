@@ -1,0 +1,6 @@
+/**
+ * The events of a history, and their file format.
+ *
+ * <p>Runs in the history test.
+ */
+package dev.keymine.testing.history.record;

@@ -1,0 +1,6 @@
+/**
+ * Seeded tables whose results are known.
+ *
+ * <p>Runs in the history test.
+ */
+package dev.keymine.testing.history.table;

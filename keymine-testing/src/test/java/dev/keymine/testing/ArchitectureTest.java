@@ -1,0 +1,91 @@
+package dev.keymine.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The dependency rules of docs/architecture.md. A module is a package below {@code dev.keymine}.
+ */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("dev.keymine");
+
+  @Test
+  void modulesHaveNoCycles() {
+    slices().matching("dev.keymine.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.keymine.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "common, ''",
+    "lattice, common",
+    "storage, common",
+    "rpc, common",
+    "raft, common rpc",
+    "report, common lattice",
+    "api, common storage",
+    "engine, common lattice storage rpc api",
+    "client, common storage rpc report api",
+  })
+  void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {
+    List<String> usedModules =
+        CLASSES.stream()
+            .filter(type -> getModule(type).equals(module))
+            .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+            .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+            .filter(type -> type.getName().startsWith("dev.keymine."))
+            .map(ArchitectureTest::getModule)
+            .distinct()
+            .toList();
+
+    assertThat(usedModules)
+        .contains(module)
+        .isSubsetOf(Arrays.asList((module + " " + allowedModules).split(" ")));
+  }
+
+  @Test
+  void onlyOnePackageUsesRatis() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.keymine.raft.ratis")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheClusterCommandsUseTheServer() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keymine.cli..")
+        .and()
+        .resideOutsideOfPackage("dev.keymine.cli.cluster..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("dev.keymine.server..", "dev.keymine.raft..")
+        .check(CLASSES);
+  }
+
+  private static String getModule(JavaClass type) {
+    return type.getPackageName().split("\\.", -1)[2];
+  }
+}
