@@ -14,6 +14,11 @@
     <module name="MissingJavadocPackage"/>
     <module name="AvoidStarImport"/>
     <module name="UnusedImports"/>
+    <module name="IllegalImport">
+      <property name="regexp" value="true"/>
+      <property name="illegalClasses" value=".*\.Assumptions(\..*)?, org\.junit\.jupiter\.api\.(Disabled|condition\..*)"/>
+      <message key="import.illegal" value="Skip a test with Prerequisites, not with {0}."/>
+    </module>
     <module name="UnusedLocalVariable"/>
     <module name="NeedBraces"/>
     <module name="EmptyCatchBlock"/>

@@ -1,5 +1,7 @@
 package dev.keymine.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The status of a job. Times are milliseconds since the epoch, or 0 if not yet reached.
  *
  * @param snapshotId never reused, unlike the name in {@code snapshot}
- * @param reason of a partial job, {@code JobOutcome.partialReason}; of a failed job, the lower-case
+ * @param reason of a partial job, {@link PartialReason#getApiName}; of a failed job, the lower-case
  *     {@code ErrorCode}
  * @param message why the job failed
  * @param queuePosition from 1, or 0 if the job is not queued
@@ -37,4 +39,172 @@ public record JobView(
     long submitTimeMillis,
     long startTimeMillis,
     long finishTimeMillis,
-    double elapsedSeconds) {}
+    double elapsedSeconds) {
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Every component of a reference type that is not nullable must be set, except the lists. */
+  public static final class Builder {
+    private @Nullable String id;
+    private @Nullable String snapshot;
+    private @Nullable String snapshotId;
+    private @Nullable String owner;
+    private @Nullable JobOptions options;
+    private @Nullable JobState state;
+    private @Nullable String reason;
+    private @Nullable String message;
+    private int queuePosition;
+    private int checkedLevel = -1;
+    private List<String> unreachableShards = List.of();
+    private long keyCount;
+    private long dependencyCount;
+    private @Nullable String resultChecksum;
+    private @Nullable JobStatistics statistics;
+    private @Nullable JobProgress progress;
+    private @Nullable String driverWorkerId;
+    private @Nullable String reusedJobId;
+    private long submitTimeMillis;
+    private long startTimeMillis;
+    private long finishTimeMillis;
+    private double elapsedSeconds;
+
+    private Builder() {}
+
+    public Builder setId(String id) {
+      this.id = id;
+      return this;
+    }
+
+    public Builder setSnapshot(String snapshot) {
+      this.snapshot = snapshot;
+      return this;
+    }
+
+    public Builder setSnapshotId(String snapshotId) {
+      this.snapshotId = snapshotId;
+      return this;
+    }
+
+    public Builder setOwner(String owner) {
+      this.owner = owner;
+      return this;
+    }
+
+    public Builder setOptions(JobOptions options) {
+      this.options = options;
+      return this;
+    }
+
+    public Builder setState(JobState state) {
+      this.state = state;
+      return this;
+    }
+
+    public Builder setReason(@Nullable String reason) {
+      this.reason = reason;
+      return this;
+    }
+
+    public Builder setMessage(@Nullable String message) {
+      this.message = message;
+      return this;
+    }
+
+    public Builder setQueuePosition(int queuePosition) {
+      this.queuePosition = queuePosition;
+      return this;
+    }
+
+    public Builder setCheckedLevel(int checkedLevel) {
+      this.checkedLevel = checkedLevel;
+      return this;
+    }
+
+    public Builder setUnreachableShards(List<String> unreachableShards) {
+      this.unreachableShards = unreachableShards;
+      return this;
+    }
+
+    public Builder setKeyCount(long keyCount) {
+      this.keyCount = keyCount;
+      return this;
+    }
+
+    public Builder setDependencyCount(long dependencyCount) {
+      this.dependencyCount = dependencyCount;
+      return this;
+    }
+
+    public Builder setResultChecksum(@Nullable String resultChecksum) {
+      this.resultChecksum = resultChecksum;
+      return this;
+    }
+
+    public Builder setStatistics(JobStatistics statistics) {
+      this.statistics = statistics;
+      return this;
+    }
+
+    public Builder setProgress(@Nullable JobProgress progress) {
+      this.progress = progress;
+      return this;
+    }
+
+    public Builder setDriverWorkerId(@Nullable String driverWorkerId) {
+      this.driverWorkerId = driverWorkerId;
+      return this;
+    }
+
+    public Builder setReusedJobId(@Nullable String reusedJobId) {
+      this.reusedJobId = reusedJobId;
+      return this;
+    }
+
+    public Builder setSubmitTimeMillis(long submitTimeMillis) {
+      this.submitTimeMillis = submitTimeMillis;
+      return this;
+    }
+
+    public Builder setStartTimeMillis(long startTimeMillis) {
+      this.startTimeMillis = startTimeMillis;
+      return this;
+    }
+
+    public Builder setFinishTimeMillis(long finishTimeMillis) {
+      this.finishTimeMillis = finishTimeMillis;
+      return this;
+    }
+
+    public Builder setElapsedSeconds(double elapsedSeconds) {
+      this.elapsedSeconds = elapsedSeconds;
+      return this;
+    }
+
+    public JobView build() {
+      return new JobView(
+          requireNonNull(id, "id"),
+          requireNonNull(snapshot, "snapshot"),
+          requireNonNull(snapshotId, "snapshotId"),
+          requireNonNull(owner, "owner"),
+          requireNonNull(options, "options"),
+          requireNonNull(state, "state"),
+          reason,
+          message,
+          queuePosition,
+          checkedLevel,
+          unreachableShards,
+          keyCount,
+          dependencyCount,
+          resultChecksum,
+          requireNonNull(statistics, "statistics"),
+          progress,
+          driverWorkerId,
+          reusedJobId,
+          submitTimeMillis,
+          startTimeMillis,
+          finishTimeMillis,
+          elapsedSeconds);
+    }
+  }
+}

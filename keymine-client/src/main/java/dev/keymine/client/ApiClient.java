@@ -1,6 +1,7 @@
 package dev.keymine.client;
 
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.Backoff;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.ByteArrayOutputStream;
@@ -12,8 +13,6 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -21,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leader, and retries them across a change of leader. Not thread-safe. */
 public final class ApiClient {
-  private static final long MIN_BACKOFF_MILLIS = 20;
-  private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofMillis(350));
   private static final Duration WARNING_DELAY = Duration.ofSeconds(3);
 
   private final CoordinatorConnector connector;
@@ -93,6 +91,7 @@ public final class ApiClient {
     long firstFailureNanos = 0;
     long lastProgress = -1;
     Failure reported = null;
+    int retryIndex = 0;
     for (int attemptIndex = 0; ; attemptIndex++) {
       Failure failure;
       try {
@@ -116,6 +115,7 @@ public final class ApiClient {
       }
       if (progress.getAsLong() > lastProgress) {
         lastProgress = progress.getAsLong();
+        retryIndex = 0;
         firstFailureNanos = System.nanoTime();
       }
       if (reported == null || failure.cause().compareTo(reported.cause()) >= 0) {
@@ -134,9 +134,7 @@ public final class ApiClient {
       }
       selectCoordinator(failure.leaderUrl());
       if (triedAll) {
-        long backoffMillis =
-            Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS + elapsed.toMillis() / 4);
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(backoffMillis));
+        BACKOFF.sleepBeforeRetry(retryIndex++);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.keymine.server;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.PartialReason;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.ResultSummary;
@@ -59,7 +60,7 @@ public final class Fixtures {
     return new JobOptions(maxLhs, timeoutMillis, List.of(), List.of(), false, false, priority, 0);
   }
 
-  public static StoredResult createResult(String jobId, @Nullable String partialReason) {
+  public static StoredResult createResult(String jobId, @Nullable PartialReason partialReason) {
     return new StoredResult(
         jobId,
         new FileReference(

@@ -4,6 +4,7 @@ import static dev.keymine.testing.EngineScenario.chooseElement;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -76,8 +77,10 @@ class FaultPropertyTest {
     private final AtomicInteger messageCount = new AtomicInteger();
     private final AtomicBoolean replacesDriver = new AtomicBoolean();
 
-    // Guarded by this.
+    @GuardedBy("this")
     private CompletableFuture<Void> restarts = CompletableFuture.completedFuture(null);
+
+    @GuardedBy("this")
     private boolean jobRunning;
 
     Case(SplittableRandom random, Path directory) {

@@ -1,8 +1,7 @@
 package dev.keymine.testing;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import dev.keymine.testing.reference.ReferenceCsv;
+import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -52,7 +51,7 @@ public final class SharedDatasets {
     if (Files.notExists(index)) {
       System.err.println("Skipping a dataset test: " + index + " is absent");
     }
-    assumeTrue(Files.exists(index), index + " is absent");
+    Prerequisites.requireDataset(index);
     return Files.readAllLines(index).stream()
         .skip(1)
         .map(line -> line.split("\t"))

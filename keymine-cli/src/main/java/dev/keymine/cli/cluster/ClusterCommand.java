@@ -84,6 +84,7 @@ public final class ClusterCommand {
         description = "Each worker's compute threads. Default: the workers share the cores.")
     @Nullable Integer workerThreadCount;
 
+    /** {@link NodeCommand#tlsOnLoopback} says why this is off, and when to turn it on. */
     @Option(
         names = "--tls-on-loopback",
         description = "Use TLS between the nodes, as they do between machines.")

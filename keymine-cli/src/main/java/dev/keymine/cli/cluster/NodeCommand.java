@@ -65,6 +65,12 @@ abstract class NodeCommand extends BaseCommand {
       description = "The interface to listen on, or 0.0.0.0 for all. Default: loopback.")
   InetAddress bindAddress = InetAddress.getLoopbackAddress();
 
+  /**
+   * Off by default: loopback traffic never leaves the machine, peers are authenticated without TLS,
+   * and with it 1,000 workers need heaps of 64 MB instead of 36 MB. Turn it on to test or measure
+   * on one machine what nodes do between machines. See journal/transport.md and
+   * journal/many-workers.md.
+   */
   @Option(
       names = "--tls-on-loopback",
       description = "Use TLS between nodes on loopback too. Set it on all nodes or on none.")

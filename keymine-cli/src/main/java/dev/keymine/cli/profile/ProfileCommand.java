@@ -119,29 +119,25 @@ public final class ProfileCommand extends BaseCommand {
       }
       ItemCounts counts = reader.getCounts();
       JobView job =
-          new JobView(
-              /* id= */ "local",
-              getTableName(),
-              /* snapshotId= */ "local",
-              System.getProperty("user.name"),
-              options,
-              outcome.partialReason() == null ? JobState.COMPLETE : JobState.PARTIAL,
-              outcome.formatPartialReason(),
-              /* message= */ null,
-              /* queuePosition= */ 0,
-              reader.getCheckedLevel(),
-              outcome.unreachableShards(),
-              counts.keyCount(),
-              counts.dependencyCount(),
-              statisticsFile == null ? null : reader.getChecksum(),
-              outcome.statistics(),
-              /* progress= */ null,
-              /* driverWorkerId= */ null,
-              /* reusedJobId= */ null,
-              startMillis,
-              startMillis,
-              finishMillis,
-              (finishMillis - startMillis) / 1e3);
+          JobView.builder()
+              .setId("local")
+              .setSnapshot(getTableName())
+              .setSnapshotId("local")
+              .setOwner(System.getProperty("user.name"))
+              .setOptions(options)
+              .setState(outcome.partialReason() == null ? JobState.COMPLETE : JobState.PARTIAL)
+              .setReason(outcome.formatPartialReason())
+              .setCheckedLevel(reader.getCheckedLevel())
+              .setUnreachableShards(outcome.unreachableShards())
+              .setKeyCount(counts.keyCount())
+              .setDependencyCount(counts.dependencyCount())
+              .setResultChecksum(statisticsFile == null ? null : reader.getChecksum())
+              .setStatistics(outcome.statistics())
+              .setSubmitTimeMillis(startMillis)
+              .setStartTimeMillis(startMillis)
+              .setFinishTimeMillis(finishMillis)
+              .setElapsedSeconds((finishMillis - startMillis) / 1e3)
+              .build();
       return reportJob(JobJson.encodeJob(job), result, reporter);
     }
   }

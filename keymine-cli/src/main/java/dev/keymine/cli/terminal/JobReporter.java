@@ -1,6 +1,8 @@
 package dev.keymine.cli.terminal;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.PartialReason;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JobJson;
@@ -23,10 +25,16 @@ public final class JobReporter implements AutoCloseable {
   private final ProcessEnvironment environment;
   private final boolean progressEnabled;
 
-  // All guarded by this.
+  @GuardedBy("this")
   private long lastDrawNanos;
+
+  @GuardedBy("this")
   private boolean lineVisible;
+
+  @GuardedBy("this")
   private List<String> reportedShards = List.of();
+
+  @GuardedBy("this")
   private @Nullable Hint pendingHint;
 
   private record Hint(String text, long delayNanos, long startNanos) {}
@@ -91,7 +99,9 @@ public final class JobReporter implements AutoCloseable {
                 + (shards.isEmpty()
                     ? ""
                     : "; unreachable shards: " + JobText.formatShards(shards)));
-        yield job.getString("reason").equals("max_lhs") ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
+        yield job.getString("reason").equals(PartialReason.MAX_LHS.getApiName())
+            ? ExitStatus.SUCCESS
+            : ExitStatus.PARTIAL;
       }
       case "failed" -> {
         environment.printMessage(subject + " failed: " + job.findString("message"));
@@ -130,6 +140,7 @@ public final class JobReporter implements AutoCloseable {
   }
 
   /** {@code pivotCount} is 0 until the search begins. */
+  @GuardedBy("this")
   private void printDueHint(long pivotCount) {
     if (pendingHint != null
         && pivotCount > 0
@@ -139,6 +150,7 @@ public final class JobReporter implements AutoCloseable {
     }
   }
 
+  @GuardedBy("this")
   private void showUnreachableShards(List<String> shardIds) {
     if (!shardIds.equals(reportedShards)) {
       reportedShards = shardIds;

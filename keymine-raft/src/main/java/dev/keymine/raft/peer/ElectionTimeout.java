@@ -1,5 +1,6 @@
 package dev.keymine.raft.peer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.logging.Logger;
@@ -22,9 +23,13 @@ public final class ElectionTimeout {
 
   private final LongSupplier nanoClock;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private int multiplier = 1;
+
+  @GuardedBy("this")
   private long lastIncreaseNanos;
+
+  @GuardedBy("this")
   private long decayStartNanos;
 
   public ElectionTimeout(LongSupplier nanoClock) {

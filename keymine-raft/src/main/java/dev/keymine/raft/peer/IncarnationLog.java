@@ -1,5 +1,6 @@
 package dev.keymine.raft.peer;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.raft.peer.MemberMessages.Incarnation;
 import dev.keymine.raft.peer.MemberMessages.IncarnationCursor;
 import dev.keymine.raft.peer.MemberMessages.IncarnationUpdate;
@@ -19,10 +20,16 @@ import java.util.UUID;
 public final class IncarnationLog {
   private final Incarnation self;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private final List<Incarnation> incarnations = new ArrayList<>();
+
+  @GuardedBy("this")
   private final Set<Incarnation> knownIncarnations = new HashSet<>();
+
+  @GuardedBy("this")
   private final Map<String, Integer> countsByMember = new HashMap<>();
+
+  @GuardedBy("this")
   private final Map<String, IncarnationCursor> cursorsByPeer = new HashMap<>();
 
   public IncarnationLog(String memberId) {

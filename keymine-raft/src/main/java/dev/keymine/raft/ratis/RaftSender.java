@@ -1,5 +1,6 @@
 package dev.keymine.raft.ratis;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.peer.IncarnationLog;
 import dev.keymine.raft.peer.MemberMessages.RaftMethod;
@@ -50,8 +51,10 @@ public final class RaftSender implements RaftServerRpc {
 
   private volatile RaftServer.@Nullable Division division;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private long electionTerm = -1;
+
+  @GuardedBy("this")
   private int electionIncarnationCount;
 
   public RaftSender(

@@ -1,5 +1,6 @@
 package dev.keymine.report.model;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.lattice.ColumnStatistics;
@@ -15,8 +16,11 @@ public final class ResultReader implements AutoCloseable {
   private final BlockSource blocks;
   private final List<String> columnNames;
 
-  // Computed on first use for a result in memory; guarded by this.
+  // Computed on first use for a result in memory.
+  @GuardedBy("this")
   private @Nullable ItemCounts counts;
+
+  @GuardedBy("this")
   private @Nullable String checksum;
 
   public ResultReader(

@@ -1,7 +1,6 @@
 package dev.keymine.report.format;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
+import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +31,7 @@ final class PostgresServer implements AutoCloseable {
             .mapToObj(version -> INSTALLATION_ROOT.resolve(version + "/bin"))
             .filter(path -> Files.isExecutable(path.resolve("initdb")))
             .findFirst();
-    assumeTrue(
+    Prerequisites.requireProgram(
         binaryDirectory.isPresent(),
         "PostgreSQL 15 or later is not installed (apt-get install postgresql)");
     if (isRoot()) {

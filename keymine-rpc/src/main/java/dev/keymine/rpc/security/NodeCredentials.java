@@ -1,5 +1,6 @@
 package dev.keymine.rpc.security;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class NodeCredentials {
   private final SecretKeySpec macKey;
   private final @Nullable SecretKeySpec coordinatorKey;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private @Nullable SSLContext sslContext;
 
   private NodeCredentials(Path directory, @Nullable SecretKeySpec coordinatorKey) {

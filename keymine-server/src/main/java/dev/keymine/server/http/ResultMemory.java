@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.time.Duration;
@@ -23,8 +24,10 @@ final class ResultMemory {
   private final long capacityBytes;
   private final Duration timeout;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private final Map<String, Long> bytesByUser = new HashMap<>();
+
+  @GuardedBy("this")
   private long reservedBytes;
 
   /** Reserved memory, which {@link #close} releases. */
@@ -46,16 +49,23 @@ final class ResultMemory {
         userName,
         Math.min(requestedBytes, MIN_LISTING_BYTES),
         requestedBytes,
-        () -> {
-          long ownBytes = bytesByUser.getOrDefault(userName, 0L);
-          return (capacityBytes - (reservedBytes - ownBytes)) / 2 - ownBytes;
-        });
+        () -> countListingBytes(userName));
+  }
+
+  /** Returns half of what other users leave free, less what {@code userName} has reserved. */
+  private synchronized long countListingBytes(String userName) {
+    long ownBytes = bytesByUser.getOrDefault(userName, 0L);
+    return (capacityBytes - (reservedBytes - ownBytes)) / 2 - ownBytes;
+  }
+
+  private synchronized long countFreeBytes() {
+    return capacityBytes - reservedBytes;
   }
 
   /** Reserves memory that is released before the response is sent. */
   Reservation reserveForComparison(String userName, long requestedBytes) {
     long sizeBytes = Math.min(requestedBytes, capacityBytes / 2);
-    return reserveBytes(userName, sizeBytes, sizeBytes, () -> capacityBytes - reservedBytes);
+    return reserveBytes(userName, sizeBytes, sizeBytes, this::countFreeBytes);
   }
 
   private synchronized Reservation reserveBytes(

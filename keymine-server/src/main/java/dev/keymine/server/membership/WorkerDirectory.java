@@ -1,5 +1,6 @@
 package dev.keymine.server.membership;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
 import dev.keymine.common.Signal;
@@ -51,7 +52,7 @@ public final class WorkerDirectory {
     DEAD
   }
 
-  /** One worker process. The directory guards its mutable fields. */
+  /** One worker process. Its mutable fields are accessed under the lock of the directory. */
   private static final class Session {
     final WorkerRegistration registration;
     final Signal replySignal = new Signal();
@@ -72,14 +73,28 @@ public final class WorkerDirectory {
   private final Predicate<WorkerRegistration> probe;
   private final Runnable changeListener;
 
-  // All guarded by this.
+  @GuardedBy("this")
   private final Map<String, Session> sessions = new HashMap<>();
+
+  @GuardedBy("this")
   private final TreeMap<Long, Session> sessionsByChange = new TreeMap<>();
+
+  @GuardedBy("this")
   private Map<String, List<DriverId>> assignmentsByIncarnation = Map.of();
+
+  @GuardedBy("this")
   private Set<String> activeJobIds = Set.of();
+
+  @GuardedBy("this")
   private Set<String> drainingIds = Set.of();
+
+  @GuardedBy("this")
   private long stateVersion;
+
+  @GuardedBy("this")
   private long sequence;
+
+  @GuardedBy("this")
   private long announcedSequence;
 
   /**
@@ -121,11 +136,12 @@ public final class WorkerDirectory {
     }
     synchronized (this) {
       MembershipVersion known = heartbeat.membershipVersion();
+      Set<String> activeIds = activeJobIds;
       return new Heartbeat.Reply(
           stateVersion,
           assignmentsByIncarnation.getOrDefault(session.registration.incarnation(), List.of()),
           known == null || known.equals(getVersion()) ? null : getChanges(known),
-          heartbeat.checkpointJobIds().stream().filter(id -> !activeJobIds.contains(id)).toList());
+          heartbeat.checkpointJobIds().stream().filter(id -> !activeIds.contains(id)).toList());
     }
   }
 
@@ -245,6 +261,7 @@ public final class WorkerDirectory {
     return null;
   }
 
+  @GuardedBy("this")
   private @Nullable Heartbeat findLastHeartbeat(String workerId) {
     Session session = sessions.get(workerId);
     return session == null ? null : session.lastHeartbeat;
@@ -282,6 +299,7 @@ public final class WorkerDirectory {
     }
   }
 
+  @GuardedBy("this")
   private void setLiveness(Session session, Liveness liveness) {
     if (session.liveness != liveness) {
       session.liveness = liveness;
@@ -289,6 +307,7 @@ public final class WorkerDirectory {
     }
   }
 
+  @GuardedBy("this")
   private void recordChange(Session session) {
     sessionsByChange.remove(session.changeSequence);
     session.changeSequence = ++sequence;

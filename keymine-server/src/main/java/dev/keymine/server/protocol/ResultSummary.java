@@ -1,6 +1,7 @@
 package dev.keymine.server.protocol;
 
 import dev.keymine.api.JobStatistics;
+import dev.keymine.api.PartialReason;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ResultReader;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a job's status says of its result. See {@link JobOutcome}. */
 public record ResultSummary(
-    @Nullable String partialReason,
+    @Nullable PartialReason partialReason,
     List<String> unreachableShards,
     int checkedLevel,
     long keyCount,
@@ -23,7 +24,7 @@ public record ResultSummary(
   public static ResultSummary writeResult(JobOutcome outcome, OutputStream output) {
     try (ResultReader reader = ResultFile.write(outcome.result(), output)) {
       return new ResultSummary(
-          outcome.formatPartialReason(),
+          outcome.partialReason(),
           outcome.unreachableShards(),
           reader.getCheckedLevel(),
           reader.getCounts().keyCount(),

@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -63,7 +64,7 @@ public final class JobExpiry {
       ResultSummary found = interim.summary();
       ResultSummary summary =
           new ResultSummary(
-              PartialReason.TIMEOUT.getApiName(),
+              PartialReason.TIMEOUT,
               unreachableShards,
               found.checkedLevel(),
               found.keyCount(),
@@ -95,7 +96,7 @@ public final class JobExpiry {
       log.submitCommand(
           new Command.FailJob(
               job.getDriverId(),
-              "disk_full",
+              ErrorCode.DISK_FULL.name().toLowerCase(Locale.ROOT),
               String.valueOf(e.getMessage()),
               System.currentTimeMillis()));
     }

@@ -35,34 +35,37 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         result == null || result.producerJobId().equals(job.getId())
             ? null
             : result.producerJobId();
-    return new JobView(
-        job.getId(),
-        submission.snapshotName(),
-        submission.snapshotId(),
-        submission.owner(),
-        submission.options(),
-        shownState,
-        job.reason(),
-        reusedJobId == null
-            ? job.message()
-            : "Answered from the stored result of job %s, without a search; the statistics are that job's"
-                .formatted(reusedJobId),
-        shownState == JobState.QUEUED
-            ? positions.getOrDefault(job.getId(), positions.size() + 1)
-            : 0,
-        summary.checkedLevel(),
-        summary.unreachableShards(),
-        summary.keyCount(),
-        summary.dependencyCount(),
-        result == null ? null : summary.checksum(),
-        summary.statistics(),
-        progress,
-        placement == null ? null : placement.workerId(),
-        reusedJobId,
-        submission.submitTimeMillis(),
-        job.execution().firstStartTimeMillis(),
-        job.finishTimeMillis(),
-        Math.max(0, endTimeMillis - submission.submitTimeMillis()) / 1e3);
+    return JobView.builder()
+        .setId(job.getId())
+        .setSnapshot(submission.snapshotName())
+        .setSnapshotId(submission.snapshotId())
+        .setOwner(submission.owner())
+        .setOptions(submission.options())
+        .setState(shownState)
+        .setReason(job.reason())
+        .setMessage(
+            reusedJobId == null
+                ? job.message()
+                : "Answered from the stored result of job %s, without a search; the statistics are that job's"
+                    .formatted(reusedJobId))
+        .setQueuePosition(
+            shownState == JobState.QUEUED
+                ? positions.getOrDefault(job.getId(), positions.size() + 1)
+                : 0)
+        .setCheckedLevel(summary.checkedLevel())
+        .setUnreachableShards(summary.unreachableShards())
+        .setKeyCount(summary.keyCount())
+        .setDependencyCount(summary.dependencyCount())
+        .setResultChecksum(result == null ? null : summary.checksum())
+        .setStatistics(summary.statistics())
+        .setProgress(progress)
+        .setDriverWorkerId(placement == null ? null : placement.workerId())
+        .setReusedJobId(reusedJobId)
+        .setSubmitTimeMillis(submission.submitTimeMillis())
+        .setStartTimeMillis(job.execution().firstStartTimeMillis())
+        .setFinishTimeMillis(job.finishTimeMillis())
+        .setElapsedSeconds(Math.max(0, endTimeMillis - submission.submitTimeMillis()) / 1e3)
+        .build();
   }
 
   /** Returns the statistics of a job that has done no work. */

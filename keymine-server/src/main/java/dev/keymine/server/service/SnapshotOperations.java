@@ -1,5 +1,6 @@
 package dev.keymine.server.service;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.SnapshotDefinition;
@@ -58,7 +59,8 @@ final class SnapshotOperations {
       new UserConcurrencyLimit("explain requests", 16);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  // Guarded by this. Scans are keyed by name, and verifications by name and snapshot id.
+  // Scans are keyed by name, and verifications by name and snapshot id.
+  @GuardedBy("this")
   private final Map<String, Creation> creationsByKey = new HashMap<>();
 
   SnapshotOperations(

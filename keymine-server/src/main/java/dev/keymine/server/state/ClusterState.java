@@ -1,5 +1,6 @@
 package dev.keymine.server.state;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.SnapshotView;
 import dev.keymine.api.User;
@@ -41,9 +42,13 @@ public final class ClusterState implements ReplicatedState {
 
   private final Runnable changeListener;
 
-  // All guarded by this.
+  @GuardedBy("this")
   private final Map<String, WorkerRecord> workers = new TreeMap<>();
+
+  @GuardedBy("this")
   private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
+
+  @GuardedBy("this")
   private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
 
   /** By snapshot id. Each deletion of a snapshot removes the entries that no job refers to. */
@@ -238,6 +243,7 @@ public final class ClusterState implements ReplicatedState {
     }
   }
 
+  @GuardedBy("this")
   private String changeState(Command command) {
     switch (command) {
       case Command.RegisterWorker(var registration) -> {
@@ -275,6 +281,7 @@ public final class ClusterState implements ReplicatedState {
     return "";
   }
 
+  @GuardedBy("this")
   private WorkerRecord getWorker(String workerId) {
     WorkerRecord worker = workers.get(workerId);
     if (worker == null) {
@@ -284,10 +291,12 @@ public final class ClusterState implements ReplicatedState {
     return worker;
   }
 
+  @GuardedBy("this")
   private void putWorker(WorkerRecord worker) {
     workers.put(worker.registration().getWorkerId(), worker);
   }
 
+  @GuardedBy("this")
   private void addUser(UserRecord added) {
     String name = added.user().name();
     if (name.equals(User.ADMIN.name())
@@ -298,12 +307,14 @@ public final class ClusterState implements ReplicatedState {
     usersByTokenHash.put(added.tokenHash(), added);
   }
 
+  @GuardedBy("this")
   private void revokeUser(String name) {
     if (!usersByTokenHash.values().removeIf(user -> user.user().name().equals(name))) {
       throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
     }
   }
 
+  @GuardedBy("this")
   private void addSnapshot(SnapshotRecord snapshot) {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
@@ -311,6 +322,7 @@ public final class ClusterState implements ReplicatedState {
     }
   }
 
+  @GuardedBy("this")
   private void changeReaders(User caller, String name, List<String> added, List<String> removed) {
     SnapshotView view = getSnapshot(name);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
@@ -321,6 +333,7 @@ public final class ClusterState implements ReplicatedState {
     snapshots.computeIfPresent(name, (_, stored) -> stored.withReaders(List.copyOf(readers)));
   }
 
+  @GuardedBy("this")
   private String deleteSnapshot(User caller, String name) {
     SnapshotView view = getSnapshot(name);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");

@@ -1,6 +1,7 @@
 package dev.keymine.server.state;
 
 import dev.keymine.api.JobState;
+import dev.keymine.api.PartialReason;
 import dev.keymine.server.protocol.DriverId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of a job. {@link JobState#HELD} is not stored: the leader derives it.
  *
+ * @param reason the API name of a {@link PartialReason} or an {@code ErrorCode}, or {@link
+ *     #DRIVER_LOST_REASON}
  * @param result for a job that is not final, the partial result of an earlier driver, which becomes
  *     the job's result if the timeout passes while it has no driver
  */
@@ -19,6 +22,9 @@ public record JobRecord(
     @Nullable String reason,
     @Nullable String message,
     long finishTimeMillis) {
+  /** The reason of a job that failed because too many of its drivers were lost. */
+  static final String DRIVER_LOST_REASON = "driver_lost";
+
   public static JobRecord createQueued(JobSubmission submission) {
     return new JobRecord(submission, JobState.QUEUED, JobExecution.INITIAL, null, null, null, 0);
   }
@@ -54,10 +60,10 @@ public record JobRecord(
   }
 
   JobRecord finishJob(StoredResult finalResult, long timeMillis) {
-    String partialReason = finalResult.summary().partialReason();
+    PartialReason partialReason = finalResult.summary().partialReason();
     JobState target = partialReason == null ? JobState.COMPLETE : JobState.PARTIAL;
-    return new JobRecord(
-        submission, target, execution, finalResult, partialReason, null, timeMillis);
+    String reasonName = partialReason == null ? null : partialReason.getApiName();
+    return new JobRecord(submission, target, execution, finalResult, reasonName, null, timeMillis);
   }
 
   JobRecord failJob(String failureReason, String failureMessage, long timeMillis) {

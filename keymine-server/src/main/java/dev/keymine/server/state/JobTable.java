@@ -160,7 +160,7 @@ public final class JobTable {
               .formatted(
                   execution.lostDriverCount() + execution.lostHostCount(),
                   withdrawal.description());
-      putJob(job.failJob("driver_lost", message, timeMillis));
+      putJob(job.failJob(JobRecord.DRIVER_LOST_REASON, message, timeMillis));
     }
   }
 

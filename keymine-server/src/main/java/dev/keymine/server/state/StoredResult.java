@@ -1,5 +1,6 @@
 package dev.keymine.server.state;
 
+import dev.keymine.api.PartialReason;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.ResultSummary;
 
@@ -11,11 +12,11 @@ import dev.keymine.server.protocol.ResultSummary;
 public record StoredResult(String producerJobId, FileReference file, ResultSummary summary) {
   /** Returns whether the result depends only on the snapshot and the options. */
   boolean allowsReuse() {
-    return summary.partialReason() == null || summary.partialReason().equals("max_lhs");
+    return summary.partialReason() == null || summary.partialReason() == PartialReason.MAX_LHS;
   }
 
   boolean isLimitedByMemory() {
-    return "result_too_large".equals(summary.partialReason())
-        || "out_of_memory".equals(summary.partialReason());
+    return summary.partialReason() == PartialReason.RESULT_TOO_LARGE
+        || summary.partialReason() == PartialReason.OUT_OF_MEMORY;
   }
 }

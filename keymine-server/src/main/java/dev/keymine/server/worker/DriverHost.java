@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -33,8 +34,11 @@ public final class DriverHost implements AutoCloseable {
   private final LeaderClient leader;
   private final MembershipCache membership;
 
-  // Guarded by this. A driver stays until the leader withdraws it, so that it never runs twice.
+  // A driver stays until the leader withdraws it, so that it never runs twice.
+  @GuardedBy("this")
   private final Map<DriverId, Driver> drivers = new HashMap<>();
+
+  @GuardedBy("this")
   private List<Thread> stoppingThreads = List.of();
 
   public DriverHost(

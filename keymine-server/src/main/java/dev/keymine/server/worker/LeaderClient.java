@@ -1,7 +1,7 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.common.Backoff;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
@@ -14,15 +14,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a worker's requests to the coordinator that is the leader. */
 public final class LeaderClient {
-  private static final long MIN_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 500;
+  static final Backoff BACKOFF = new Backoff(Duration.ofMillis(40), Duration.ofMillis(350));
 
   private final Transport transport;
   private final Set<String> coordinatorIds;
@@ -61,16 +59,8 @@ public final class LeaderClient {
           throw e;
         }
       }
-      sleepBeforeRetry(failureCount);
+      BACKOFF.sleepBeforeRetry(failureCount);
     }
-  }
-
-  /** The jitter keeps 1,000 workers from asking at the same instant during an election. */
-  static void sleepBeforeRetry(int failureCount) {
-    long limitMillis =
-        Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(failureCount, 8));
-    Futures.sleep(
-        Duration.ofMillis(ThreadLocalRandom.current().nextLong(limitMillis / 2, limitMillis)));
   }
 
   /** Asks all coordinators at once, with a short timeout for a silent one. */

@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -22,9 +23,13 @@ public final class MembershipCache {
   private final Function<FetchMembership, MembershipDelta> fetchChanges;
   private final ReentrantLock fetchLock = new ReentrantLock();
 
-  // All guarded by this.
+  @GuardedBy("this")
   private final Map<String, MembershipDelta.Entry> entries = new TreeMap<>();
+
+  @GuardedBy("this")
   private @Nullable MembershipVersion version;
+
+  @GuardedBy("this")
   private List<WorkerCapacity> liveWorkers = List.of();
 
   public MembershipCache(Function<FetchMembership, MembershipDelta> fetchChanges) {

@@ -54,7 +54,7 @@ public record WorkerAgent(
           LOGGER.log(Level.WARNING, "Heartbeat failed: " + failure.getMessage());
         }
         replyReceived = false;
-        LeaderClient.sleepBeforeRetry(failureCount++);
+        LeaderClient.BACKOFF.sleepBeforeRetry(failureCount++);
       }
     }
   }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
+import dev.keymine.api.JobStatistics;
 import dev.keymine.api.JobView;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
@@ -72,29 +73,18 @@ class ApiServerTest {
       ResultFile.write(result, output);
     }
     JobView job =
-        new JobView(
-            "1",
-            "table",
-            "table-id",
-            "admin",
-            JobOptions.DEFAULT,
-            JobState.COMPLETE,
-            null,
-            null,
-            0,
-            2,
-            List.of(),
-            1,
-            1,
-            null,
-            null,
-            null,
-            null,
-            null,
-            0,
-            0,
-            0,
-            0);
+        JobView.builder()
+            .setId("1")
+            .setSnapshot("table")
+            .setSnapshotId("table-id")
+            .setOwner("admin")
+            .setOptions(JobOptions.DEFAULT)
+            .setState(JobState.COMPLETE)
+            .setCheckedLevel(2)
+            .setKeyCount(1)
+            .setDependencyCount(1)
+            .setStatistics(new JobStatistics(0, 0, 0, 0, Map.of(), List.of(), Map.of()))
+            .build();
     service =
         (ClusterService)
             Proxy.newProxyInstance(

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobOptions.Priority;
 import dev.keymine.api.JobState;
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
 import dev.keymine.api.User;
@@ -76,7 +77,7 @@ class ClusterStateTest {
     apply(new Command.CommitResult(driver, createResult("j1", null), 1));
     JobRecord complete = getJob("j1");
     assertRefused(
-        new Command.CommitResult(driver, createResult("other", "timeout"), 2),
+        new Command.CommitResult(driver, createResult("other", PartialReason.TIMEOUT), 2),
         ErrorCode.STALE_EPOCH);
     apply(new Command.CancelJob(ANA, "j1", 3));
     assertThat(complete.state()).isEqualTo(JobState.COMPLETE);
@@ -118,7 +119,9 @@ class ClusterStateTest {
 
   @Test
   void doesNotReuseAResultThatATimeoutCutShort() {
-    apply(new Command.CommitResult(submitAndStart("j1", false), createResult("j1", "timeout"), 1));
+    apply(
+        new Command.CommitResult(
+            submitAndStart("j1", false), createResult("j1", PartialReason.TIMEOUT), 1));
     apply(createSubmit("j2", "ana", null, JobOptions.DEFAULT));
     assertThat(getJob("j1").state()).isEqualTo(JobState.PARTIAL);
     assertThat(getJob("j2").state()).isEqualTo(JobState.QUEUED);
@@ -126,7 +129,7 @@ class ClusterStateTest {
 
   @Test
   void repeatsAJobThatExhaustedASmallShareWithALargeOne() {
-    StoredResult tooLarge = createResult("j1", "result_too_large");
+    StoredResult tooLarge = createResult("j1", PartialReason.RESULT_TOO_LARGE);
     apply(new Command.CommitResult(submitAndStart("j1", false), tooLarge, 1));
     assertThat(getJob("j1").state()).isEqualTo(JobState.QUEUED);
     assertThat(getJob("j1").execution().needsLargeShare()).isTrue();
@@ -245,7 +248,9 @@ class ClusterStateTest {
     }
     JobRecord job = jobs.get(random.nextInt(jobs.size()));
     DriverId driver = new DriverId(job.getId(), job.execution().epoch() - random.nextInt(2));
-    String reason = Arrays.asList(null, "timeout", "out_of_memory").get(random.nextInt(3));
+    PartialReason reason =
+        Arrays.asList(null, PartialReason.TIMEOUT, PartialReason.OUT_OF_MEMORY)
+            .get(random.nextInt(3));
     return switch (choice) {
       case 1, 2, 3 -> createStart(driver, random.nextBoolean());
       case 4 -> createWithdrawal(driver);

@@ -1,5 +1,6 @@
 package dev.keymine.storage.csv;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
@@ -39,7 +40,7 @@ public final class CsvShardReader implements ShardReader {
   private int nextSplitIndex;
   private boolean finished;
 
-  // Guarded by diagnosisLock.
+  @GuardedBy("diagnosisLock")
   private @Nullable KeymineException firstError;
 
   /** The memory of one split. */

@@ -1,5 +1,6 @@
 package dev.keymine.storage.csv;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
@@ -33,7 +34,7 @@ final class RowChecks {
     private final BooleanSupplier computation;
     private volatile @Nullable Boolean value;
 
-    // Guarded by lock.
+    @GuardedBy("lock")
     private @Nullable RuntimeException failure;
 
     Decision(BooleanSupplier computation) {

@@ -1,5 +1,6 @@
 package dev.keymine.storage.parquet;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -13,7 +14,7 @@ final class LazyValue<T> {
   private final Supplier<T> decoder;
   private final ReentrantLock lock = new ReentrantLock();
 
-  // Guarded by lock.
+  @GuardedBy("lock")
   private @Nullable WeakReference<T> reference;
 
   LazyValue(Supplier<T> decoder) {

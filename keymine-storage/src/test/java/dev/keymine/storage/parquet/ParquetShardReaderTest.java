@@ -2,7 +2,6 @@ package dev.keymine.storage.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -14,6 +13,7 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -65,7 +65,7 @@ class ParquetShardReaderTest {
   @TestFactory
   Stream<DynamicTest> matchesDuckDbOnPublicFiles() {
     Path datasets = Path.of(System.getProperty("keymine.root"), "../shared/datasets/parquet");
-    assumeTrue(Files.isDirectory(datasets), "../shared/datasets/parquet is absent");
+    Prerequisites.requireDataset(datasets);
     List<String> files = DirectoryDataRoot.createUnconfined().listFiles(datasets + "/*.parquet");
     assertThat(files).isNotEmpty();
     return files.stream()

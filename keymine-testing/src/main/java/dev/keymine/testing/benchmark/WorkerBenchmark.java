@@ -1,5 +1,6 @@
 package dev.keymine.testing.benchmark;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.cli.generate.GenerateCommand;
 import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
@@ -100,7 +101,7 @@ public final class WorkerBenchmark implements Callable<Integer> {
     private final Path clusterDirectory;
     private final Launcher launcher;
 
-    // Guarded by this.
+    @GuardedBy("this")
     private boolean stopped;
 
     Run(Path directory) {

@@ -1,7 +1,6 @@
 package dev.keymine.testing.web;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
+import dev.keymine.testsupport.Prerequisites;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,7 +169,7 @@ final class Browser implements AutoCloseable {
             .map(directory -> Path.of(directory, name))
             .filter(Files::isExecutable)
             .findFirst();
-    assumeTrue(
+    Prerequisites.requireProgram(
         program.isPresent(), name + " is not installed (apt-get install chromium chromium-driver)");
     return program.orElseThrow().toFile();
   }
