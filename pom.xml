@@ -57,10 +57,10 @@
 
   <dependencies>
     <dependency>
+      <!-- Not provided: the tools of keymine-testing are compiled against the distribution. -->
       <groupId>com.google.errorprone</groupId>
       <artifactId>error_prone_annotations</artifactId>
       <version>2.52.0</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.jspecify</groupId>

@@ -33,6 +33,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [leader-overload](leader-overload.md) | Keeping the leader responsive under bursts |
 | Clients | [api-client](api-client.md) | The HTTP API and its client |
 | | [startup](startup.md) | Startup time and JVM options |
+| Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |
 | | [history-test](history-test.md) | Checking the promises on real processes |
 | | [baseline](baseline.md) | The baseline, and the first runs on separate machines |

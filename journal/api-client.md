@@ -13,7 +13,7 @@ parsing and writing one small JSON object. JDK 25, no AOT cache, 8 pinned cores 
 | jackson-jr | 199 | 167-212 |
 | jackson-databind | 403 | 384-420 |
 
-So the client uses `HttpURLConnection` and jackson-jr. The price is explicit mapping code in `server.json`, which also keeps
+So the client uses `HttpURLConnection` and jackson-jr. The price is explicit mapping code in `client.json`, which also keeps
 the wire format independent of the internal records.
 
 The whole commands, with the AOT cache, on the same host (5 runs; the result has 8.5 million items; output to `/dev/null`):

@@ -1,6 +1,6 @@
 /**
  * Request and reply between nodes: the {@code Transport} interface, the dispatch of requests to
- * handlers, and a transport within one process.
+ * handlers, relaying through a third node, and a transport within one process.
  *
  * <p>Runs on every node.
  */
