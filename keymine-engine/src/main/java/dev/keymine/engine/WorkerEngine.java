@@ -14,6 +14,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
 import dev.keymine.engine.validation.ValidationOperators;
+import dev.keymine.engine.validation.fingerprint.FingerprintOperators;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
@@ -56,7 +57,9 @@ public final class WorkerEngine implements AutoCloseable {
   public void registerHandlers(RequestRouter router) {
     new SnapshotOperators(context).registerHandlers(router);
     encodings.registerHandlers(router);
-    new ShuffleOperators(context, encodings).registerHandlers(router);
+    ShuffleOperators shuffles = new ShuffleOperators(context, encodings);
+    shuffles.registerHandlers(router);
+    new FingerprintOperators(context, shuffles).registerHandlers(router);
     new ValidationOperators(context).registerHandlers(router);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);

@@ -1,6 +1,9 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,18 @@ public final class NegativeCover {
     compactedSize = maximal[0].length;
     sets = new SetList(maximal.length);
     sets.addAll(maximal, compactedSize);
+  }
+
+  /** Compacts the sets, and puts them in an order that does not depend on when they were added. */
+  public void sortSets(Compute compute) {
+    compactSets(compute);
+    List<long[]> sorted = new ArrayList<>();
+    for (int i = 0; i < sets.size(); i++) {
+      sorted.add(ColumnSet.read(sets.getWords(), i).words());
+    }
+    sorted.sort(Arrays::compare);
+    sets = new SetList(rhs.words().length);
+    sorted.forEach(sets::add);
   }
 
   /** Returns the right-hand sides that no known pair of rows refutes for {@code lhs}. */

@@ -10,6 +10,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.InputOptions;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,7 +119,8 @@ class EngineLimitsTest {
               FaultyCluster.createTag("job", 1),
               snapshot,
               0,
-              SearchConfig.DEFAULT);
+              // A small sample leaves several false items, whose conflicting rows share a shuffle.
+              SearchConfig.builder().setSampleRowCount(4).build());
 
       assertThat(EngineScenario.listItems(outcome.result()))
           .isEqualTo(NearMissTable.listExpectedItems(table));
@@ -221,9 +224,16 @@ class EngineLimitsTest {
       cluster.network.setInterceptor(message -> {
         Object reply = cluster.network.deliverMessage(message);
         // A 32-bit sum would not notice that these rows are missing.
-        return reply instanceof SendRows.Receipt receipt
-            ? addSkippedRows(receipt, extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0))
-            : reply;
+        LongSupplier claimedCount = () -> extraRowCount - (losing.getAndSet(false) ? 1L << 32 : 0);
+        return switch (reply) {
+          case SendRows.Receipt receipt -> addSkippedRows(receipt, claimedCount.getAsLong());
+          case SortFingerprints.Receipt receipt ->
+              new SortFingerprints.Receipt(
+                  receipt.attemptId(),
+                  receipt.rowCount() + claimedCount.getAsLong(),
+                  receipt.outcomes());
+          default -> reply;
+        };
       });
       SearchConfig config = SearchConfig.builder().setMaxWaveBytes(1L << 35).build();
 
@@ -259,9 +269,13 @@ class EngineLimitsTest {
 
     assertThat(EngineScenario.listItems(outcome.result()))
         .containsExactly("FD 0->1", "FD 1->0", "UCC 0", "UCC 1");
-    assertThat(outcome.statistics().shuffledBytes())
-        .as("two shuffles of 50-bit codes")
-        .isGreaterThanOrEqualTo(2L * rowCount * 50 / Byte.SIZE);
+    // Keys that were cut to 32 bits would conflict, and their rows would be compared.
+    assertThat(outcome.statistics().counters()).doesNotContainKey("suspect_checks");
+    if (mode == SearchConfig.ShuffleMode.WIDE) {
+      assertThat(outcome.statistics().shuffledBytes())
+          .as("two shuffles of 50-bit codes")
+          .isGreaterThanOrEqualTo(2L * rowCount * 50 / Byte.SIZE);
+    }
   }
 
   private static SendRows.Receipt addSkippedRows(SendRows.Receipt receipt, long rowCount) {

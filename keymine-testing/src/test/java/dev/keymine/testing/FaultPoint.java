@@ -20,6 +20,9 @@ import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
+import dev.keymine.engine.validation.protocol.FetchFingerprints;
+import dev.keymine.engine.validation.protocol.ReleaseFingerprints;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.Request;
@@ -39,9 +42,9 @@ enum FaultPoint {
   STORE_COLUMNS(EncodeColumns.class, "encode"),
   SAMPLE(SampleRows.class, "seed"),
   OPEN_EXCHANGE(OpenExchange.class, "seed"),
-  NARROW_SEND(SendRows.class, "seed/narrow"),
-  NARROW_BLOCK(PushBlock.class, "seed/narrow"),
-  NARROW_CHECK(CheckFingerprints.class, "seed/narrow"),
+  NARROW_SEND(SortFingerprints.class, "seed"),
+  NARROW_BLOCK(FetchFingerprints.class, "seed"),
+  NARROW_CHECK(CheckFingerprints.class, "seed"),
   SUSPECT_SEND(SendRows.class, "seed/suspects"),
   SUSPECT_BLOCK(PushBlock.class, "seed/suspects"),
   WIDE_SEND(SendRows.class, "search/wide"),
@@ -49,23 +52,25 @@ enum FaultPoint {
   VALIDATION_TREE(StoreTask.class, "search/wide"),
   CLOSE_EXCHANGE(CloseExchange.class, "search"),
   CHECKPOINT(Checkpoint.Save.class, "search"),
-  RANK(SendRows.class, "rank"),
+  RANK(SortFingerprints.class, "rank"),
   EXPLAIN_SEND(SendRows.class, "explain"),
   EXPLAIN_FIND_ROWS(FindRows.class, "explain"),
   EXPLAIN_READ_ROW(ReadRow.class, "explain"),
   DICTIONARY_FIRST_HOP(RelayRequest.class, "encode", Routing.TWO_HOP),
   DICTIONARY_SECOND_HOP(AddValues.class, "encode", Routing.TWO_HOP),
-  NARROW_FIRST_HOP(RelayBlocks.class, "seed/narrow", Routing.TWO_HOP),
-  NARROW_SECOND_HOP(PushBlock.class, "seed/narrow", Routing.TWO_HOP),
+  NARROW_FIRST_HOP(FetchFingerprints.Relayed.class, "seed", Routing.TWO_HOP),
+  NARROW_SECOND_HOP(FetchFingerprints.class, "seed", Routing.TWO_HOP),
   WIDE_FIRST_HOP(RelayBlocks.class, "search/wide", Routing.TWO_HOP),
   WIDE_SECOND_HOP(PushBlock.class, "search/wide", Routing.TWO_HOP),
 
   SAVE_DICTIONARIES(CloseDictionaries.class, "encode"),
   FINISH_ENCODING(FinishRun.class, "encode"),
-  PROBE_SEND(SendRows.class, "search/narrow"),
+  PROBE_SEND(SortFingerprints.class, "search"),
   VALIDATION(ValidateRows.class, "search/wide"),
   RETAIN_SEND(SendRows.class, "seed"),
-  RETAIN_BLOCK(PushBlock.class, "seed");
+  RETAIN_BLOCK(PushBlock.class, "seed"),
+  NARROW_TAILS(FetchFingerprints.class, "seed"),
+  NARROW_RELEASE(ReleaseFingerprints.class, "seed");
 
   final Routing routing;
   private final Class<?> requestType;
@@ -81,7 +86,9 @@ enum FaultPoint {
     this.stagePrefix = stagePrefix;
   }
 
-  /** Returns the job's {@code phase}, followed by the kind of the most recent shuffle. */
+  /**
+   * Returns the job's {@code phase}, followed by the kind of the most recent shuffle of whole rows.
+   */
   static String describeStage(String phase, @Nullable StreamPlan stream) {
     if (stream == null) {
       return phase;
@@ -89,13 +96,15 @@ enum FaultPoint {
     if (stream.layout().hasRowCount()) {
       return "explain";
     }
-    return phase
-        + (stream.conflicts() != null
-            ? "/suspects"
-            : stream.layout().getKeyBits() > 0 ? "/narrow" : "/wide");
+    return phase + (stream.conflicts() != null ? "/suspects" : "/wide");
   }
 
   boolean matches(Request<?> request, String stage) {
+    if (this == NARROW_TAILS
+        && request instanceof FetchFingerprints fetch
+        && fetch.selections().isEmpty()) {
+      return false;
+    }
     return requestType.isInstance(request) && stage.startsWith(stagePrefix);
   }
 

@@ -11,6 +11,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
@@ -186,7 +187,8 @@ class FaultPropertyTest {
       if (fault != null) {
         injectFault(fault, message);
       }
-      if (message.request() instanceof SendRows && replacesDriver.getAndSet(false)) {
+      if ((message.request() instanceof SendRows || message.request() instanceof SortFingerprints)
+          && replacesDriver.getAndSet(false)) {
         throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
       }
       return cluster.network.deliverMessage(message);

@@ -20,7 +20,10 @@ import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
+import dev.keymine.engine.validation.protocol.FetchFingerprints;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
@@ -30,6 +33,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -159,7 +163,7 @@ class FaultScenarioTest {
     startCluster(Resources.DEFAULT);
     AtomicInteger repeatCount = new AtomicInteger();
     cluster.network.setInterceptor(message -> {
-      if (message.request() instanceof SendRows || message.request() instanceof PushBlock) {
+      if (findShuffleTag(message.request()) != null) {
         var _ = cluster.network.deliverMessage(message);
         repeatCount.incrementAndGet();
       }
@@ -177,7 +181,29 @@ class FaultScenarioTest {
   void repeatsAWaveWhoseBlockWasAcknowledgedButLost() throws IOException {
     startCluster(Resources.DEFAULT);
     FaultTrigger.installTrigger(
-        cluster, FaultPoint.NARROW_BLOCK, VICTIM_ID, 0, _ -> Acknowledgement.INSTANCE);
+        cluster, FaultPoint.SUSPECT_BLOCK, VICTIM_ID, 0, _ -> Acknowledgement.INSTANCE);
+
+    JobOutcome outcome = runJob();
+
+    assertComplete(outcome);
+    assertThat(outcome.statistics().counters()).containsEntry("retries", 1L);
+  }
+
+  @Test
+  void repeatsAWaveWhoseFingerprintsWereNotAllFetched() throws IOException {
+    startCluster(Resources.DEFAULT);
+    AtomicBoolean dropping = new AtomicBoolean(true);
+    cluster.network.setInterceptor(message -> {
+      Object reply = cluster.network.deliverMessage(message);
+      if (reply instanceof FetchFingerprints.Reply fetched
+          && ((FetchFingerprints) message.request()).selections().isEmpty()
+          && fetched.partitions().getFirst().length() > 0
+          && dropping.getAndSet(false)) {
+        return new FetchFingerprints.Reply(
+            Collections.nCopies(fetched.partitions().size(), ByteSlice.allocate(0)));
+      }
+      return reply;
+    });
 
     JobOutcome outcome = runJob();
 
@@ -448,6 +474,8 @@ class FaultScenarioTest {
       case OpenExchange open -> open.tag();
       case SendRows send -> send.tag();
       case PushBlock block -> block.tag();
+      case SortFingerprints sort -> sort.tag();
+      case FetchFingerprints fetch -> fetch.tag();
       case CloseExchange close -> close.tag();
       default -> null;
     };

@@ -184,7 +184,7 @@ public final class Explainer {
       }
       replies.addAll(
           shuffleStream(
-              new StreamPlan(lhsKey, layout, List.copyOf(heavyScope), false, 0, null),
+              new StreamPlan(lhsKey, layout, List.copyOf(heavyScope), false, null),
               bucketBytes,
               false));
       heavyScope.add(new BucketFilter(lhsKey, heavy));
@@ -195,8 +195,7 @@ public final class Explainer {
     double[] bucketBytes = new double[BUCKET_COUNT];
     Arrays.fill(bucketBytes, heavyBytes / BUCKET_COUNT);
     StreamPlan spread =
-        new StreamPlan(
-            createKey(itemColumns, heavyScope.size()), layout, heavyScope, false, 0, null);
+        new StreamPlan(createKey(itemColumns, heavyScope.size()), layout, heavyScope, false, null);
     Map<List<Long>, CountViolations.Group> heavyGroups = new HashMap<>();
     for (CountViolations.Reply reply : shuffleStream(spread, bucketBytes, true)) {
       reply

@@ -2,7 +2,6 @@ package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Acknowledgement;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param validatedLevels by pivot bit, the largest LHS size whose candidates all hold; empty until
  *     the columns are reduced
- * @param unprobedColumns the columns that further probes for near-duplicates may use
+ * @param decidedItems the items all of whose violations are among the agree sets
  */
 public record Checkpoint(
     SearchSpace space,
@@ -25,7 +24,7 @@ public record Checkpoint(
     List<Item> verifiedItems,
     int[] validatedLevels,
     List<LhsStatistics> lhsStatistics,
-    ColumnSet unprobedColumns) {
+    List<Item> decidedItems) {
   /** Stores a checkpoint on a worker. */
   public record Save(JobTag tag, Checkpoint checkpoint) implements Request<Acknowledgement> {}
 
@@ -39,11 +38,8 @@ public record Checkpoint(
 
   /** Returns a number that grows as the search advances. */
   long measureProgress() {
-    long stepCount =
-        Arrays.stream(validatedLevels).asLongStream().sum()
-            + space.getBitCount()
-            - unprobedColumns.size();
-    return stepCount * Short.MAX_VALUE + Math.min(verifiedItems.size(), Short.MAX_VALUE - 1);
+    return Arrays.stream(validatedLevels).asLongStream().sum() * Short.MAX_VALUE
+        + Math.min(verifiedItems.size() + decidedItems.size(), Short.MAX_VALUE - 1);
   }
 
   boolean hasReducedColumns() {
@@ -57,14 +53,14 @@ public record Checkpoint(
         List.copyOf(state.getVerifiedItems()),
         validatedLevels,
         List.copyOf(state.getLhsStatistics().values()),
-        state.unprobedColumns);
+        List.copyOf(state.getDecidedItems()));
   }
 
   SearchState restoreState(ClusterSession session, long memoryBytes) {
     SearchState restored = new SearchState(session, space, hasReducedColumns(), memoryBytes);
     restored.cover.addAll(agreeSets, session.compute);
     verifiedItems.forEach(restored::addVerified);
-    restored.unprobedColumns = unprobedColumns;
+    restored.restoreDecided(decidedItems);
     for (LhsStatistics statistics : lhsStatistics) {
       restored.recordDistinctCount(
           space.getEmptySet().with(statistics.classIndexes()),

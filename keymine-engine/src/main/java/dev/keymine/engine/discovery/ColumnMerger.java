@@ -176,6 +176,15 @@ final class ColumnMerger {
       }
     }
     reduced.addAgreeSets(projected);
+    for (Item item : state.getDecidedItems()) {
+      for (int i = 0; i < classes.size(); i++) {
+        if (!item.lhs().isEmpty() && classes.get(i).containsAll(item.lhs())) {
+          reduced.restoreDecided(
+              List.of(
+                  new Item(space.getEmptySet().with(i + 1), projectColumns(item.rhs(), classes))));
+        }
+      }
+    }
     return reduced;
   }
 

@@ -169,7 +169,7 @@ final class LatticeSearch {
 
   private void searchLevels(RowSample sample) {
     try {
-      probeNearDuplicates(sample);
+      searchBasis(sample);
       if (!allLevelsTooLarge && !searchAllLevels(sample)) {
         searchSingleLevels(sample);
       }
@@ -180,17 +180,18 @@ final class LatticeSearch {
       Objects.requireNonNull(results).adoptWholeLevels(previous);
       allLevelsTooLarge = true;
 
-      probeNearDuplicates(sample);
+      searchBasis(sample);
     }
     searchSingleLevels(sample);
   }
 
-  /** Every band needs the near-duplicates, so no share of the timeout interrupts the probes. */
-  private void probeNearDuplicates(RowSample sample) {
-    if (!hasReachedTarget()) {
-      new RegionSearch(session, Objects.requireNonNull(state), sample, shuffler)
-          .probeNearDuplicates();
-    }
+  /** Every band needs the near-duplicates, so no share of the timeout interrupts this search. */
+  private void searchBasis(RowSample sample) {
+    SearchState known = Objects.requireNonNull(state);
+    FingerprintValidator validator =
+        new RegionSearch(session, known, sample, shuffler).getFingerprintValidator();
+    Objects.requireNonNull(results)
+        .searchBasis(targetLevel, regions -> new BasisSearch(session, known, validator, regions));
   }
 
   private void searchSingleLevels(RowSample sample) {
@@ -242,7 +243,7 @@ final class LatticeSearch {
     RegionSearch search =
         new RegionSearch(session, Objects.requireNonNull(state), sample, shuffler);
     session.statistics.addCount("bands", 1);
-    search.grantProbeCredit();
+
     double recentSeconds = 0;
     for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
       if (pivots.getStoredLevel(pivot) < level) {

@@ -57,7 +57,7 @@ final class LhsRanker {
       }
       itemsByLhs.put(lhs, items.get(i));
     }
-    List<FingerprintValidator.Check> checks = new ArrayList<>();
+    List<Check> checks = new ArrayList<>();
     long checkLimit = Math.min(MAX_COUNTED_LHS_COUNT, COUNT_ROW_BUDGET / session.rowCount);
     for (LhsStatistics statistics : listRanked(state, itemsByLhs.keySet())) {
       Item item =
@@ -67,10 +67,10 @@ final class LhsRanker {
         checks.add(
             narrow.createCheck(
                 new Item(item.lhs(), state.space.getEmptySet().with(item.rhs().toArray()[0])),
-                true));
+                /* tentative= */ false));
       }
     }
-    narrow.runChecks(checks);
+    narrow.countDistinctValues(checks);
     Set<ColumnSet> lhsSet = new HashSet<>(itemsByLhs.keySet());
     for (int bit = 1; bit < state.space.getBitCount(); bit++) {
       ColumnSet lhs = state.space.getEmptySet().with(bit);

@@ -9,142 +9,255 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 
 /**
- * Looks for rows that agree on far more columns than chance explains, by checking blocks of columns
- * as keys that chance alone would make unique. One such pair refutes millions of candidates, and no
- * sample contains it.
+ * Looks for rows that agree on far more columns than chance explains. One such pair refutes
+ * millions of candidates, and no sample contains it. A <em>probe</em> checks as a key a block of
+ * columns that chance alone would make unique, and so finds every pair that agrees on the block.
+ *
+ * <p>A pair that is still missing differs somewhere in each earlier block. A new block therefore
+ * takes the columns with the most selectivity for their <em>risk</em> of differing in such a pair.
  */
 final class NearDuplicateProber {
-  private static final int MAX_SEED_BLOCK_COUNT = 8;
+  /** A block may have this many bits less than there are pairs, so about 16 collide by chance. */
+  private static final int TOLERATED_COLLISION_BITS = 4;
 
-  /** With this many bits more than there are pairs of rows, a block rarely collides by chance. */
-  private static final int MARGIN_BITS = 2;
+  /** Added to the blocks after a probe has found too many pairs, for correlated columns. */
+  private static final int OVERFLOW_MARGIN_BITS = 10;
 
-  /**
-   * Before any evidence, how often near-duplicates differ in a column, and the weight of that
-   * guess.
-   */
-  private static final double PRIOR_ATTRIBUTE_DIFFERENCE_RATE = 0.05;
+  private static final int MAX_OVERFLOW_COUNT = 2;
 
-  private static final double PRIOR_DIFFERENCE_RATE = 0.3;
-  private static final double PRIOR_PAIR_COUNT = 8;
+  /** One probe sorts while the other waits for the network. */
+  private static final int BLOCKS_PER_ROUND = 2;
 
+  private static final int MAX_ROUND_COUNT = 16;
+
+  /** Blocks follow no candidate while a round multiplies the near-duplicates by this. */
+  private static final double MIN_DISJOINT_GROWTH = 1.15;
+
+  /** With this many near-duplicates, more are likely even after a round that finds none. */
+  private static final int MANY_NEAR_DUPLICATES = 16;
+
+  /** Before any evidence, how often near-duplicates differ in a column, and that guess's weight. */
+  private static final double PRIOR_DIFFERENCE_RATE = 0.05;
+
+  private static final double PRIOR_IDENTIFIER_DIFFERENCE_RATE = 0.5;
+  private static final double PRIOR_PAIR_COUNT = 16;
+
+  private final ClusterSession session;
   private final SearchState state;
   private final SearchSpace space;
-  private final FingerprintValidator narrow;
+  private final FingerprintValidator validator;
   private final ColumnSet columns;
-  private final double targetBits;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final BlockSelectivity selectivity;
+  private final Random random = new Random(1);
 
   /** By bit, the column and the non-unique columns that determine it. */
   private final List<ColumnSet> determinants = new ArrayList<>();
 
-  private int blockCount;
+  private final Set<ColumnSet> nearDuplicates = new HashSet<>();
+  private int roundCount;
+  private int overflowCount;
+  private int unproductiveRoundCount;
 
-  NearDuplicateProber(ClusterSession session, SearchState state, FingerprintValidator narrow) {
+  NearDuplicateProber(ClusterSession session, SearchState state, FingerprintValidator validator) {
+    this.session = session;
     this.state = state;
-    this.narrow = narrow;
+    this.validator = validator;
     space = state.space;
     columns = state.universe.without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
-    targetBits = 2 * Math.log((double) session.rowCount) / Math.log(2) - 1 + MARGIN_BITS;
+    selectivity = new BlockSelectivity(state, validator.getEvidence(), session.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {
+
       for (int determined : space.weights().closures().get(bit).toArray()) {
         determinants.set(determined, determinants.get(determined).with(bit));
       }
     }
+    collectNearDuplicates();
   }
 
-  /** Probes a block of unprobed columns. The probes end when one finds no new near-duplicates. */
-  void probeDisjointBlock() {
-    ColumnSet unused = columns.intersect(state.unprobedColumns);
-    Set<ColumnSet> known = findNearDuplicates();
-    ColumnSet block = extendBlock(space.getEmptySet(), unused, known);
-    if (countBits(block) >= targetBits) {
-      probeBlock(block);
+  /** Probes blocks that overlap little, for as long as that finds many new pairs. */
+  void probeDisjointBlocks() {
+    // A restored checkpoint has these probes behind it.
+    boolean continues = listProbedBlocks().size() < BLOCKS_PER_ROUND;
+    while (continues) {
+      int knownCount = nearDuplicates.size();
+      int previousOverflowCount = overflowCount;
+      continues =
+          runRound(List.of())
+              && overflowCount < MAX_OVERFLOW_COUNT
+              && (overflowCount > previousOverflowCount
+                  || nearDuplicates.size() > MIN_DISJOINT_GROWTH * knownCount);
     }
-    boolean continues = known.addAll(findNearDuplicates()) && ++blockCount < MAX_SEED_BLOCK_COUNT;
-    state.unprobedColumns = continues ? unused.minus(block) : space.getEmptySet();
   }
 
-  /** Returns whether the table is known to have near-duplicates, so that it may have more. */
-  boolean hasNearDuplicates() {
-    return !findNearDuplicates().isEmpty();
-  }
-
-  /** Probes one of {@code candidates}, extended by columns that do not determine its RHS. */
-  void probeCandidate(ItemBlock candidates) {
-    Item candidate = Item.read(candidates, random.nextInt(candidates.size()));
-    ColumnSet padding = columns;
-    for (int bit : candidate.isKey() ? new int[0] : candidate.rhs().toArray()) {
-      padding = padding.minus(determinants.get(bit));
-    }
-    probeBlock(extendBlock(candidate.lhs(), padding, findNearDuplicates()));
-  }
-
-  private void probeBlock(ColumnSet block) {
-    narrow.runChecks(
-        List.of(
-            narrow.createCheck(
-                new Item(block, space.getEmptySet().with(ItemBlock.KEY_BIT)), false)));
+  /** Returns whether the table has near-duplicates, and recent probes have found new ones. */
+  boolean isProductive() {
+    return !nearDuplicates.isEmpty()
+        && unproductiveRoundCount < (nearDuplicates.size() < MANY_NEAR_DUPLICATES ? 1 : 4)
+        && overflowCount < MAX_OVERFLOW_COUNT
+        && roundCount < MAX_ROUND_COUNT;
   }
 
   /**
-   * Adds the columns that give the most selectivity for their risk of differing in a
-   * near-duplicate.
+   * Looks for the pairs that refute {@code candidates}, most of which are probably false. Returns
+   * false if that is not worth a probe.
    */
-  private ColumnSet extendBlock(ColumnSet start, ColumnSet padding, Set<ColumnSet> nearDuplicates) {
-    double[] scores = new double[space.getBitCount()];
+  boolean probeCandidates(List<Item> candidates) {
+    return isProductive() && runRound(candidates);
+  }
+
+  /** Returns false if the columns are not selective enough for a block. */
+  private boolean runRound(List<Item> candidates) {
+    List<ColumnSet> probedBlocks = listProbedBlocks();
+    List<Check> checks = new ArrayList<>();
+    for (int i = 0; i < BLOCKS_PER_ROUND; i++) {
+      ColumnSet block = chooseBlock(probedBlocks, candidates);
+      if (isSelective(block) && !probedBlocks.contains(block)) {
+        probedBlocks.add(block);
+        checks.add(validator.createCheck(new Item(block, state.getKeySet()), false));
+      }
+    }
+    if (checks.isEmpty() || roundCount++ == MAX_ROUND_COUNT) {
+      roundCount = MAX_ROUND_COUNT;
+      return false;
+    }
+    int knownCount = nearDuplicates.size();
+    session.statistics.addCount("probes", checks.size());
+    var _ = validator.runChecks(checks);
+    overflowCount += listProbedBlocks().containsAll(probedBlocks) ? 0 : 1;
+    collectNearDuplicates();
+    unproductiveRoundCount = nearDuplicates.size() > knownCount ? 0 : unproductiveRoundCount + 1;
+    session.log.logDetail(() ->
+        "probes blocks=%s candidates=%d near_duplicates=%d overflows=%d"
+            .formatted(
+                checks.stream().map(check -> check.item().lhs()).toList(),
+                candidates.size(),
+                nearDuplicates.size(),
+                overflowCount));
+    return true;
+  }
+
+  /**
+   * Chooses a block. With {@code candidates}, no known pair refutes the block for the RHS of one of
+   * them. Unless the block really determines that RHS, a missing pair then agrees on it.
+   */
+  private ColumnSet chooseBlock(List<ColumnSet> probedBlocks, List<Item> candidates) {
+    double[] risks = estimateRisks(probedBlocks, candidates);
     List<Integer> order = new ArrayList<>();
-    for (int bit : padding.toArray()) {
-      // An attribute, which is determined and determines nothing, is rarely part of a key.
-      boolean attribute =
-          determinants.get(bit).size() > 1 && space.weights().closures().get(bit).size() == 1;
+    for (int bit : columns.toArray()) {
+      order.add(bit);
+    }
+    order.sort((a, b) ->
+        Double.compare(
+            space.selectivityBits()[b] / risks[b], space.selectivityBits()[a] / risks[a]));
+    if (candidates.isEmpty()) {
+      return extendBlock(space.getEmptySet(), order);
+    }
+    Item candidate = candidates.get(random.nextInt(candidates.size()));
+    int[] rhsBits = candidate.rhs().toArray();
+    int rhs = candidate.isKey() ? ItemBlock.KEY_BIT : rhsBits[random.nextInt(rhsBits.length)];
+    List<Integer> padding = new ArrayList<>(order);
+    padding.removeIf(determinants.get(rhs)::contains);
+    ColumnSet block = extendBlock(space.getEmptySet(), padding).union(candidate.lhs());
+    ColumnSet core = candidate.lhs();
+    for (int bit : order.reversed()) {
+      if (core.contains(bit) && state.cover.findUnrefuted(block.without(bit)).contains(rhs)) {
+        block = block.without(bit);
+        core = core.without(bit);
+      }
+    }
+    return extendBlock(core, padding);
+  }
+
+  /** Returns, by bit, a weight for the chance that a missing pair differs in that column. */
+  private double[] estimateRisks(List<ColumnSet> probedBlocks, List<Item> candidates) {
+    double[] rates = new double[space.getBitCount()];
+    for (int bit : columns.toArray()) {
+
       double differenceCount =
-          PRIOR_PAIR_COUNT * (attribute ? PRIOR_ATTRIBUTE_DIFFERENCE_RATE : PRIOR_DIFFERENCE_RATE);
+          PRIOR_PAIR_COUNT
+              * (selectivity.isIdentifier(bit)
+                  ? PRIOR_IDENTIFIER_DIFFERENCE_RATE
+                  : PRIOR_DIFFERENCE_RATE * space.weights().closures().get(bit).size());
       for (ColumnSet agreeSet : nearDuplicates) {
         differenceCount += agreeSet.contains(bit) ? 0 : 1;
       }
-      scores[bit] = space.selectivityBits()[bit] / (differenceCount + 0.02 * nearDuplicates.size());
-      order.add(bit);
+      rates[bit] = differenceCount / (PRIOR_PAIR_COUNT + nearDuplicates.size());
     }
-    order.sort((a, b) -> Double.compare(scores[b], scores[a]));
-    ColumnSet block = start;
+    double[] risks = rates.clone();
+    for (ColumnSet block : probedBlocks) {
+      double totalRate = 0;
+      for (int bit : block.toArray()) {
+        totalRate += rates[bit];
+      }
+      for (int bit : block.toArray()) {
+        risks[bit] += rates[bit] / totalRate;
+      }
+    }
+    for (Item candidate : candidates) {
+      for (int bit : candidate.isKey() ? new int[0] : candidate.rhs().toArray()) {
+        risks[bit] += 1.0 / candidates.size();
+      }
+    }
+    // A pair that differs in a column also differs in its determinants.
+    for (int bit : columns.toArray()) {
+      for (int determinant : determinants.get(bit).toArray()) {
+        risks[determinant] = Math.max(risks[determinant], risks[bit]);
+      }
+    }
+    return risks;
+  }
+
+  /** Adds columns in {@code order} until the block is selective, and drops those it can spare. */
+  private ColumnSet extendBlock(ColumnSet core, List<Integer> order) {
+    ColumnSet block = core;
     for (int bit : order) {
-      double bits = countBits(block);
-      if (bits < targetBits && countBits(block.with(bit)) >= bits + space.selectivityBits()[bit]) {
+      if (!isSelective(block) && countMissingBits(block.with(bit)) < countMissingBits(block)) {
         block = block.with(bit);
+      }
+    }
+    for (int bit : order.reversed()) {
+      if (block.contains(bit) && !core.contains(bit) && isSelective(block.without(bit))) {
+        block = block.without(bit);
       }
     }
     return block;
   }
 
-  /** Returns the selectivity of a set. Of columns with a common determinant, only one counts. */
-  private double countBits(ColumnSet set) {
-    int[] members = set.toArray();
-    ColumnSet counted = space.getEmptySet();
-    double bits = 0;
-    for (int i = members.length - 1; i >= 0; i--) {
-      if (counted.intersect(determinants.get(members[i])).isEmpty()) {
-        counted = counted.union(determinants.get(members[i]));
-        bits += Math.floor(space.selectivityBits()[members[i]] * 16 + 1) / 16;
-      }
-    }
-    return bits;
+  private boolean isSelective(ColumnSet block) {
+    return !block.isEmpty() && countMissingBits(block) == 0;
   }
 
-  private Set<ColumnSet> findNearDuplicates() {
-    Set<ColumnSet> nearDuplicates = new HashSet<>();
-    SetList sets = state.cover.getSets();
-    for (int i = 0; i < sets.size(); i++) {
-      ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
-      if (2 * agreeSet.size() > columns.size() && countBits(agreeSet) > 1.5 * targetBits) {
-        nearDuplicates.add(agreeSet);
+  private double countMissingBits(ColumnSet block) {
+    return selectivity.countMissingBits(
+        block, TOLERATED_COLLISION_BITS - overflowCount * OVERFLOW_MARGIN_BITS);
+  }
+
+  /** Returns the column sets for which the cover has every agreeing pair. */
+  private List<ColumnSet> listProbedBlocks() {
+    List<ColumnSet> blocks = new ArrayList<>();
+    for (Item item : state.getDecidedItems()) {
+      if (item.isKey() && item.lhs().size() > 1) {
+        blocks.add(item.lhs());
       }
     }
-    return nearDuplicates;
+    return blocks;
+  }
+
+  private void collectNearDuplicates() {
+    List<ColumnSet> blocks = listProbedBlocks();
+    SetList sets = state.cover.getSets();
+    for (int i = 0; i < sets.size() && !blocks.isEmpty(); i++) {
+      ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
+      for (ColumnSet block : 2 * agreeSet.size() > columns.size() ? blocks : List.<ColumnSet>of()) {
+        if (agreeSet.containsAll(block) && isSelective(agreeSet.minus(block))) {
+          nearDuplicates.add(agreeSet);
+        }
+      }
+    }
   }
 }

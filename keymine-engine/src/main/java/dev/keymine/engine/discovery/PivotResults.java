@@ -11,6 +11,7 @@ import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The items of each pivot, and how far each has been searched. */
@@ -142,6 +143,19 @@ final class PivotResults {
     storeBlock(pivot, candidates.items(), exhausted ? ALL_LEVELS : level);
     if (candidates.items().size() <= RegionSearch.MAX_INSPECTED_CANDIDATE_COUNT / 16) {
       state.offerVerified(RegionSearch.listItems(candidates.items()));
+    }
+  }
+
+  /** Searches all pivots at once up to {@code level}, if their candidates are few. */
+  void searchBasis(int level, Function<List<Region>, BasisSearch> createSearch) {
+    List<Region> regions = new ArrayList<>();
+    for (int pivot = 1; pivot < items.length; pivot++) {
+      if (validatedLevels[pivot] < level) {
+        regions.add(createRegion(pivot, level));
+      }
+    }
+    if (!regions.isEmpty() && createSearch.apply(regions).searchRegions()) {
+      Arrays.setAll(validatedLevels, pivot -> Math.max(validatedLevels[pivot], level));
     }
   }
 

@@ -26,7 +26,7 @@ final class RegionSearch {
   private static final int MIN_PREFETCH_CANDIDATE_COUNT = 16;
 
   /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
-  private static final int MAX_UNPRODUCTIVE_COUNT = 2;
+  static final int MAX_UNPRODUCTIVE_COUNT = 2;
 
   /**
    * The most heavy splits of one pivot that only balance the load. Further columns do not spread a
@@ -38,11 +38,8 @@ final class RegionSearch {
   private final SearchState state;
   private final FingerprintValidator narrow;
   private final FullRowValidator wide;
-  private final NearDuplicateProber prober;
-  private final Set<ColumnSet> checkedEarlyRoutes = new HashSet<>();
 
-  /** Probes are tried while they have been removing candidates. */
-  private int probeCredit;
+  private final Set<ColumnSet> checkedEarlyRoutes = new HashSet<>();
 
   private int splitCount;
 
@@ -55,25 +52,10 @@ final class RegionSearch {
     StreamFactory streams = new StreamFactory(session, state.space);
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
     wide = new FullRowValidator(session, state, sample, shuffler, streams);
-    prober = new NearDuplicateProber(session, state, narrow);
   }
 
   FingerprintValidator getFingerprintValidator() {
     return narrow;
-  }
-
-  /** Adds the near-duplicate rows of the table to the cover, before the first pivot. */
-  void probeNearDuplicates() {
-    while (!state.unprobedColumns.isEmpty()) {
-
-      prober.probeDisjointBlock();
-    }
-    state.cover.compactSets(session.compute);
-  }
-
-  /** Allows probes within pivots, if the table has near-duplicates. */
-  void grantProbeCredit() {
-    probeCredit = prober.hasNearDuplicates() ? 2 : 0;
   }
 
   /**
@@ -115,8 +97,7 @@ final class RegionSearch {
 
   /** Returns the shuffle of {@code region} if it will probably be wide and whole, or else null. */
   private FullRowValidator.@Nullable Plan predictShuffle(Region region) {
-    if (probeCredit > 0
-        || session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
+    if (session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
         || !previewCandidates(region, MIN_PREFETCH_CANDIDATE_COUNT).overflowed()) {
       return null;
     }
@@ -162,19 +143,13 @@ final class RegionSearch {
       if (open != null && open.isEmpty()) {
         return true;
       }
-      List<FingerprintValidator.Check> checks =
-          open == null ? null : narrow.planChecks(open, List.of(), budgetBytes);
-      if (checks != null) {
-        for (FingerprintValidator.Check check : checks) {
-          budgetBytes -= narrow.estimateCostBytes(check);
-        }
-        addEarlyChecks(checks, following);
-        unproductiveCount += narrow.runChecks(checks) ? 0 : 1;
-      } else if (probeCredit > 0 && budgetBytes > 0) {
-        probeRegion(region);
-      } else {
+      List<Check> checks = open == null ? null : narrow.planChecks(open, List.of(), budgetBytes);
+      if (checks == null) {
         break;
       }
+      budgetBytes -= BasisPlanner.sumCostBytes(checks);
+      addEarlyChecks(checks, following);
+      unproductiveCount += narrow.runChecks(checks) ? 0 : 1;
     }
     return false;
   }
@@ -183,13 +158,13 @@ final class RegionSearch {
    * Adds the first checks of the next regions that would take narrow shuffles too, because each
    * separate shuffle waits for the slowest worker.
    */
-  private void addEarlyChecks(List<FingerprintValidator.Check> checks, List<Region> following) {
+  private void addEarlyChecks(List<Check> checks, List<Region> following) {
     for (Region region : following) {
       if (checkedEarlyRoutes.contains(region.required())) {
         return;
       }
       List<Item> open = findOpenItems(previewCandidates(region, MAX_INSPECTED_CANDIDATE_COUNT));
-      List<FingerprintValidator.Check> early =
+      List<Check> early =
           open == null
               ? null
               : narrow.planChecks(
@@ -205,15 +180,6 @@ final class RegionSearch {
   /** Enumerates a region whose subsets are still open, without replacing the cached enumeration. */
   private Candidates previewCandidates(Region region, int limit) {
     return CandidateEnumerator.enumerateCandidates(state.cover, region, limit, session.compute);
-  }
-
-  private void probeRegion(Region region) {
-    ItemBlock before = state.enumerateCandidates(region, state.getBatchSize()).items();
-    prober.probeCandidate(before);
-    Candidates after = state.enumerateCandidates(region, state.getBatchSize());
-    boolean productive = !after.overflowed() && after.items().size() < before.size() * 0.9;
-    probeCredit += productive ? 1 : -1;
-    session.statistics.addCount(productive ? "productive_probes" : "unproductive_probes", 1);
   }
 
   /**

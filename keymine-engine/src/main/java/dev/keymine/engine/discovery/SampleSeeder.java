@@ -1,7 +1,6 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.lattice.AgreeSetCollector;
@@ -60,13 +59,17 @@ final class SampleSeeder {
   }
 
   /**
-   * Adds the agree sets of sampled rows that share a value, and of some that are merely adjacent.
+   * Adds the agree sets of sampled rows that share a value, of adjacent rows, and of some unrelated
+   * ones.
    */
   private void seedCover(SearchState state, Frequencies[] frequencies) {
     List<int[]> classes = state.space.classes();
     int pairLimit =
         Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / classes.size());
     AgreeSetCollector agreeSets = new AgreeSetCollector(state.universe.words().length);
+    int[] columnIndexes = state.space.listFirstMembers();
+    long[][] adjacentSets = sample.compareAdjacentRows(columnIndexes);
+    agreeSets.addAll(adjacentSets, adjacentSets[0].length);
     session.compute.runAll(
         classes.size(),
         bit -> {
@@ -81,23 +84,9 @@ final class SampleSeeder {
                     : frequencies[classes.get(bit)[0]].previousRows()[row];
             pairCount += secondRows[pairCount] < 0 ? 0 : 1;
           }
-          agreeSets.addAll(compareRows(state, firstRows, secondRows, pairCount), pairCount);
+          agreeSets.addAll(
+              sample.compareRows(columnIndexes, firstRows, secondRows, pairCount), pairCount);
         });
     state.addAgreeSets(agreeSets.toArrays());
-  }
-
-  private long[][] compareRows(
-      SearchState state, int[] firstRows, int[] secondRows, int pairCount) {
-    long[][] sets = new long[state.universe.words().length][pairCount];
-    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
-    for (int bit = 1; bit < state.space.getBitCount(); bit++) {
-      long[] codes = sample.readColumn(state.space.classes().get(bit)[0]);
-      long[] words = sets[bit >>> 6];
-      for (int i = 0; i < pairCount; i++) {
-        long code = codes[firstRows[i]];
-        words[i] |= (code == codes[secondRows[i]] && code != unequalCode ? 1L : 0) << bit;
-      }
-    }
-    return sets;
   }
 }

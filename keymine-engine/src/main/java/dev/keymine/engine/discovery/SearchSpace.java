@@ -35,6 +35,15 @@ public record SearchSpace(
     return getEmptySet().with(IntStream.range(0, classes.size()).toArray());
   }
 
+  /** Returns the table index of the first member of each class, from bit 1 on. */
+  int[] listFirstMembers() {
+    int[] members = new int[classes.size() - 1];
+    for (int i = 0; i < members.length; i++) {
+      members[i] = classes.get(i + 1)[0];
+    }
+    return members;
+  }
+
   /** Returns {@code columns} and the lower columns that one of them determines by itself. */
   ColumnSet computeClosure(ColumnSet columns) {
     ColumnSet closure = columns;

@@ -32,11 +32,6 @@ final class SearchState {
   final NegativeCover cover;
   final ColumnSet universe;
 
-  /**
-   * The columns that further probes for near-duplicates may use; none once the probes have ended.
-   */
-  ColumnSet unprobedColumns;
-
   private final ClusterSession session;
   private final long memoryBytes;
 
@@ -62,7 +57,6 @@ final class SearchState {
     this.memoryBytes = memoryBytes;
     cover = new NegativeCover(rhs);
     universe = space.getUniverse();
-    unprobedColumns = universe;
   }
 
   /** Returns how many left-hand sides are enumerated and validated at once. */
@@ -118,15 +112,62 @@ final class SearchState {
   List<Item> removeImplied(List<Item> candidates) {
     List<Item> open = new ArrayList<>();
     for (Item candidate : candidates) {
-      ColumnSet rhs = candidate.rhs().minus(computeClosure(candidate.lhs()));
-      for (Item decided : decidedItems) {
-        rhs = candidate.lhs().containsAll(decided.lhs()) ? rhs.minus(decided.rhs()) : rhs;
-      }
+      ColumnSet rhs = candidate.rhs().minus(deriveColumns(candidate, verifiedItems, decidedItems));
       if (!rhs.isEmpty()) {
         open.add(new Item(candidate.lhs(), rhs));
       }
     }
     return open;
+  }
+
+  /**
+   * Returns what the LHS of the unrefuted {@code candidate} determines, if the {@code verified}
+   * items hold and the cover has all violations of the {@code decided} ones. A pair that violates
+   * the candidate agrees on everything that its LHS determines. It would therefore violate a
+   * decided item within those columns that has the same RHS, and be in the cover.
+   */
+  ColumnSet deriveColumns(Item candidate, List<Item> verified, List<Item> decided) {
+    ColumnSet closure = candidate.lhs();
+    ColumnSet previous;
+    do {
+      previous = Item.computeClosure(closure, verified, universe);
+      closure = previous;
+      for (Item item : decided) {
+        if (closure.containsAll(item.lhs())) {
+          closure =
+              closure.union(item.isKey() ? candidate.rhs() : item.rhs().intersect(candidate.rhs()));
+        }
+      }
+    } while (!closure.equals(previous));
+    return closure;
+  }
+
+  /** Returns the right-hand side of a key. */
+  ColumnSet getKeySet() {
+    return space.getEmptySet().with(ItemBlock.KEY_BIT);
+  }
+
+  List<Item> getDecidedItems() {
+    return Collections.unmodifiableList(decidedItems);
+  }
+
+  /** Returns a number that grows with each item that is verified or decided. */
+  int getProvenItemCount() {
+    return verifiedItems.size() + decidedItems.size();
+  }
+
+  /** Records that a check of {@code item} has found no violation. */
+  void addChecked(Item item) {
+    if (item.isKey()) {
+      addDecided(item);
+    } else {
+      addVerified(item);
+    }
+  }
+
+  /** Adds items that were decided under a cover whose sets this one has. */
+  void restoreDecided(List<Item> items) {
+    decidedItems.addAll(items);
   }
 
   ColumnSet computeClosure(ColumnSet lhs) {
@@ -153,7 +194,7 @@ final class SearchState {
   /** Records that the cover has all violations of {@code item}. Every equal pair violates a key. */
   void addDecided(Item item) {
     ColumnSet rhs = item.isKey() ? cover.getRhs() : item.rhs();
-    decidedItems.add(new Item(item.lhs(), rhs));
+    decidedItems.add(item);
     addVerified(new Item(item.lhs(), cover.findUnrefuted(item.lhs()).intersect(rhs)));
   }
 

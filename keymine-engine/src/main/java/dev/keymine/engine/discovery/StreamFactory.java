@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns sets of search columns into the keys and records of the current encoding. */
 final class StreamFactory {
   /** Bits beyond those at which one collision is expected among all pairs of rows. */
-  private static final int FINGERPRINT_MARGIN_BITS = 4;
+  private static final int FINGERPRINT_MARGIN_BITS = 6;
 
   private final ClusterSession session;
   private final SearchSpace space;
@@ -37,14 +37,14 @@ final class StreamFactory {
   /** Returns a key that is sent: the codes if they are short or {@code exact}, or else a hash. */
   ShuffleKey createFingerprint(ColumnSet columns, boolean exact) {
     int pairCountBits = 2 * (Long.SIZE - Long.numberOfLeadingZeros(session.rowCount)) - 1;
-    int bits = Math.ceilDiv(pairCountBits + FINGERPRINT_MARGIN_BITS, Byte.SIZE) * Byte.SIZE;
+    int bits = pairCountBits + FINGERPRINT_MARGIN_BITS;
     return createKey(
         columns, Math.min(bits, session.context.config().hashBits()), exact || columns.size() == 1);
   }
 
-  RecordLayout createLayout(int keyBits, ColumnSet columns) {
+  RecordLayout createLayout(ColumnSet columns) {
     int[] columnIndexes = getColumnIndexes(columns);
-    return RecordLayout.create(keyBits, columnIndexes, session.table.getCodeBits(columnIndexes));
+    return RecordLayout.create(0, columnIndexes, session.table.getCodeBits(columnIndexes));
   }
 
   /** Returns the columns of a wide record: all but those whose equality {@code route} settles. */
@@ -64,10 +64,9 @@ final class StreamFactory {
       StreamPlan.@Nullable ConflictingFingerprints conflicts) {
     return new StreamPlan(
         key,
-        createLayout(0, getWideColumns(route)),
+        createLayout(getWideColumns(route)),
         scope,
         session.options.nullsDistinct(),
-        0,
         conflicts);
   }
 

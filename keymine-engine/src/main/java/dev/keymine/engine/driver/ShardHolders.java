@@ -31,6 +31,22 @@ public final class ShardHolders {
     return shardIndexesByWorker;
   }
 
+  /** Returns the rows of the sender that has the most. */
+  public long getMaxRowCount() {
+    long maxRowCount = 0;
+    for (int[] shardIndexes : shardIndexesByWorker.values()) {
+      long rowCount = 0;
+      for (int shardIndex : shardIndexes) {
+        rowCount +=
+            shardIndex == RetainRows.SHARD_INDEX
+                ? snapshot.countRows()
+                : snapshot.shards().get(shardIndex).rowCount();
+      }
+      maxRowCount = Math.max(maxRowCount, rowCount);
+    }
+    return maxRowCount;
+  }
+
   synchronized void assignShards(List<String> workerIds) {
     workerIdByShard = workerIds;
     shardIndexesByWorker =

@@ -17,6 +17,14 @@ public record Chunk(int shardIndex, EncodedShard shard, int chunkIndex) {
     return chunks;
   }
 
+  public static long countRows(List<Chunk> chunks) {
+    long rowCount = 0;
+    for (Chunk chunk : chunks) {
+      rowCount += chunk.getRowCount();
+    }
+    return rowCount;
+  }
+
   public int getRowCount() {
     return shard.getRowCount(chunkIndex);
   }

@@ -51,7 +51,8 @@ public final class MemoryAccount implements AutoCloseable {
       }
     }
     pool.release(bytes);
-    throw new KeymineException(ErrorCode.STATE_LOST, "The encoding state has been released");
+    throw new KeymineException(
+        ErrorCode.STATE_LOST, "The state that owns this memory has been released");
   }
 
   public synchronized long getReservedBytes() {

@@ -1,22 +1,17 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.Futures;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.Exchange;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.count.ViolationCounter;
-import dev.keymine.engine.validation.fingerprint.FingerprintChecker;
-import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.engine.validation.protocol.CountViolations;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.RequestRouter;
-import java.util.List;
 
 /** The reducer's side of validation. */
 public final class ValidationOperators {
-  private static final int STREAM_CONCURRENCY = 4;
 
   private final WorkerContext context;
   private final TaskStore tasks;
@@ -27,7 +22,7 @@ public final class ValidationOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(CheckFingerprints.class, this::checkFingerprints);
+
     router.register(StoreTask.class, tasks::storeTask);
     router.register(ValidateRows.class, this::validateRows);
     router.register(CountViolations.class, this::countViolations);
@@ -37,25 +32,6 @@ public final class ValidationOperators {
     Exchange exchange =
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId());
     return ViolationCounter.countViolations(exchange, request, context.getCompute(request.tag()));
-  }
-
-  private CheckFingerprints.Reply checkFingerprints(CheckFingerprints request) {
-    Compute compute = context.getCompute(request.tag());
-    List<CheckFingerprints.Conflicts> conflicts =
-        Futures.mapConcurrently(
-            request.inputs(),
-            STREAM_CONCURRENCY,
-            input -> {
-              Exchange exchange =
-                  ShuffleOperators.getExchange(context, request.tag(), input.exchangeId());
-              return FingerprintChecker.findConflicts(
-                  exchange,
-                  input,
-                  request.recordCounts()[input.streamIndex()],
-                  request.maxConflictCount(),
-                  compute);
-            });
-    return new CheckFingerprints.Reply(conflicts);
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {

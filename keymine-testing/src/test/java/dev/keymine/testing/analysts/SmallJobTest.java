@@ -16,6 +16,8 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.validation.protocol.CheckFingerprints;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.rpc.Request;
@@ -146,9 +148,9 @@ class SmallJobTest {
     return new Transport() {
       @Override
       public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
-        if (request instanceof SendRows) {
+        if (request instanceof SendRows || request instanceof SortFingerprints) {
           senderIds.add(nodeId);
-        } else if (request instanceof PushBlock) {
+        } else if (request instanceof PushBlock || request instanceof CheckFingerprints) {
           reducerIds.add(nodeId);
         } else if (request instanceof EncodingProtocol.AddValues
             || request instanceof EncodingProtocol.AddTemplates) {

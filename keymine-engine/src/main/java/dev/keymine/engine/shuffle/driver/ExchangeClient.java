@@ -1,7 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.OpenExchange;
@@ -73,34 +72,26 @@ final class ExchangeClient {
   private Delivery sendRows(long exchangeId, List<StreamPlan> streams, WaveAssignment assignment) {
     List<String> reducerIds = assignment.reducerIds();
     Function<String, SendRows.@Nullable Relays> relaysBySender = planRelays(reducerIds);
-    Function<Map.Entry<String, int[]>, SendRows.Receipt> send =
-        sender ->
+    ReceiptTotals receipts = new ReceiptTotals(streams.size(), reducerIds.size());
+    Queue<Long> attemptIds = new ConcurrentLinkedQueue<>();
+    SenderRace.callSenders(
+        session,
+        session.table.holders.getShardIndexesByWorker(),
+        (senderId, shardIndexes) ->
             callSender(
-                sender.getKey(),
+                senderId,
                 new SendRows(
                     session.tag,
                     exchangeId,
                     session.table.getEncoding().id(),
-                    sender.getValue(),
+                    shardIndexes,
                     streams,
                     assignment.reducerByBucket(),
                     reducerIds,
-                    relaysBySender.apply(sender.getKey())));
-    List<Map.Entry<String, int[]>> senders =
-        List.copyOf(session.table.holders.getShardIndexesByWorker().entrySet());
-    StragglerRace race = new StragglerRace(session, senders.size());
-    ReceiptTotals receipts = new ReceiptTotals(streams.size(), reducerIds.size());
-    Queue<Long> attemptIds = new ConcurrentLinkedQueue<>();
-    Futures.runForEach(
-        senders,
-        session.context.config().getCallConcurrency(),
-        sender -> {
-          for (SendRows.Receipt receipt :
-              race.runTask(
-                  () -> List.of(send.apply(sender)), () -> sendFromReplicas(sender, send))) {
-            receipts.addReceipts(receipt.streams());
-            attemptIds.add(receipt.attemptId());
-          }
+                    relaysBySender.apply(senderId))),
+        receipt -> {
+          receipts.addReceipts(receipt.streams());
+          attemptIds.add(receipt.attemptId());
         });
     List<SendRows.StreamReceipt> totals = receipts.verifyTotals(session.rowCount);
     for (int stream = 0; stream < streams.size(); stream++) {
@@ -112,19 +103,6 @@ final class ExchangeClient {
       }
     }
     return new Delivery(exchangeId, toArray(attemptIds), reducerIds, totals);
-  }
-
-  /** Sends a straggler's shards from their replicas, which then also serve the later waves. */
-  private List<SendRows.Receipt> sendFromReplicas(
-      Map.Entry<String, int[]> straggler,
-      Function<Map.Entry<String, int[]>, SendRows.Receipt> send) {
-    Map<String, int[]> replicas =
-        session.table.holders.findReplicas(
-            straggler.getKey(), straggler.getValue(), session.workers.listReachableIds());
-    List<SendRows.Receipt> receipts =
-        Futures.mapConcurrently(List.copyOf(replicas.entrySet()), replicas.size(), send);
-    session.table.holders.moveShards(replicas);
-    return receipts;
   }
 
   private SendRows.Receipt callSender(String senderId, SendRows request) {

@@ -1,6 +1,7 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
@@ -20,11 +21,16 @@ public final class RowSample implements CodeSource {
   /** A bucket with this many sampled rows more than expected holds a frequent value. */
   private static final int MIN_SIGNIFICANT_ROW_COUNT = 8;
 
+  /** The {@code rowCount} uniform rows, and then the pairs of adjacent rows. */
   private final long[][] codesByColumn;
+
   private final int rowCount;
+  private final int adjacentPairCount;
   private final ClusterSession session;
 
-  private RowSample(long[][] codesByColumn, int rowCount, ClusterSession session) {
+  private RowSample(
+      long[][] codesByColumn, int rowCount, int adjacentPairCount, ClusterSession session) {
+    this.adjacentPairCount = adjacentPairCount;
     this.codesByColumn = codesByColumn;
     this.rowCount = rowCount;
     this.session = session;
@@ -33,7 +39,7 @@ public final class RowSample implements CodeSource {
   /** Samples the table columns {@code columnIndexes}, within {@code memoryBytes}. */
   public static RowSample collectSample(
       ClusterSession session, int[] columnIndexes, long memoryBytes) {
-    long rowCapacity = memoryBytes / (3L * Long.BYTES * columnIndexes.length);
+    long rowCapacity = memoryBytes / (4L * Long.BYTES * columnIndexes.length);
     long targetRowCount =
         Math.min(
             Math.min(session.config.sampleRowCount(), rowCapacity),
@@ -47,12 +53,16 @@ public final class RowSample implements CodeSource {
     for (SampleRows.Reply reply : replies) {
       rows.addAll(reply.codes(), reply.codes()[0].length);
     }
+    int rowCount = rows.size();
+    for (SampleRows.Reply reply : replies) {
+      rows.addAll(reply.adjacentCodes(), reply.adjacentCodes()[0].length);
+    }
     long[][] codes = rows.toArrays();
     long[][] codesByColumn = new long[session.snapshot.schema().columns().size()][];
     for (int i = 0; i < columnIndexes.length; i++) {
       codesByColumn[columnIndexes[i]] = codes[i];
     }
-    return new RowSample(codesByColumn, rows.size(), session);
+    return new RowSample(codesByColumn, rowCount, (rows.size() - rowCount) / 2, session);
   }
 
   @Override
@@ -73,6 +83,36 @@ public final class RowSample implements CodeSource {
     boolean[] hasNull = session.options.nullsDistinct() ? new boolean[rowCount] : null;
     new ShuffleKey(columnIndexes, codeBits, Long.SIZE, 1).computeKeys(this, keys, hasNull);
     return Frequencies.countValues(keys, hasNull);
+  }
+
+  /**
+   * Returns the word-major agree sets of the first {@code pairCount} pairs of rows. Bit {@code i +
+   * 1} stands for the table column {@code columnIndexes[i]}.
+   */
+  public long[][] compareRows(
+      int[] columnIndexes, int[] firstRows, int[] secondRows, int pairCount) {
+    long[][] sets = new long[columnIndexes.length / Long.SIZE + 1][pairCount];
+    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
+    for (int bit = 1; bit <= columnIndexes.length; bit++) {
+      long[] codes = codesByColumn[columnIndexes[bit - 1]];
+      long[] words = sets[bit >>> 6];
+      for (int i = 0; i < pairCount; i++) {
+        long code = codes[firstRows[i]];
+        words[i] |= (code == codes[secondRows[i]] && code != unequalCode ? 1L : 0) << bit;
+      }
+    }
+    return sets;
+  }
+
+  /** As {@link #compareRows}, for the sampled pairs of adjacent rows. */
+  public long[][] compareAdjacentRows(int[] columnIndexes) {
+    int[] firstRows = new int[adjacentPairCount];
+    int[] secondRows = new int[adjacentPairCount];
+    for (int i = 0; i < adjacentPairCount; i++) {
+      firstRows[i] = rowCount + 2 * i;
+      secondRows[i] = firstRows[i] + 1;
+    }
+    return compareRows(columnIndexes, firstRows, secondRows, adjacentPairCount);
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */

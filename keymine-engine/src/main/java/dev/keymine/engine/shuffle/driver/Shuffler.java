@@ -69,7 +69,7 @@ public final class Shuffler {
   private final Map<String, Double> assignedBytes = new HashMap<>();
 
   private @Nullable Wave prefetched;
-  private boolean reducesLocally;
+  private volatile boolean reducesLocally;
 
   /** {@code saveProgress} runs before each wave. */
   public Shuffler(ClusterSession session, Runnable saveProgress) {
@@ -106,7 +106,7 @@ public final class Shuffler {
     }
     StreamPlan stream =
         new StreamPlan(
-            new ShuffleKey(new int[0], new int[0], 0, 0), layout, List.of(), false, 0, null);
+            new ShuffleKey(new int[0], new int[0], 0, 0), layout, List.of(), false, null);
     reducesLocally = true;
     shuffleRows(
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
@@ -174,6 +174,25 @@ public final class Shuffler {
     }
   }
 
+  /** Saves a checkpoint if one is due. */
+  public void saveProgress() {
+    saveProgress.run();
+  }
+
+  /** Returns the workers from which {@code count} reducers are chosen. Thread-safe. */
+  public List<String> listReducerPool(int count) {
+    List<String> ids = new ArrayList<>(session.workers.listReducerIds());
+    Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
+    if (reducesLocally) {
+      return List.of(ids.getFirst());
+    }
+    if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
+      ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
+          .clear();
+    }
+    return ids;
+  }
+
   /** Reduces the first wave of {@code plan}, and returns the remaining buckets. */
   private ShufflePlan runWave(
       ShufflePlan plan, @Nullable ShufflePlan next, double[] capacityBytes, Consumer<Wave> reduce) {
@@ -200,7 +219,7 @@ public final class Shuffler {
     }
   }
 
-  private boolean canOverlapWaves() {
+  public boolean canOverlapWaves() {
     return session.workers.getMinMemoryBytes() >= MIN_OVERLAP_MEMORY_BYTES;
   }
 
@@ -263,15 +282,7 @@ public final class Shuffler {
    * Returns the workers that have received the least, so that large buckets take turns among them.
    */
   private List<String> chooseReducers(int count) {
-    List<String> ids = new ArrayList<>(session.workers.listReducerIds());
-    Collections.rotate(ids, -Math.max(0, ids.indexOf(session.context.config().workerId())));
-    if (reducesLocally) {
-      return List.of(ids.getFirst());
-    }
-    if (session.rowCount <= MAX_SMALL_ROW_COUNT) {
-      ids.subList(Math.min(ids.size(), Math.max(count, SMALL_REDUCER_POOL_SIZE)), ids.size())
-          .clear();
-    }
+    List<String> ids = new ArrayList<>(listReducerPool(count));
     ids.sort((a, b) -> Double.compare(getAssignedBytes(a), getAssignedBytes(b)));
     ids.sort((a, b) -> Boolean.compare(speeds.getShare(a) < 1, speeds.getShare(b) < 1));
     return List.copyOf(ids.subList(0, Math.min(count, ids.size())));

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * Races the last few of a set of similar tasks, once they have taken several times as long as the
  * median one, against backups on other workers. Thread-safe.
  */
-final class StragglerRace {
+public final class StragglerRace {
   /**
    * A task is raced after this multiple of the median task's time, plus {@code stragglerMargin}.
    * Healthy workers differ by a factor of 2.
@@ -38,7 +38,7 @@ final class StragglerRace {
   @GuardedBy("this")
   private final List<Long> taskNanos = new ArrayList<>();
 
-  StragglerRace(ClusterSession session, int taskCount) {
+  public StragglerRace(ClusterSession session, int taskCount) {
     this.session = session;
     this.taskCount = taskCount;
     quorum = taskCount - Math.clamp(taskCount / 8, 1, MAX_STRAGGLER_COUNT);
@@ -48,7 +48,7 @@ final class StragglerRace {
    * Returns the first result of {@code primary} or {@code backup}, after the other has been
    * interrupted and has returned. Only a failure of {@code primary} fails the task.
    */
-  <R> R runTask(Supplier<R> primary, Supplier<R> backup) {
+  public <R> R runTask(Supplier<R> primary, Supplier<R> backup) {
     if (taskCount == 1) {
       return primary.get();
     }

@@ -1,11 +1,12 @@
 package dev.keymine.engine.shuffle.protocol;
 
 /**
- * The bits of a shuffled row: an optional key, and then codes, with no gaps. On the wire a record
- * is padded to whole bytes, and in a reducer to whole words.
+ * The bits of a shuffled row: a fingerprint if it is narrow, and then codes, with no gaps. On the
+ * wire a record is padded to whole bytes, and in a reducer to whole words.
  *
  * @param columnIndexes table indexes
- * @param offsets the bit offset of each column, and then the total size; the key precedes them
+ * @param offsets the bit offset of each column, and then the total size; a fingerprint precedes
+ *     them
  */
 public record RecordLayout(int[] columnIndexes, int[] offsets) {
   /**
@@ -14,26 +15,44 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
    */
   public static final double MEMORY_FACTOR = 2.25;
 
-  /** As the first field of a record with no key: how many equal rows of one chunk it stands for. */
+  /** As the first field of a wide record: how many equal rows of one chunk it stands for. */
   public static final int ROW_COUNT_COLUMN = -1;
 
   public static final int ROW_COUNT_BITS = 17;
 
-  public static RecordLayout create(int keyBits, int[] columnIndexes, int[] codeBits) {
+  private static final long[] ZERO_WORDS = new long[512];
+
+  public static RecordLayout create(int fingerprintBits, int[] columnIndexes, int[] codeBits) {
     int[] offsets = new int[columnIndexes.length + 1];
-    offsets[0] = keyBits;
+    offsets[0] = fingerprintBits;
     for (int i = 0; i < columnIndexes.length; i++) {
       offsets[i + 1] = offsets[i] + codeBits[i];
     }
     return new RecordLayout(columnIndexes, offsets);
   }
 
-  public int getKeyBits() {
-    return offsets[0];
-  }
-
   public boolean hasRowCount() {
     return columnIndexes.length > 0 && columnIndexes[0] == ROW_COUNT_COLUMN;
+  }
+
+  /**
+   * Writes the codes of {@code rows} to the word-major records {@code words}, from record {@code
+   * start} on. The first word must hold the fingerprint already, if there is one.
+   */
+  public void packCodes(CodeSource rows, long[][] words, int start) {
+    int count = rows.getRowCount();
+    for (int w = offsets[0] > 0 ? 1 : 0; w < words.length; w++) {
+      clearWords(words[w], start, count);
+    }
+    for (int field = hasRowCount() ? 1 : 0; field < columnIndexes.length; field++) {
+      long[] codes = rows.readColumn(columnIndexes[field]);
+      int word = offsets[field] / Long.SIZE;
+      int shift = offsets[field] % Long.SIZE;
+      insertCodes(codes, count, shift, 0, words[word], start);
+      if (shift + getCodeBits(field) > Long.SIZE) {
+        insertCodes(codes, count, 0, Long.SIZE - shift, words[word + 1], start);
+      }
+    }
   }
 
   /** Returns a field of the word-aligned record at {@code start}. */
@@ -79,5 +98,20 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
   public static long readBits(long[] records, int start, int offset) {
     int index = start + (offset >>> 6);
     return records[index] >>> offset | records[index + 1] << 1 << ~offset;
+  }
+
+  /** Unlike {@code Arrays.fill}, a copy is fast before C2 has compiled it. */
+  private static void clearWords(long[] target, int start, int count) {
+    for (int offset = 0; offset < count; offset += ZERO_WORDS.length) {
+      System.arraycopy(
+          ZERO_WORDS, 0, target, start + offset, Math.min(ZERO_WORDS.length, count - offset));
+    }
+  }
+
+  private static void insertCodes(
+      long[] codes, int count, int leftShift, int rightShift, long[] target, int start) {
+    for (int i = 0; i < count; i++) {
+      target[start + i] |= codes[i] << leftShift >>> rightShift;
+    }
   }
 }

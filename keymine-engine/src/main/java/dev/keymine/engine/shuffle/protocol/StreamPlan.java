@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scope filters that a row must pass
  * @param nullsDistinct whether NULL equals nothing, so that rows with a NULL in the key are dropped
- * @param mergeSlotCount the size of the cache that drops repeated records; a power of two, or 0
  * @param conflicts if present, restricts the stream to some keys
  */
 public record StreamPlan(
@@ -16,7 +15,6 @@ public record StreamPlan(
     RecordLayout layout,
     List<BucketFilter> scope,
     boolean nullsDistinct,
-    int mergeSlotCount,
     @Nullable ConflictingFingerprints conflicts) {
   /**
    * The keys under which a narrow shuffle found a conflict.
@@ -25,12 +23,4 @@ public record StreamPlan(
    * @param rowLimit the most rows that one sender sends
    */
   public record ConflictingFingerprints(long[] keys, ShuffleKey rhs, int rowLimit) {}
-
-  /**
-   * Returns whether two equal records can be a violation. They are for a key, which has no codes,
-   * and if they hold a NULL that equals nothing. Merging then has to keep two copies.
-   */
-  public boolean canConflictWithItself() {
-    return nullsDistinct || layout.columnIndexes().length == 0;
-  }
 }

@@ -7,7 +7,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records for all reducers, which are sorted by reducer only when they are flushed. A sender thus
@@ -18,7 +17,6 @@ final class RecordBuffer {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int SCATTER_BLOCK_SIZE = 1024;
-  private static final long[] ZERO_WORDS = new long[512];
 
   private final RecordLayout layout;
   private final int reducerCount;
@@ -39,36 +37,24 @@ final class RecordBuffer {
     return (long) size * layout.getByteCount();
   }
 
-  /** Appends the selected rows, less those that {@code merger} removes, and returns how many. */
-  int append(
-      RowSelection rows, ShuffleKey key, short[] reducerByBucket, @Nullable RecordMerger merger) {
+  /**
+   * Appends the selected rows, merged if the layout has a row count, and returns the records added.
+   */
+  int append(RowSelection rows, ShuffleKey key, short[] reducerByBucket) {
     int count = rows.getRowCount();
     if (size + count > reducers.length) {
       reducers = Arrays.copyOf(reducers, Math.max(size + count, size * 2));
       Arrays.setAll(words, w -> Arrays.copyOf(words[w], reducers.length));
     }
-    long[] keys = rows.getKeys();
     if (reducerCount > 1) {
-      routeRecords(keys, count, key, reducerByBucket);
+      routeRecords(rows.getKeys(), count, key, reducerByBucket);
     }
-    if (layout.getKeyBits() > 0) {
-      System.arraycopy(keys, 0, words[0], size, count);
-    }
-    for (int w = layout.getKeyBits() > 0 ? 1 : 0; w < words.length; w++) {
-      clearWords(words[w], size, count);
-    }
-    for (int field = layout.hasRowCount() ? 1 : 0; field < layout.columnIndexes().length; field++) {
-      long[] codes = rows.readColumn(layout.columnIndexes()[field]);
-      int offset = layout.offsets()[field];
-      int shift = offset % Long.SIZE;
-      insertCodes(codes, count, shift, 0, words[offset / Long.SIZE], size);
-      if (shift + layout.getCodeBits(field) > Long.SIZE) {
-        insertCodes(codes, count, 0, Long.SIZE - shift, words[offset / Long.SIZE + 1], size);
-      }
-    }
+    layout.packCodes(rows, words, size);
     int start = size;
     size =
-        merger == null ? size + count : merger.removeRepeats(words, reducers, size, size + count);
+        layout.hasRowCount()
+            ? RowCountMerger.removeRepeats(words, reducers, size, size + count)
+            : size + count;
     return size - start;
   }
 
@@ -117,21 +103,6 @@ final class RecordBuffer {
     for (int i = 0; i < count; i++) {
       targets[i] = positions[reducers[start + i]];
       positions[reducers[start + i]] += recordBytes;
-    }
-  }
-
-  /** Unlike {@link Arrays#fill}, a copy is fast before C2 has compiled it. */
-  private static void clearWords(long[] target, int start, int count) {
-    for (int offset = 0; offset < count; offset += ZERO_WORDS.length) {
-      System.arraycopy(
-          ZERO_WORDS, 0, target, start + offset, Math.min(ZERO_WORDS.length, count - offset));
-    }
-  }
-
-  private static void insertCodes(
-      long[] codes, int count, int leftShift, int rightShift, long[] target, int start) {
-    for (int i = 0; i < count; i++) {
-      target[start + i] |= codes[i] << leftShift >>> rightShift;
     }
   }
 

@@ -95,15 +95,10 @@ final class RecordPartitioner {
 
     void countRecords() {
       partitionIndexes = new short[recordCount];
-      int keyBits = input.layout().getKeyBits();
-      long[] keys = keyBits > 0 ? codes : new long[PIECE_RECORD_COUNT];
+      long[] keys = new long[PIECE_RECORD_COUNT];
       int recordIndex = 0;
       for (pieceIndex = 0; pieceIndex < pieces.size(); pieceIndex++) {
-        if (keyBits > 0) {
-          readField(0, keyBits);
-        } else {
-          input.key().computeKeys(this, keys, null);
-        }
+        input.key().computeKeys(this, keys, null);
         countKeys(keys, getRowCount(), recordIndex);
         recordIndex += getRowCount();
       }

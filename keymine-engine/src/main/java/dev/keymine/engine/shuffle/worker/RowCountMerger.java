@@ -4,11 +4,13 @@ import dev.keymine.common.Hashes;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 
 /** Merges the equal records of one chunk, and writes their number into the row count field. */
-final class RowCountMerger implements RecordMerger {
+final class RowCountMerger {
   private static final long COUNT_MASK = RecordLayout.createMask(RecordLayout.ROW_COUNT_BITS);
 
-  @Override
-  public int removeRepeats(long[][] words, short[] reducers, int start, int end) {
+  private RowCountMerger() {}
+
+  /** Compacts a range of word-major records, and returns its new end. */
+  static int removeRepeats(long[][] words, short[] reducers, int start, int end) {
     // A slot holds one more than the index of a kept record.
     int[] slots = new int[Integer.highestOneBit(end - start + 1) * 4];
     int keptEnd = start;

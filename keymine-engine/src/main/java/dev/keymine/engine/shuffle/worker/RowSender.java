@@ -152,26 +152,13 @@ final class RowSender {
 
   SendRows.Receipt sendRows() {
     int laneCount = Math.min(compute.getThreadCount(), chunks.size() * streams.size());
-    long rowCount = 0;
-    for (Chunk chunk : chunks) {
-      rowCount += chunk.getRowCount();
-    }
+    long rowCount = Chunk.countRows(chunks);
     long totalBytes = 0;
     for (StreamState stream : streams) {
       totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
     }
-    long laneBytes = 0;
-    for (StreamState stream : streams) {
-      laneBytes =
-          Math.max(
-              laneBytes,
-              Math.min(
-                      (BATCH_COPY_COUNT + windowBatchCount) * batchBytes,
-                      BATCH_COPY_COUNT * totalBytes)
-                  + stream.plan.mergeSlotCount()
-                      * (stream.plan.layout().getWordCount() + 1L)
-                      * Long.BYTES);
-    }
+    long laneBytes =
+        Math.min((BATCH_COPY_COUNT + windowBatchCount) * batchBytes, BATCH_COPY_COUNT * totalBytes);
     Memory memory = context.getMemory(request.tag());
     memory.reserve(laneCount * laneBytes);
     try {
@@ -195,7 +182,7 @@ final class RowSender {
     RowSelection selection = new RowSelection(chunks);
     SendWindow window = new SendWindow();
     for (int i = 0; i < streams.size(); i++) {
-      // Lanes start on different streams, so that fewer merge caches see each stream.
+      // Lanes start on different streams, so that fewer of them buffer each stream.
       int streamIndex =
           (i + laneIndex * streams.size() / compute.getThreadCount()) % streams.size();
       StreamState stream = streams.get(streamIndex);
@@ -203,11 +190,10 @@ final class RowSender {
         continue;
       }
       RecordBuffer buffer = new RecordBuffer(stream.plan.layout(), request.reducerIds().size());
-      RecordMerger merger = RecordMerger.create(stream.plan);
+
       while (stream.hasChunks() || buffer.getSizeBytes() > 0) {
         long targetBytes = batchBytes - window.pendingBytes;
-        ByteSlice[] slices =
-            compute.call(() -> packBatch(stream, selection, buffer, merger, targetBytes));
+        ByteSlice[] slices = compute.call(() -> packBatch(stream, selection, buffer, targetBytes));
         if (slices.length > 0) {
           window.addBatch(streamIndex, slices);
         }
@@ -220,11 +206,8 @@ final class RowSender {
 
   /** Returns the next batch, or no slices if the task ended before the batch was full. */
   private ByteSlice[] packBatch(
-      StreamState stream,
-      RowSelection selection,
-      RecordBuffer buffer,
-      @Nullable RecordMerger merger,
-      long targetBytes) {
+      StreamState stream, RowSelection selection, RecordBuffer buffer, long targetBytes) {
+
     int scannedRowCount = 0;
     while (buffer.getSizeBytes() < targetBytes) {
       if (scannedRowCount >= MAX_TASK_ROW_COUNT) {
@@ -236,8 +219,7 @@ final class RowSender {
       }
       Chunk chunk = chunks.get(chunkIndex);
       int nullRowCount = selectRows(stream, chunk, selection);
-      int recordCount =
-          buffer.append(selection, stream.plan.key(), request.reducerByBucket(), merger);
+      int recordCount = buffer.append(selection, stream.plan.key(), request.reducerByBucket());
       stream.nullRowCount.addAndGet(nullRowCount);
       stream.skippedRowCount.addAndGet(chunk.getRowCount() - recordCount - nullRowCount);
       scannedRowCount += chunk.getRowCount();

@@ -12,13 +12,11 @@ import dev.keymine.engine.shuffle.protocol.RelayBlocks;
 import dev.keymine.engine.shuffle.protocol.RetainRows;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.protocol.SendRows;
-import dev.keymine.lattice.SetList;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** The worker's side of sampling and shuffling. */
@@ -104,7 +102,7 @@ public final class ShuffleOperators {
   }
 
   /** Lists the chunks of some shards of this worker, or throws {@code STATE_LOST}. */
-  private List<Chunk> listChunks(JobTag tag, String encodingId, int[] shardIndexes) {
+  public List<Chunk> listChunks(JobTag tag, String encodingId, int[] shardIndexes) {
     return Chunk.listChunks(
         shardIndexes,
         shardIndex ->
@@ -118,16 +116,10 @@ public final class ShuffleOperators {
   }
 
   private SampleRows.Reply sampleRows(SampleRows request) {
-    List<Chunk> chunks = listChunks(request.tag(), request.encodingId(), request.shardIndexes());
-    long[][][] codesByChunk = new long[chunks.size()][][];
-    context
-        .getCompute(request.tag())
-        .runAll(chunks.size(), i -> codesByChunk[i] = sampleChunk(chunks.get(i), request));
-    SetList rows = new SetList(request.columnIndexes().length);
-    for (long[][] codes : codesByChunk) {
-      rows.addAll(codes, codes[0].length);
-    }
-    return new SampleRows.Reply(rows.toArrays());
+    return RowSampler.sampleRows(
+        listChunks(request.tag(), request.encodingId(), request.shardIndexes()),
+        request,
+        context.getCompute(request.tag()));
   }
 
   private FindRows.Reply findRows(FindRows request) {
@@ -161,32 +153,5 @@ public final class ShuffleOperators {
     return IntStream.range(0, Math.min(FindRows.ROW_LIMIT, selection.getRowCount()))
         .map(selection::getRowIndex)
         .toArray();
-  }
-
-  /** Takes each row with the requested probability, by drawing the gaps between sampled rows. */
-  private static long[][] sampleChunk(Chunk chunk, SampleRows request) {
-    SplittableRandom random =
-        new SplittableRandom((long) chunk.shardIndex() << 32 | chunk.chunkIndex());
-    double gapScale = request.rate() >= 1 ? 0 : 1 / Math.log1p(-request.rate());
-    IntStream.Builder sampled = IntStream.builder();
-    for (double row = -1; row < chunk.getRowCount(); ) {
-      row += 1 + Math.floor(Math.log1p(-random.nextDouble()) * gapScale);
-      if (row < chunk.getRowCount()) {
-        sampled.add((int) row);
-      }
-    }
-    int[] rowIndexes = sampled.build().toArray();
-    long[][] codes = new long[request.columnIndexes().length][rowIndexes.length];
-    for (int c = 0; c < codes.length && rowIndexes.length > 0; c++) {
-      chunk
-          .shard()
-          .gatherCodes(
-              chunk.chunkIndex(),
-              request.columnIndexes()[c],
-              rowIndexes,
-              rowIndexes.length,
-              codes[c]);
-    }
-    return codes;
   }
 }

@@ -1,0 +1,163 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.lattice.CandidateEnumerator;
+import dev.keymine.lattice.Candidates;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.Region;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Searches all pivots at once with narrow shuffles, if the result is small. Probes complete the
+ * negative cover, and a basis of the remaining candidates is checked.
+ */
+final class BasisSearch {
+  /** The most left-hand sides that are enumerated while a probe can still refute most of them. */
+  private static final int PROBED_CANDIDATE_LIMIT = 2048;
+
+  private static final int CANDIDATE_LIMIT = 4096;
+
+  /** The checks may cost this share of one wide shuffle for each pivot that has candidates. */
+  private static final double BUDGET_SHARE = 0.3;
+
+  /** Real keys have no evidence in the sample. More such checks than this suggest false ones. */
+  private static final int UNSUPPORTED_BATCH_SIZE = 12;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final FingerprintValidator validator;
+  private final NearDuplicateProber prober;
+  private final List<Region> regions;
+  private final Random random = new Random(1);
+  private double spentBytes;
+  private int batchSize = UNSUPPORTED_BATCH_SIZE;
+
+  /** All candidates or, if {@code overflowed}, some of them. */
+  private record Enumeration(List<Item> candidates, boolean overflowed) {}
+
+  /** {@code regions} partition the left-hand sides of the search. */
+  BasisSearch(
+      ClusterSession session,
+      SearchState state,
+      FingerprintValidator validator,
+      List<Region> regions) {
+    this.session = session;
+    this.state = state;
+    this.validator = validator;
+    this.regions = regions;
+    prober = new NearDuplicateProber(session, state, validator);
+  }
+
+  /** Returns true once all candidates hold, or false if wide shuffles would cost less. */
+  boolean searchRegions() {
+    prober.probeDisjointBlocks();
+    int unproductiveCount = 0;
+    while (unproductiveCount < RegionSearch.MAX_UNPRODUCTIVE_COUNT) {
+      int limit =
+          Math.min(
+              state.getBatchSize(),
+              prober.isProductive() ? PROBED_CANDIDATE_LIMIT : CANDIDATE_LIMIT);
+      Enumeration enumeration = enumerateCandidates(limit);
+      List<Item> candidates = enumeration.candidates;
+      if (enumeration.overflowed) {
+        if (prober.probeCandidates(candidates)) {
+          continue;
+        }
+        return false;
+      }
+      List<Item> open = state.removeImplied(candidates);
+      if (open.isEmpty()) {
+        return true;
+      }
+      List<Check> checks = validator.planChecks(open, List.of(), getBudgetBytes(candidates));
+      List<Item> doubtful = checks == null ? open : listUnsupportedItems(checks);
+      if (doubtful.size() > UNSUPPORTED_BATCH_SIZE && prober.probeCandidates(doubtful)) {
+        continue;
+      }
+      if (checks == null) {
+        return false;
+      }
+      unproductiveCount += runBatch(checks) ? 0 : 1;
+    }
+    return false;
+  }
+
+  private Enumeration enumerateCandidates(int limit) {
+    // One thread stops at the same candidates on every run, and so leads to the same probes.
+    Compute compute = session.compute;
+    if (prober.isProductive()) {
+      state.cover.sortSets(session.compute);
+      compute = new SequentialCompute();
+    }
+    List<Item> candidates = new ArrayList<>();
+    // The most selective pivots have the shortest left-hand sides, which constrain a probe least.
+    for (int i = regions.size() - 1; i >= 0; i--) {
+      Candidates found =
+          CandidateEnumerator.enumerateCandidates(
+              state.cover, regions.get(i), limit - candidates.size(), compute);
+      session.statistics.addCount("enumerated_candidates", found.items().size());
+      // The enumerator may overshoot the limit by far.
+      for (int item = 0; item < Math.min(found.items().size(), limit); item++) {
+        candidates.add(Item.read(found.items(), item));
+      }
+      if (found.overflowed()) {
+        return new Enumeration(candidates, true);
+      }
+    }
+    return new Enumeration(candidates, false);
+  }
+
+  private double getBudgetBytes(List<Item> candidates) {
+    if (session.config.shuffleMode() != SearchConfig.ShuffleMode.CHEAPEST) {
+      return session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
+          ? Double.POSITIVE_INFINITY
+          : 0;
+    }
+    Set<Integer> pivots = new HashSet<>();
+    double wideBytes = 0;
+    for (Item candidate : candidates) {
+      int[] bits = candidate.lhs().toArray();
+      if (bits.length > 1 && pivots.add(bits[bits.length - 1])) {
+        ColumnSet route = state.space.getEmptySet().with(bits[bits.length - 1]);
+        wideBytes += validator.estimateWideBytes(route);
+      }
+    }
+    return BUDGET_SHARE * wideBytes - spentBytes;
+  }
+
+  private static List<Item> listUnsupportedItems(List<Check> checks) {
+    List<Item> items = new ArrayList<>();
+    for (Check check : checks) {
+      if (check.lacksEvidence()) {
+        items.add(check.item());
+      }
+    }
+    return items;
+  }
+
+  /**
+   * Runs the checks, but of those without evidence only a random batch, since one violation may
+   * refute most of them. The batch doubles while it finds none.
+   */
+  private boolean runBatch(List<Check> checks) {
+    List<Check> batch = new ArrayList<>();
+    List<Check> unsupported = new ArrayList<>();
+    checks.forEach(check -> (check.lacksEvidence() ? unsupported : batch).add(check));
+    Collections.shuffle(unsupported, random);
+    batch.addAll(0, unsupported.subList(0, Math.min(batchSize, unsupported.size())));
+    spentBytes += BasisPlanner.sumCostBytes(batch);
+    long coverVersion = state.cover.getVersion();
+    boolean productive = validator.runChecks(batch);
+    batchSize *= state.cover.getVersion() == coverVersion ? 2 : 1;
+    return productive;
+  }
+}
