@@ -103,6 +103,12 @@
             <keymine.root>${maven.multiModuleProjectDirectory}</keymine.root>
             <keymine.launcher>${maven.multiModuleProjectDirectory}/bin/keymine</keymine.launcher>
           </systemPropertyVariables>
+          <!-- Tests, and the nodes that they start, use only the S3 servers that tests run. -->
+          <environmentVariables>
+            <AWS_ACCESS_KEY_ID>keymine-test-key</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>keymine-test-secret</AWS_SECRET_ACCESS_KEY>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -59,7 +59,7 @@ public record JobOptions(
   public int[] selectColumns(TableSchema schema) {
     List<String> names = schema.columns().stream().map(TableColumn::name).toList();
     for (String name : Stream.concat(columns.stream(), excludedColumns.stream()).toList()) {
-      if (!names.contains(name)) {
+      if (names.stream().noneMatch(column -> isNamed(column, List.of(name), names))) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT, "Unknown column '" + name + "'; the columns are " + names);
       }
@@ -67,8 +67,8 @@ public record JobOptions(
     int[] selected =
         IntStream.range(0, names.size())
             .filter(i ->
-                (columns.isEmpty() || columns.contains(names.get(i)))
-                    && !excludedColumns.contains(names.get(i)))
+                (columns.isEmpty() || isNamed(names.get(i), columns, names))
+                    && !isNamed(names.get(i), excludedColumns, names))
             .toArray();
     if (selected.length == 0) {
       throw new KeymineException(
@@ -84,5 +84,15 @@ public record JobOptions(
       }
     }
     return selected;
+  }
+
+  /** A name that is no column, such as {@code a}, stands for the struct fields {@code a.b}. */
+  private static boolean isNamed(String column, List<String> givenNames, List<String> columnNames) {
+    for (String name : givenNames) {
+      if (column.equals(name) || (column.startsWith(name + ".") && !columnNames.contains(name))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

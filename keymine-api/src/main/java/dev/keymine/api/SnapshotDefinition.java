@@ -2,8 +2,12 @@ package dev.keymine.api;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.s3.S3Path;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +27,7 @@ public record SnapshotDefinition(
     EqualFiles equalFiles,
     InputOptions inputOptions) {
   /** The limit on the files of a snapshot, replicas included. */
-  public static final int MAX_FILE_COUNT = 100_000;
+  public static final int MAX_FILE_COUNT = TableSource.MAX_FILE_COUNT;
 
   /** The meaning of files that have rows and equal content. */
   public enum EqualFiles {
@@ -47,6 +51,7 @@ public record SnapshotDefinition(
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "--expect-shards must be positive: " + expectedShardCount);
     }
+    checkPaths(patterns, shards, inputOptions.table());
     Set<String> shardIds = new HashSet<>();
     for (ManifestShard shard : shards) {
       if (shard.id().isEmpty() || !shardIds.add(shard.id()) || shard.locations().isEmpty()) {
@@ -56,6 +61,38 @@ public record SnapshotDefinition(
                 + shard.id()
                 + "' needs a unique, non-empty id and at least one location");
       }
+    }
+  }
+
+  private static void checkPaths(
+      List<String> patterns, List<ManifestShard> shards, TableOptions options) {
+    int s3PatternCount = 0;
+    for (String pattern : patterns) {
+      if (FileReference.isS3Path(pattern)) {
+        var _ = S3Path.parse(pattern);
+        s3PatternCount++;
+      }
+    }
+    checkArgument(
+        s3PatternCount == 0 || s3PatternCount == patterns.size(),
+        "A table's paths must be all s3:// or all local");
+    checkArgument(
+        s3PatternCount > 0 || options.s3Endpoint() == null,
+        "--s3-endpoint applies only to s3:// paths");
+    checkArgument(
+        shards.isEmpty() || options.where() == null, "--where does not apply to a manifest");
+    for (ManifestShard shard : shards) {
+      for (ShardLocation location : shard.locations()) {
+        checkArgument(
+            !FileReference.isS3Path(location.path()),
+            "A manifest names files on workers; pass s3:// paths with --path");
+      }
+    }
+  }
+
+  private static void checkArgument(boolean valid, String message) {
+    if (!valid) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, message);
     }
   }
 

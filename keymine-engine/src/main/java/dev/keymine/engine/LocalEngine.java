@@ -14,6 +14,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.engine.snapshot.SharedTable;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
@@ -105,6 +106,10 @@ public final class LocalEngine implements AutoCloseable {
       workerIds.add(worker.getCapacity().workerId());
     }
     SnapshotDefinition definition = SnapshotDefinition.ofPatterns(name, patterns, options);
+    SharedTable table = SharedTable.findTable(transport, workerIds, definition);
+    if (table != null) {
+      return table.createSnapshot(createTag());
+    }
     if (workerIds.size() > 1) {
       List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
       for (String path : transport.call(workerIds.getFirst(), new ListFiles(patterns)).paths()) {

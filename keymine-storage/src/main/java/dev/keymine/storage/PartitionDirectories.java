@@ -2,6 +2,7 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableColumn.Origin;
@@ -72,7 +73,7 @@ public final class PartitionDirectories {
       }
     }
     InputErrors.checkColumnCount("The table", columns.size());
-    return new TableSchema(List.copyOf(columns.values()), schema.csvDialect());
+    return schema.withColumns(List.copyOf(columns.values()));
   }
 
   private static TableColumn createColumn(String name, List<String> paths, boolean unionByName) {
@@ -85,19 +86,26 @@ public final class PartitionDirectories {
     return column;
   }
 
-  /**
-   * Returns the checksum of a shard: that of its file and then its partition values, so that equal
-   * files in two partitions are not replicas.
-   */
-  static String qualifyChecksum(String fileChecksum, String path, TableSchema schema) {
-    StringBuilder checksum = new StringBuilder(fileChecksum);
-    for (TableColumn column : schema.columns()) {
-      if (column.origin() == Origin.DIRECTORY) {
-        byte[] value = findValue(path, column.name());
-        checksum.append('/').append(value == null ? "null" : HexFormat.of().formatHex(value));
-      }
+  /** Returns those of {@code paths} whose directories satisfy the filter of {@code options}. */
+  public static List<String> filterPaths(List<String> paths, TableOptions options) {
+    if (options.where() == null) {
+      return paths;
     }
-    return checksum.toString();
+    PartitionFilter filter = new PartitionFilter(options.where());
+    return paths.stream()
+        .filter(path ->
+            filter.acceptsFile(
+                path,
+                name ->
+                    findDirectory(path, name) == null
+                        ? null
+                        : new PartitionFilter.Value("text", findText(path, name))))
+        .toList();
+  }
+
+  private static @Nullable String findText(String path, String name) {
+    byte[] value = findValue(path, name);
+    return value == null ? null : new String(value, StandardCharsets.UTF_8);
   }
 
   /** Returns the value of the column {@code name} in the file at {@code path}; null is NULL. */

@@ -1,20 +1,24 @@
 package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableColumn.Origin;
 import dev.keymine.storage.spi.TableSchema;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,33 +28,59 @@ import org.jspecify.annotations.Nullable;
  * @param firstPath the first file with content, which has decided the format and the CSV dialect
  */
 public record SchemaUnion(TableSchema schema, String firstPath) {
+  /** Each object costs a few round trips. */
+  private static final int MAX_CONCURRENT_OBJECT_COUNT = 16;
+
   /**
-   * Returns the union of {@code seed} and the files at {@code paths}, or null if {@code seed} is
-   * null and no file has content.
+   * Returns the union of {@code seed} and {@code files}, or null if {@code seed} is null and no
+   * file has content.
    */
   public static @Nullable SchemaUnion inferSchema(
-      @Nullable SchemaUnion seed, DataRoot root, List<String> paths, InputOptions options) {
+      @Nullable SchemaUnion seed, Storage storage, List<ShardFile> files, InputOptions options) {
     SchemaUnion union = seed;
-    for (String path : paths) {
-      Path file = root.resolveFile(path);
-      TableSchema schema =
-          union == null || union.schema.csvDialect() == null
-              ? ShardReaders.inferSchema(file, options)
-              : readCsvSchema(file, union.schema);
-      if (schema != null) {
-        SchemaUnion single = new SchemaUnion(schema, path);
-        union = union == null ? single : union.merge(single, options.table().unionByName());
+    for (int start = 0; start < files.size(); ) {
+      SchemaUnion known = union;
+      boolean concurrent = known != null && FileReference.isS3Path(files.get(start).getPath());
+      List<ShardFile> run =
+          files.subList(
+              start,
+              Math.min(files.size(), start + (concurrent ? MAX_CONCURRENT_OBJECT_COUNT : 1)));
+      Function<ShardFile, Optional<SchemaUnion>> reader =
+          file -> readFile(known, storage, file, options);
+      for (Optional<SchemaUnion> single :
+          concurrent
+              ? Futures.mapConcurrently(run, run.size(), reader)
+              : List.of(reader.apply(run.getFirst()))) {
+        if (single.isPresent()) {
+          union =
+              union == null
+                  ? single.get()
+                  : union.merge(single.get(), options.table().unionByName());
+        }
       }
+      start += run.size();
     }
     return union;
   }
 
-  private static @Nullable TableSchema readCsvSchema(Path file, TableSchema first) {
+  private static Optional<SchemaUnion> readFile(
+      @Nullable SchemaUnion known, Storage storage, ShardFile shard, InputOptions options) {
+    DataFile file = storage.openFile(shard);
+    TableSchema schema =
+        known != null && known.schema.format() == TableSchema.Format.CSV
+            ? readCsvSchema(file, known.schema)
+            : ShardReaders.inferSchema(file, options);
+    return schema == null
+        ? Optional.empty()
+        : Optional.of(new SchemaUnion(schema, shard.getPath()));
+  }
+
+  private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
     List<TableColumn> columns = new ArrayList<>();
     for (String name : ShardReaders.readColumnNames(file, first)) {
       columns.add(new TableColumn(name, "text", null));
     }
-    return columns.isEmpty() ? null : new TableSchema(columns, first.csvDialect());
+    return columns.isEmpty() ? null : first.withColumns(columns);
   }
 
   /** {@code unionByName} is {@code TableOptions.unionByName}. */
@@ -58,7 +88,7 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     if (schema.equals(other.schema)) {
       return this;
     }
-    if (schema.csvDialect() == null && other.schema.csvDialect() != null) {
+    if (schema.format() != other.schema.format()) {
       throw other.createError("the format is not Parquet, but the first shard's is");
     }
     Map<String, TableColumn> remaining = new LinkedHashMap<>();
@@ -79,12 +109,12 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     if (columns.stream().noneMatch(column -> column.origin() == Origin.EVERY_FILE)) {
       throw other.createError(
           ColumnNames.describeMismatch(other.schema.listNames(), schema.listNames())
-              + (schema.csvDialect() == null
+              + (schema.format() == TableSchema.Format.PARQUET
                   ? ""
                   : "; all shards need the same format, delimiter and --encoding, and shards without a header need --no-header"));
     }
     InputErrors.checkColumnCount("The union of the files", columns.size());
-    return new SchemaUnion(new TableSchema(columns, schema.csvDialect()), firstPath);
+    return new SchemaUnion(schema.withColumns(columns), firstPath);
   }
 
   private KeymineException createError(String cause) {

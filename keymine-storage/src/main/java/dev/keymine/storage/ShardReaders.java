@@ -4,22 +4,23 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvSchemaInference;
 import dev.keymine.storage.csv.CsvShardReader;
+import dev.keymine.storage.file.LocalFile;
+import dev.keymine.storage.lake.DeletingShardReader;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.ParquetShardReader;
-import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Opens shard files. The content of a file decides its format, not its name. */
@@ -28,14 +29,41 @@ public final class ShardReaders {
 
   private ShardReaders() {}
 
+  /** Opens a shard with the columns of its table. A reader reuses the buffers of parsed splits. */
+  public static ShardReader openShard(
+      Storage storage, ShardFile shard, TableSchema schema, SplitSizing sizing) {
+    if (!shard.deletes().isEmpty()) {
+      return DeletingShardReader.open(
+          storage.withS3Endpoint(shard.s3Endpoint()), shard, schema.columns(), sizing);
+    }
+    return openFile(storage.openFile(shard), shard, schema, sizing);
+  }
+
+  /** Opens all of a local file. */
+  public static ShardReader open(Path file, TableSchema schema, SplitSizing sizing) {
+    return openFile(new LocalFile(file), ShardFile.ofLocalPath(file.toString()), schema, sizing);
+  }
+
   public static ShardReader open(Path file, TableSchema schema) {
     return open(file, schema, SplitSizing.DEFAULT);
   }
 
-  /** Opens {@code file}. A reader reuses the buffers of parsed splits. */
-  public static ShardReader open(Path file, TableSchema schema, SplitSizing sizing) {
-    if (schema.csvDialect() == null) {
-      return new ParquetShardReader(file, schema, sizing);
+  private static ShardReader openFile(
+      DataFile file, ShardFile shard, TableSchema schema, SplitSizing sizing) {
+    for (TableColumn column : schema.columns()) {
+      if (column.origin() != TableColumn.Origin.EVERY_FILE) {
+        return new ProjectedShardReader(
+            file, shard.getPath(), schema, stored -> openStored(file, shard, stored, sizing));
+      }
+    }
+    return openStored(file, shard, schema, sizing);
+  }
+
+  /** Opens a file that stores every column of {@code schema}. */
+  private static ShardReader openStored(
+      DataFile file, ShardFile shard, TableSchema schema, SplitSizing sizing) {
+    if (schema.format() == TableSchema.Format.PARQUET) {
+      return new ParquetShardReader(file, shard, schema.columns(), sizing);
     }
     if (isParquet(file)) {
       throw InputErrors.createInvalidInput(file, "the file is Parquet, but the first shard is CSV");
@@ -43,8 +71,12 @@ public final class ShardReaders {
     return new CsvShardReader(file, schema, sizing);
   }
 
-  /** Returns the schema of {@code file} alone, or null if the file has no content. */
+  /** Returns the schema of a local file alone, or null if the file has no content. */
   public static @Nullable TableSchema inferSchema(Path file, InputOptions options) {
+    return inferSchema(new LocalFile(file), options);
+  }
+
+  static @Nullable TableSchema inferSchema(DataFile file, InputOptions options) {
     if (!isParquet(file)) {
       return CsvSchemaInference.inferSchema(file, options);
     }
@@ -58,31 +90,32 @@ public final class ShardReaders {
   }
 
   /** Returns the columns of a shard of {@code table}; none if it has no header or no content. */
-  static List<String> readColumnNames(Path file, TableSchema table) {
-    CsvDialect dialect = table.csvDialect();
-    if (dialect == null) {
+  static List<String> readColumnNames(DataFile file, TableSchema table) {
+    if (table.format() == TableSchema.Format.PARQUET) {
       return ParquetSchemas.readSchema(file).listNames();
     }
     // Opening a Parquet shard of a CSV table reports the mismatch.
-    return isParquet(file) ? List.of() : CsvShardReader.readColumnNames(file, dialect);
+    return isParquet(file)
+        ? List.of()
+        : CsvShardReader.readColumnNames(file, Objects.requireNonNull(table.csvDialect()));
   }
 
   /** A CSV header may start with "PAR1" too, so a binary byte or the closing magic is required. */
-  private static boolean isParquet(Path file) {
-    try (InputStream input = new FileInputStream(file.toFile())) {
-      byte[] start = input.readNBytes(MAGIC_BYTES + 1);
-      String text = new String(start, StandardCharsets.ISO_8859_1);
-      if (start.length <= MAGIC_BYTES || !(text.startsWith("PAR1") || text.startsWith("PARE"))) {
-        return false;
-      }
-      byte next = start[MAGIC_BYTES];
-      if (next < ' ' && next != '\t' && next != '\n' && next != '\r') {
-        return true;
-      }
-      input.skipNBytes(Math.max(0, Files.size(file) - start.length - MAGIC_BYTES));
-      return Arrays.equals(input.readNBytes(MAGIC_BYTES), Arrays.copyOf(start, MAGIC_BYTES));
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
+  private static boolean isParquet(DataFile file) {
+    long sizeBytes = file.getSizeBytes();
+    if (sizeBytes <= MAGIC_BYTES) {
+      return false;
     }
+    byte[] start = file.readRange(0, MAGIC_BYTES + 1);
+    String text = new String(start, StandardCharsets.ISO_8859_1);
+    if (!(text.startsWith("PAR1") || text.startsWith("PARE"))) {
+      return false;
+    }
+    byte next = start[MAGIC_BYTES];
+    return (next < ' ' && next != '\t' && next != '\n' && next != '\r')
+        || (sizeBytes > 2 * MAGIC_BYTES
+            && Arrays.equals(
+                file.readRange(sizeBytes - MAGIC_BYTES, MAGIC_BYTES),
+                Arrays.copyOf(start, MAGIC_BYTES)));
   }
 }

@@ -31,10 +31,14 @@ public final class TestTables {
 
   /** Returns the formatted values of the supported columns, by row. */
   public static List<List<String>> readRows(Path file, TableSchema schema, SplitSizing sizing) {
+    return readRows(ShardReaders.open(file, schema, sizing), schema);
+  }
+
+  /** Closes {@code reader}. */
+  public static List<List<String>> readRows(ShardReader reader, TableSchema schema) {
     return readCells(
-        file,
+        reader,
         schema,
-        sizing,
         (batch, columnIndex) -> rowIndex -> batch.formatValue(columnIndex, rowIndex));
   }
 
@@ -44,10 +48,14 @@ public final class TestTables {
 
   /** Returns objects that are equal exactly if the representations of the values are. */
   public static List<List<Object>> readRepresentations(Path file, TableSchema schema) {
+    return readRepresentations(ShardReaders.open(file, schema), schema);
+  }
+
+  /** Closes {@code reader}. */
+  public static List<List<Object>> readRepresentations(ShardReader reader, TableSchema schema) {
     return readCells(
-        file,
+        reader,
         schema,
-        SplitSizing.DEFAULT,
         (batch, columnIndex) ->
             rowIndex ->
                 switch (batch.getColumn(columnIndex)) {
@@ -66,11 +74,10 @@ public final class TestTables {
 
   /** Reads all splits before it parses them concurrently, so that none can depend on another. */
   private static <T> List<List<T>> readCells(
-      Path file,
+      ShardReader reader,
       TableSchema schema,
-      SplitSizing sizing,
       BiFunction<RowBatch, Integer, IntFunction<T>> accessor) {
-    try (ShardReader reader = ShardReaders.open(file, schema, sizing)) {
+    try (reader) {
       List<ShardReader.Split> splits =
           Stream.generate(reader::readSplit).takeWhile(Objects::nonNull).toList();
       return Futures.mapConcurrently(

@@ -77,6 +77,25 @@ public final class InputOptionsMixin extends OptionGroup {
           /* negatable= */ false,
           "Read a column as NULL in the files that lack it.");
 
+  private final OptionValue<Long> tableVersion =
+      declareOption(
+          "--table-version",
+          "V",
+          Long.class,
+          "The Delta version or Iceberg snapshot id to read. Default: the current one.");
+  private final OptionValue<String> where =
+      declareOption(
+          "--where",
+          "CONDITION",
+          String.class,
+          "Read only the partitions that satisfy a SQL condition, such as \"day >= '2026-03-01'\".");
+  private final OptionValue<String> s3Endpoint =
+      declareOption(
+          "--s3-endpoint",
+          "URL",
+          String.class,
+          "The server of s3:// paths. On a cluster, only for admins. Default: AWS_ENDPOINT_URL_S3, or AWS.");
+
   /** Tells the user of lines above the header that were skipped without {@code --skip-lines}. */
   public void reportSkippedLines(int skippedLineCount, JobReporter reporter) {
     if (skipLineCount.find() == null && skippedLineCount > 0) {
@@ -104,6 +123,9 @@ public final class InputOptionsMixin extends OptionGroup {
         layoutRows.getOrDefault(LayoutRows.AUTO),
         new TableOptions(
             noPartitionColumns.getOrDefault(false) ? List.of() : null,
-            unionByName.getOrDefault(false)));
+            unionByName.getOrDefault(false),
+            tableVersion.find(),
+            where.find(),
+            s3Endpoint.find()));
   }
 }

@@ -1,10 +1,16 @@
 package dev.keymine.cli.profile;
 
+import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +24,35 @@ final class InputFiles {
   static final Path FILE_SYSTEM_ROOT = Path.of("/");
 
   private InputFiles() {}
+
+  /** Returns whether {@code patterns} name a Delta, Iceberg or S3 table, which workers list. */
+  static boolean namesSharedTable(List<String> patterns) {
+    return patterns.stream().anyMatch(FileReference::isS3Path)
+        || TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns);
+  }
+
+  /** Returns the definition for workers whose data root is {@link #FILE_SYSTEM_ROOT}. */
+  static SnapshotDefinition defineSnapshot(
+      List<String> patterns, InputOptions options, List<String> workerIds) throws IOException {
+    if (namesSharedTable(patterns)) {
+      List<String> paths = new ArrayList<>();
+      for (String pattern : patterns) {
+        paths.add(
+            FileReference.isS3Path(pattern) ? pattern : Path.of(pattern).toRealPath().toString());
+      }
+      return SnapshotDefinition.ofPatterns("profile", paths, options);
+    }
+    TableOptions table = options.table();
+    List<String> files = PartitionDirectories.filterPaths(listFiles(patterns), table);
+    OptionChecks.require(
+        !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
+    if (table.partitionColumns() == null) {
+      // The manifest has absolute paths, and does not say which directories the user named.
+      table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));
+    }
+    return SnapshotDefinition.ofManifest(
+        "profile", assignFiles(files, workerIds), options.withTable(table.withoutFilter()));
+  }
 
   /** Returns each matching file once, and refuses a pattern that matches nothing. */
   static List<String> listFiles(List<String> patterns) {
@@ -42,12 +77,13 @@ final class InputFiles {
     }
   }
 
-  /** Assigns the files round-robin to workers whose data root is {@link #FILE_SYSTEM_ROOT}. */
-  static List<ManifestShard> assignFiles(List<String> files, List<String> workerIds)
+  private static List<ManifestShard> assignFiles(List<String> files, List<String> workerIds)
       throws IOException {
     List<ManifestShard> shards = new ArrayList<>();
     for (String file : files) {
-      String path = Path.of(file).toRealPath().toString();
+      // The directories of a link, not those of its target, hold its partition values.
+      Path link = Path.of(file).toAbsolutePath();
+      String path = (file.contains("=") ? link : link.toRealPath()).toString();
       String workerId = workerIds.get(shards.size() % workerIds.size());
       shards.add(new ManifestShard(file, List.of(new ShardLocation(workerId, path))));
     }

@@ -28,7 +28,6 @@ import dev.keymine.lattice.ItemCounts;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.spi.InputOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -84,7 +83,9 @@ public final class ProfileCommand extends BaseCommand {
     if (statisticsFile != null) {
       OutputFile.checkWritable("--stats", statisticsFile);
     }
-    List<String> files = InputFiles.listFiles(arguments.getPatterns());
+    List<String> patterns = arguments.getPatterns();
+    List<String> files =
+        InputFiles.namesSharedTable(patterns) ? List.of() : InputFiles.listFiles(patterns);
     InputFiles.checkNotInput("--output", output.getOutputFile(), files);
     InputFiles.checkNotInput("--stats", statisticsFile, files);
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
@@ -93,7 +94,7 @@ public final class ProfileCommand extends BaseCommand {
       }
       return processCount == 0
           ? profileInProcess(options, reporter)
-          : profileOnCluster(files, processCount, options, reporter);
+          : profileOnCluster(processCount, options, reporter);
     }
   }
 
@@ -142,15 +143,9 @@ public final class ProfileCommand extends BaseCommand {
     }
   }
 
-  private int profileOnCluster(
-      List<String> files, int processCount, JobOptions options, JobReporter reporter)
+  private int profileOnCluster(int processCount, JobOptions options, JobReporter reporter)
       throws IOException {
     InputOptions input = inputOptions.toInputOptions();
-    if (input.table().partitionColumns() == null) {
-      // The manifest has absolute paths, and does not say which directories the user named.
-      List<String> names = PartitionDirectories.detectNames(arguments.getPatterns(), files);
-      input = input.withTable(input.table().withPartitionColumns(names));
-    }
     reporter.showActivity("start " + processCount + " workers");
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
@@ -163,8 +158,7 @@ public final class ProfileCommand extends BaseCommand {
       reporter.showActivity("scan");
       long startMillis = System.currentTimeMillis();
       SnapshotDefinition definition =
-          SnapshotDefinition.ofManifest(
-              "profile", InputFiles.assignFiles(files, cluster.getWorkerIds()), input);
+          InputFiles.defineSnapshot(arguments.getPatterns(), input, cluster.getWorkerIds());
       JsonObject snapshot = new RemoteSnapshots(client).createSnapshot(definition, List.of(), null);
       inputOptions.reportSkippedLines(snapshot, reporter);
       RemoteJobs jobs = new RemoteJobs(client);

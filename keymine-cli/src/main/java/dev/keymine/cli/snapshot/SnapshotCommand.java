@@ -68,7 +68,8 @@ public final class SnapshotCommand {
     @Option(
         names = "--path",
         paramLabel = "GLOB",
-        description = "What every worker lists under its data root. Repeatable.")
+        description =
+            "What every worker lists under its data root, a Delta or Iceberg table, or s3://BUCKET/KEY. Repeatable.")
     List<String> patterns = new ArrayList<>();
 
     @Option(names = "--manifest", paramLabel = "FILE", description = "Explicit shards, as JSON.")
@@ -196,6 +197,13 @@ public final class SnapshotCommand {
           List.of("name", "id", "owner", "readers", "created_at", "row_count", "size_bytes")) {
         fields.add(List.of(field, TextTable.formatValue(snapshot.get(field))));
       }
+      snapshot
+          .getObject("source")
+          .forEach((field, value) -> {
+            if (value != null) {
+              fields.add(List.of(field, value.toString()));
+            }
+          });
       if (snapshot.hasValue("csv_dialect")) {
         fields.add(List.of("csv_dialect", snapshot.getObject("csv_dialect").format()));
       }

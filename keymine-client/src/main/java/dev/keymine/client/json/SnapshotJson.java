@@ -4,20 +4,25 @@ import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.SnapshotDefinition.ManifestShard;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
 import dev.keymine.storage.spi.CsvDialect.Quote;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.SnapshotSource;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of snapshots and of their definitions. */
 public final class SnapshotJson {
@@ -44,6 +49,7 @@ public final class SnapshotJson {
         .set(
             "columns",
             snapshot.schema().columns().stream().map(SnapshotJson::encodeColumn).toList())
+        .set("source", encodeSource(snapshot))
         .set("csv_dialect", dialect == null ? null : encodeDialect(dialect));
   }
 
@@ -71,7 +77,10 @@ public final class SnapshotJson {
         .set("encoding", input.encoding())
         .set("layout_rows", input.layoutRows())
         .set("partition_columns", input.table().partitionColumns())
-        .set("union_by_name", input.table().unionByName());
+        .set("union_by_name", input.table().unionByName())
+        .set("table_version", Objects.toString(input.table().version(), null))
+        .set("where", input.table().where())
+        .set("s3_endpoint", input.table().s3Endpoint());
   }
 
   public static SnapshotDefinition decodeDefinition(JsonObject request) {
@@ -93,6 +102,9 @@ public final class SnapshotJson {
         "layout_rows",
         "partition_columns",
         "union_by_name",
+        "table_version",
+        "where",
+        "s3_endpoint",
         "readers",
         "request_id");
     return new SnapshotDefinition(
@@ -117,7 +129,33 @@ public final class SnapshotJson {
                 request.hasValue("partition_columns")
                     ? request.getStrings("partition_columns")
                     : null,
-                request.hasValue("union_by_name") && request.getBoolean("union_by_name"))));
+                request.hasValue("union_by_name") && request.getBoolean("union_by_name"),
+                decodeVersion(request),
+                request.findString("where"),
+                request.findString("s3_endpoint"))));
+  }
+
+  /** Accepts a string too, since JavaScript and jq round an Iceberg snapshot id as a number. */
+  private static @Nullable Long decodeVersion(JsonObject request) {
+    try {
+      return request.hasValue("table_version")
+          ? Long.valueOf(String.valueOf(request.get("table_version")))
+          : null;
+    } catch (NumberFormatException e) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "'table_version' must be a 64-bit integer", e);
+    }
+  }
+
+  private static JsonObject encodeSource(Snapshot snapshot) {
+    SnapshotSource source = snapshot.source();
+    ShardFile file = snapshot.hasSharedFiles() ? snapshot.shards().getFirst().file() : null;
+    return new JsonObject()
+        .set("kind", source.kind())
+        .set("table_version", Objects.toString(source.version(), null))
+        .set("metadata_path", source.metadataPath())
+        .set("where", source.where())
+        .set("s3_endpoint", file == null ? null : file.s3Endpoint());
   }
 
   /** Decodes the field {@code shards}. A shard without an id is named after its first location. */

@@ -253,8 +253,15 @@ public final class Explainer {
   /** Reads a row from the first copy of its shard that is reachable and unchanged. */
   private Explanation.Row readRow(FindRows.RowId row) {
     Shard shard = session.snapshot.shards().get(row.shardIndex());
+    List<ShardLocation> locations =
+        shard.file() == null
+            ? shard.locations()
+            : shard
+                .withWorkers(
+                    List.of(session.table.getEncoding().shardWorkerIds().get(row.shardIndex())))
+                .locations();
     List<String> failures = new ArrayList<>();
-    for (ShardLocation location : shard.locations()) {
+    for (ShardLocation location : locations) {
       try {
         ReadRow.Result result =
             session
@@ -264,7 +271,7 @@ public final class Explainer {
                     location.workerId(),
                     new ReadRow(
                         session.tag,
-                        location.path(),
+                        shard.getFileAt(location.path()),
                         session.snapshot.schema(),
                         shard.checksum(),
                         row.rowIndex()));

@@ -4,6 +4,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 
 /** The services that the operators of one worker share. */
@@ -14,6 +15,10 @@ public record WorkerContext(
     ComputePool computePool,
     MemoryPool memory,
     JobRegistry jobs) {
+  public Storage getStorage() {
+    return new Storage(dataRoot, config.cacheDirectory(), null);
+  }
+
   /** Admits {@code tag}, and returns its share of the compute threads. */
   public Compute getCompute(JobTag tag) {
     jobs.admitJob(tag);

@@ -3,6 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seed the schema of another worker's files, which has decided the format and the dialect
  */
-public record InferSchema(List<String> paths, InputOptions options, @Nullable SchemaUnion seed)
+public record InferSchema(List<ShardFile> files, InputOptions options, @Nullable SchemaUnion seed)
     implements Request<InferSchema.Result> {
   /** {@code union} covers the seed too. It is null without a seed if no file has content. */
   public record Result(@Nullable SchemaUnion union) {}

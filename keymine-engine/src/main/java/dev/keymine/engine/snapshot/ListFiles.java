@@ -3,6 +3,9 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.LocalStore;
+import dev.keymine.storage.spi.InputErrors;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,11 +38,13 @@ public record ListFiles(List<String> patterns) implements Request<ListFiles.Resu
       for (String path : matches) {
         paths.putIfAbsent(dataRoot.resolveFile(path), path);
       }
-      SnapshotFiles.checkFileCount(paths.size());
+      InputErrors.checkFileCount(paths.size());
     }
-    // One file that the user names is read as a file, wherever it lies.
-    if (patterns.size() > 1 || !patterns.equals(List.copyOf(paths.values()))) {
-      TableDirectories.checkPlainFiles(paths.keySet());
+    if (!TableDirectories.namesOneFile(patterns, List.copyOf(paths.values()))) {
+      // A data root may itself lie in a table.
+      TableDirectories.checkPlainFiles(
+          new LocalStore(DirectoryDataRoot.createUnconfined()),
+          paths.keySet().stream().map(Path::toString).toList());
     }
     return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
   }

@@ -3,13 +3,12 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.ProjectedShardReader;
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +25,9 @@ final class RowLookup {
     this.request = request;
   }
 
-  ReadRow.Result readRow(Path file, Compute compute) {
+  ReadRow.Result readRow(Storage storage, Compute compute) {
     try (ShardReader reader =
-        ProjectedShardReader.open(
-            file,
-            request.path(),
-            request.schema(),
-            fileSchema -> ShardReaders.open(file, fileSchema, SIZING))) {
+        ShardReaders.openShard(storage, request.file(), request.schema(), SIZING)) {
       boolean searching = true;
       while (searching) {
         searching = compute.call(() -> searchSplit(reader));
@@ -48,7 +43,7 @@ final class RowLookup {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "%s has rowCount=%d, but the request has rowIndex=%d"
-              .formatted(request.path(), parsedRowCount, request.rowIndex()));
+              .formatted(request.file().formatId(), parsedRowCount, request.rowIndex()));
     }
     return new ReadRow.Result(values);
   }
@@ -77,7 +72,7 @@ final class RowLookup {
   private KeymineException createChangedError(@Nullable Throwable cause) {
     return new KeymineException(
         ErrorCode.SHARD_UNAVAILABLE,
-        request.path() + " has changed since the snapshot was created",
+        request.file().formatId() + " has changed since the snapshot was created",
         cause);
   }
 }

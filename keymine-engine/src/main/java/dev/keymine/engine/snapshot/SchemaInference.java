@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,15 +21,42 @@ record SchemaInference(
     WorkerCalls calls, Map<String, List<String>> pathsByWorker, SnapshotDefinition definition) {
   /** The first file with content decides the format and the dialect; all files give the columns. */
   TableSchema inferSchema() {
-    InputOptions options = definition.inputOptions();
     List<String> paths = new ArrayList<>();
     pathsByWorker.values().forEach(paths::addAll);
     Deque<String> remainingIds = new ArrayDeque<>(pathsByWorker.keySet());
     SchemaUnion union = null;
     while (union == null && !remainingIds.isEmpty()) {
-      union = inferOnWorker(remainingIds.removeFirst(), null);
+      union = inferOnWorker(remainingIds.removeFirst(), null).union();
     }
-    if (union == null) {
+    SchemaUnion seed = union;
+    return mergeResults(
+        seed,
+        WorkerCalls.mapWorkers(remainingIds, workerId -> inferOnWorker(workerId, seed)),
+        paths,
+        definition);
+  }
+
+  private InferSchema.Result inferOnWorker(String workerId, @Nullable SchemaUnion seed) {
+    List<ShardFile> files = new ArrayList<>();
+    for (String path : Objects.requireNonNull(pathsByWorker.get(workerId))) {
+      files.add(ShardFile.ofLocalPath(path));
+    }
+    return calls.call(workerId, new InferSchema(files, definition.inputOptions(), seed));
+  }
+
+  /**
+   * Returns the schema of the table at {@code paths}.
+   *
+   * @param seed of the first files; null if no file has content
+   * @param results of the other files, each inferred with {@code seed}
+   */
+  static TableSchema mergeResults(
+      @Nullable SchemaUnion seed,
+      List<InferSchema.Result> results,
+      List<String> paths,
+      SnapshotDefinition definition) {
+    InputOptions options = definition.inputOptions();
+    if (seed == null) {
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
           "The table has no columns: %s and any other file have no content%s"
@@ -38,18 +66,11 @@ record SchemaInference(
                       ? " after --skip-lines " + options.skipLineCount()
                       : ""));
     }
-    SchemaUnion seed = union;
-    for (SchemaUnion other :
-        WorkerCalls.mapWorkers(
-            remainingIds, workerId -> Objects.requireNonNull(inferOnWorker(workerId, seed)))) {
-      union = union.merge(other, options.table().unionByName());
+    SchemaUnion union = seed;
+    for (InferSchema.Result result : results) {
+      union = union.merge(Objects.requireNonNull(result.union()), options.table().unionByName());
     }
     return PartitionDirectories.appendColumns(
         union.schema(), definition.patterns(), paths, options.table());
-  }
-
-  private @Nullable SchemaUnion inferOnWorker(String workerId, @Nullable SchemaUnion seed) {
-    List<String> paths = Objects.requireNonNull(pathsByWorker.get(workerId));
-    return calls.call(workerId, new InferSchema(paths, definition.inputOptions(), seed)).union();
   }
 }

@@ -59,16 +59,36 @@ final class ShardGrouping {
     for (List<ScannedFile> group : groups.values()) {
       ScannedFile first = group.getFirst();
       if (equalFiles == EqualFiles.REFUSE && group.size() > 1) {
-        throw new KeymineException(
-            ErrorCode.INVALID_INPUT,
-            "%s and %s have equal content; pass --equal-files replicas to count their rows once, or --equal-files distinct to count both"
-                .formatted(first.formatLocation(), group.get(1).formatLocation()));
+        throw createEqualFilesError(first.formatLocation(), group.get(1).formatLocation());
       }
       shards.add(
           createShard(
               pathsIdentifyShards ? first.location().path() : first.formatLocation(), group));
     }
     return shards;
+  }
+
+  /** Applies {@code equalFiles} to the objects of a listing, which need no replicas. */
+  static List<Shard> removeCopies(List<Shard> shards, EqualFiles equalFiles) {
+    Map<String, Shard> shardsByChecksum = new HashMap<>();
+    List<Shard> kept = new ArrayList<>();
+    for (Shard shard : shards) {
+      Shard original =
+          shard.rowCount() == 0 ? null : shardsByChecksum.putIfAbsent(shard.checksum(), shard);
+      if (original == null || equalFiles == EqualFiles.DISTINCT) {
+        kept.add(shard);
+      } else if (equalFiles == EqualFiles.REFUSE) {
+        throw createEqualFilesError(original.id(), shard.id());
+      }
+    }
+    return kept;
+  }
+
+  private static KeymineException createEqualFilesError(String first, String second) {
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT,
+        "%s and %s have equal content; pass --equal-files replicas to count their rows once, or --equal-files distinct to count both"
+            .formatted(first, second));
   }
 
   /** Files without rows are all alike, so their content says nothing about being replicas. */

@@ -11,6 +11,7 @@ import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.SnapshotSource;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates snapshots. A snapshot is never silently a subset of the table, or a part of it twice. */
 public final class SnapshotBuilder {
   /** Enough to occupy a worker's cores with small or compressed files. */
-  private static final int MAX_CONCURRENT_SCANS_PER_WORKER = 16;
+  static final int MAX_CONCURRENT_SCANS_PER_WORKER = 16;
 
   private SnapshotBuilder() {}
 
@@ -68,6 +69,7 @@ public final class SnapshotBuilder {
     if (workerIds.isEmpty()) {
       throw new KeymineException(ErrorCode.UNAVAILABLE, "No worker is registered");
     }
+    SnapshotFiles.checkNoVersion(definition);
     WorkerCalls calls = new WorkerCalls(transport, workerIds);
     boolean hasManifest = !definition.shards().isEmpty();
     Map<String, List<String>> pathsByWorker =
@@ -85,7 +87,12 @@ public final class SnapshotBuilder {
     if (coverage != null) {
       coverage.checkShards(shards);
     }
-    return new Snapshot(createSnapshotId(), definition.name(), schema, shards);
+    return new Snapshot(
+        createSnapshotId(),
+        definition.name(),
+        schema,
+        shards,
+        SnapshotSource.ofFiles(definition.inputOptions().table().where()));
   }
 
   private static List<ScannedFile> scanFiles(
@@ -108,7 +115,7 @@ public final class SnapshotBuilder {
   }
 
   /** Time and 64 random bits. {@code UUID.randomUUID} would load the security providers. */
-  private static String createSnapshotId() {
+  static String createSnapshotId() {
     return HexFormat.of().toHexDigits(System.currentTimeMillis(), 12)
         + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   }

@@ -3,6 +3,8 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,11 +35,15 @@ final class SnapshotFiles {
     return listings;
   }
 
-  static Map<String, List<String>> groupPaths(Map<String, ListFiles.Result> listings) {
+  /** Returns the listed files that the definition's filter on partitions selects. */
+  static Map<String, List<String>> groupPaths(
+      Map<String, ListFiles.Result> listings, SnapshotDefinition definition) {
     Map<String, List<String>> pathsByWorker = new LinkedHashMap<>();
     listings.forEach((workerId, listing) -> {
-      if (!listing.paths().isEmpty()) {
-        pathsByWorker.put(workerId, listing.paths());
+      List<String> paths =
+          PartitionDirectories.filterPaths(listing.paths(), definition.inputOptions().table());
+      if (!paths.isEmpty()) {
+        pathsByWorker.put(workerId, paths);
       }
     });
     return pathsByWorker;
@@ -48,10 +54,8 @@ final class SnapshotFiles {
       WorkerCalls calls, SnapshotDefinition definition, @Nullable TableCoverage coverage) {
     Map<String, ListFiles.Result> listings = listWorkers(calls, definition);
     List<String> unmatchedPatterns = new ArrayList<>(definition.patterns());
-    long fileCount = 0;
     for (ListFiles.Result listing : listings.values()) {
       unmatchedPatterns.retainAll(listing.unmatchedPatterns());
-      fileCount += listing.paths().size();
     }
     if (!unmatchedPatterns.isEmpty()) {
       throw new KeymineException(
@@ -61,13 +65,21 @@ final class SnapshotFiles {
     if (coverage != null) {
       coverage.checkListings(listings);
     }
-    checkFileCount(fileCount);
+    Map<String, List<String>> pathsByWorker = groupPaths(listings, definition);
+    if (pathsByWorker.isEmpty()) {
+      throw createEmptyError(definition);
+    }
+    long fileCount = 0;
+    for (List<String> paths : pathsByWorker.values()) {
+      fileCount += paths.size();
+    }
+    InputErrors.checkFileCount(fileCount);
     // Merging replicas can only lower the count, so some mismatches are known before the scan.
     if (fileCount < definition.expectedShardCount()
         || definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT) {
       checkShardCount(definition, fileCount);
     }
-    return groupPaths(listings);
+    return pathsByWorker;
   }
 
   static Map<String, List<String>> checkManifest(WorkerCalls calls, SnapshotDefinition definition) {
@@ -86,7 +98,7 @@ final class SnapshotFiles {
         pathsByWorker
             .computeIfAbsent(location.workerId(), _ -> new ArrayList<>())
             .add(location.path());
-        checkFileCount(++fileCount);
+        InputErrors.checkFileCount(++fileCount);
       }
     }
     var _ =
@@ -107,13 +119,20 @@ final class SnapshotFiles {
     }
   }
 
-  static void checkFileCount(long fileCount) {
-    if (fileCount > SnapshotDefinition.MAX_FILE_COUNT) {
+  static void checkNoVersion(SnapshotDefinition definition) {
+    if (definition.inputOptions().table().version() != null) {
       throw new KeymineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The snapshot has more than the limit of "
-              + SnapshotDefinition.MAX_FILE_COUNT
-              + " files");
+          ErrorCode.INVALID_ARGUMENT,
+          "--table-version applies only to the directory of a Delta or Iceberg table");
     }
+  }
+
+  static KeymineException createEmptyError(SnapshotDefinition definition) {
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT,
+        String.join(", ", definition.patterns())
+            + (definition.inputOptions().table().where() == null
+                ? " has no data file"
+                : " has no data file that --where selects"));
   }
 }

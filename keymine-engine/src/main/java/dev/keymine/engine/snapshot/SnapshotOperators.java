@@ -1,18 +1,26 @@
 package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.Storage;
+import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.parquet.RowGroups;
 import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.TableSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The worker side of {@link SnapshotBuilder}, and row look-ups. */
@@ -29,6 +37,13 @@ public final class SnapshotOperators {
     router.register(ListFiles.class, request -> request.listUnder(context.dataRoot()));
     router.register(CheckFiles.class, this::checkFiles);
     router.register(ComputeChecksum.class, this::computeChecksum);
+    router.register(
+        FindTable.class,
+        request ->
+            new FindTable.Result(
+                TableDirectories.isLocalTable(context.dataRoot(), request.patterns())));
+    router.register(PlanTable.class, this::planTable);
+    router.register(DivideFiles.class, this::divideFiles);
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
   }
@@ -63,14 +78,34 @@ public final class SnapshotOperators {
     return new ComputeChecksum.Result(checksum.formatValue());
   }
 
+  private TableSource.Plan planTable(PlanTable request) {
+    Storage storage = context.getStorage().withS3Endpoint(request.options().s3Endpoint());
+    TableSource source = TableDirectories.findSource(storage, request.patterns());
+    if (source == null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT, request.patterns().getFirst() + " is no longer a table");
+    }
+    return source.planTable(request.options());
+  }
+
+  private DivideFiles.Result divideFiles(DivideFiles request) {
+    List<ShardFile> parts = new ArrayList<>();
+    Futures.mapConcurrently(
+            request.files(),
+            SnapshotBuilder.MAX_CONCURRENT_SCANS_PER_WORKER,
+            file ->
+                RowGroups.divideFile(context.getStorage().openFile(file), file, request.minBytes()))
+        .forEach(parts::addAll);
+    return new DivideFiles.Result(parts);
+  }
+
   private InferSchema.Result inferSchema(InferSchema request) {
     return new InferSchema.Result(
         SchemaUnion.inferSchema(
-            request.seed(), context.dataRoot(), request.paths(), request.options()));
+            request.seed(), context.getStorage(), request.files(), request.options()));
   }
 
   private ReadRow.Result readRow(ReadRow request) {
-    return new RowLookup(request)
-        .readRow(context.dataRoot().resolveFile(request.path()), context.getCompute(request.tag()));
+    return new RowLookup(request).readRow(context.getStorage(), context.getCompute(request.tag()));
   }
 }

@@ -37,7 +37,7 @@ public final class SnapshotVerifier {
     WorkerCalls calls = new WorkerCalls(transport, workerIds);
     Map<String, List<String>> pathsByWorker =
         definition.shards().isEmpty()
-            ? SnapshotFiles.groupPaths(SnapshotFiles.listWorkers(calls, definition))
+            ? SnapshotFiles.groupPaths(SnapshotFiles.listWorkers(calls, definition), definition)
             : SnapshotFiles.checkManifest(calls, definition);
     Set<ShardLocation> missingLocations = new LinkedHashSet<>(checksums.keySet());
     pathsByWorker.forEach((workerId, paths) -> {
@@ -71,10 +71,13 @@ public final class SnapshotVerifier {
 
   private static KeymineException createConflict(
       Snapshot snapshot, ShardLocation location, String change) {
+    return createConflict(snapshot, location.workerId() + ":" + location.path() + " " + change);
+  }
+
+  static KeymineException createConflict(Snapshot snapshot, String change) {
     return new KeymineException(
         ErrorCode.CONFLICT,
-        "Snapshot '%s' already exists, but %s:%s %s since it was created; run 'keymine snapshot delete %s' and create it again"
-            .formatted(
-                snapshot.name(), location.workerId(), location.path(), change, snapshot.name()));
+        "Snapshot '%s' already exists, but %s since it was created; run 'keymine snapshot delete %s' and create it again"
+            .formatted(snapshot.name(), change, snapshot.name()));
   }
 }

@@ -17,16 +17,18 @@ import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
-import dev.keymine.storage.ProjectedShardReader;
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.SplitSizing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -300,7 +302,11 @@ class SnapshotBuilderTest {
     IntFunction<ReadRow> request =
         rowIndex ->
             new ReadRow(
-                TAG, "a.csv", snapshot.schema(), snapshot.shards().getFirst().checksum(), rowIndex);
+                TAG,
+                ShardFile.ofLocalPath("a.csv"),
+                snapshot.schema(),
+                snapshot.shards().getFirst().checksum(),
+                rowIndex);
     for (int rowIndex : new int[] {0, 4096, 199_999}) {
       assertThat(transport.call("w0", request.apply(rowIndex)).values())
           .containsExactly(String.valueOf(rowIndex), null);
@@ -394,11 +400,11 @@ class SnapshotBuilderTest {
     scanCount.incrementAndGet();
     AtomicLong rowCount = new AtomicLong();
     try (ShardReader reader =
-        ProjectedShardReader.open(
-            root.resolveFile(request.path()),
-            request.path(),
+        ShardReaders.openShard(
+            new Storage(root, Path.of(""), null),
+            request.file(),
             request.schema(),
-            schema -> ShardReaders.open(root.resolveFile(request.path()), schema))) {
+            SplitSizing.DEFAULT)) {
       for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
         split.parse(batch -> rowCount.addAndGet(batch.getRowCount()));
       }

@@ -4,6 +4,8 @@ import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.s3.S3Path;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardLocation;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -30,11 +32,14 @@ public final class PathGrants {
               .formatted(MAX_PATH_COUNT, MAX_PATH_LENGTH));
     }
     for (String text : paths) {
+      if (FileReference.isS3Path(text)) {
+        var _ = S3Path.parse(text);
+      }
       Path path = normalizePath(text);
       if (text.isEmpty() || path.isAbsolute() || path.startsWith("..") || text.contains("*")) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,
-            "'%s' is not a directory or file relative to the data root; '.' grants all files"
+            "'%s' is not a directory or file relative to the data root, or an S3 prefix; '.' grants all files on the workers"
                 .formatted(text));
       }
     }
@@ -42,25 +47,46 @@ public final class PathGrants {
 
   /** Throws {@code PERMISSION_DENIED} if {@code definition} can match a file outside the grants. */
   public static void checkAccess(User caller, SnapshotDefinition definition) {
-    List<String> grants =
-        Stream.concat(Stream.of("users/" + caller.name()), caller.paths().stream()).toList();
-    List<Path> prefixes = grants.stream().map(PathGrants::normalizePath).toList();
-    if (caller.admin() || prefixes.contains(Path.of(""))) {
-      return;
+    if (!caller.admin() && definition.inputOptions().table().s3Endpoint() != null) {
+      // The workers would send requests, signed with their credentials, to a server of the user's
+      // choice.
+      throw new KeymineException(
+          ErrorCode.PERMISSION_DENIED,
+          "Only an admin may pass --s3-endpoint; an admin sets the default with AWS_ENDPOINT_URL_S3 on the workers");
     }
     Stream<String> manifestPaths =
         definition.shards().stream()
             .flatMap(shard -> shard.locations().stream())
             .map(ShardLocation::path);
-    for (String path : Stream.concat(definition.patterns().stream(), manifestPaths).toList()) {
-      // Workers normalize a path in the same way before they expand its wildcards.
-      if (prefixes.stream().noneMatch(normalizePath(path)::startsWith)) {
+    checkPaths(caller, Stream.concat(definition.patterns().stream(), manifestPaths));
+  }
+
+  /** Throws {@code PERMISSION_DENIED} if any of {@code paths} is outside the grants. */
+  public static void checkPaths(User caller, Stream<String> paths) {
+    if (caller.admin()) {
+      return;
+    }
+    List<String> grants =
+        Stream.concat(Stream.of("users/" + caller.name()), caller.paths().stream()).toList();
+    paths.forEach(path -> {
+      if (grants.stream().noneMatch(grant -> coversPath(grant, path))) {
         throw new KeymineException(
             ErrorCode.PERMISSION_DENIED,
             "User '%s' may read only %s, not '%s'; an admin grants more with 'user add --paths'"
                 .formatted(caller.name(), String.join(", ", grants), path));
       }
+    });
+  }
+
+  private static boolean coversPath(String grant, String path) {
+    if (FileReference.isS3Path(grant) || FileReference.isS3Path(path)) {
+      return FileReference.isS3Path(grant)
+          && FileReference.isS3Path(path)
+          && S3Path.parse(path).startsWith(S3Path.parse(grant));
     }
+    // Workers normalize a path in the same way before they expand its wildcards.
+    Path prefix = normalizePath(grant);
+    return prefix.equals(Path.of("")) || normalizePath(path).startsWith(prefix);
   }
 
   private static Path normalizePath(String text) {

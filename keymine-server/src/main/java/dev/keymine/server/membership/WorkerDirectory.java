@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +222,11 @@ public final class WorkerDirectory {
 
   /** Returns the ids of the shards all of whose copies are on dead workers. */
   public synchronized List<String> listUnreachableShards(Snapshot snapshot) {
+    if (snapshot.hasSharedFiles()) {
+      return listReaders(snapshot).allMatch(id -> getLiveness(id) == Liveness.DEAD)
+          ? snapshot.shards().stream().map(Shard::id).toList()
+          : List.of();
+    }
     return snapshot.shards().stream()
         .filter(shard ->
             shard.locations().stream()
@@ -236,11 +242,18 @@ public final class WorkerDirectory {
       List<String> liveIds =
           shard.locations().stream().map(ShardLocation::workerId).filter(this::isAlive).toList();
       if (liveIds.isEmpty()) {
-        return Set.of();
+        return snapshot.hasSharedFiles()
+            ? listReaders(snapshot).filter(this::isAlive).collect(Collectors.toSet())
+            : Set.of();
       }
       workerIds.addAll(liveIds);
     }
     return workerIds;
+  }
+
+  /** Returns the workers, live or not, that can read every shard of a snapshot of shared files. */
+  private synchronized Stream<String> listReaders(Snapshot snapshot) {
+    return sessions.keySet().stream().filter(snapshot.source()::isReadableBy);
   }
 
   public synchronized long getReservedMemoryBytes(String workerId) {

@@ -10,6 +10,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.SharedTable;
 import dev.keymine.engine.snapshot.SnapshotBuilder;
 import dev.keymine.engine.snapshot.SnapshotVerifier;
 import dev.keymine.rpc.Transport;
@@ -167,12 +168,28 @@ final class SnapshotOperations {
 
   private SnapshotView verifySnapshot(SnapshotDefinition definition, SnapshotView view) {
     List<WorkerRegistration> workers = listRegistrations();
+    SharedTable table = findSharedTable(definition, workers);
+    if (table != null) {
+      table.verifySnapshot(view.snapshot());
+      return view;
+    }
     SnapshotVerifier.verifyFiles(
         new HostLimitedTransport(transport, workers),
         workers.stream().map(WorkerRegistration::getWorkerId).toList(),
         definition,
         view.snapshot());
     return view;
+  }
+
+  private @Nullable SharedTable findSharedTable(
+      SnapshotDefinition definition, List<WorkerRegistration> workers) {
+    return SharedTable.findTable(
+        new HostLimitedTransport(transport, workers),
+        workers.stream()
+            .map(WorkerRegistration::getWorkerId)
+            .filter(workerId -> directory.getLiveness(workerId) != WorkerDirectory.Liveness.DEAD)
+            .toList(),
+        definition);
   }
 
   private List<WorkerRegistration> listRegistrations() {
@@ -191,13 +208,19 @@ final class SnapshotOperations {
                 ? JobOptions.Priority.HIGH
                 : JobOptions.Priority.NORMAL);
     List<WorkerRegistration> workers = listRegistrations();
+    SharedTable table = findSharedTable(definition, workers);
+    if (table != null) {
+      PathGrants.checkPaths(caller, table.listPaths());
+    }
     Snapshot snapshot =
-        SnapshotBuilder.buildOnCluster(
-            new HostLimitedTransport(transport, workers),
-            workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-            state.getDeclaredWorkerCount(),
-            tag,
-            definition);
+        table != null
+            ? table.createSnapshot(tag)
+            : SnapshotBuilder.buildOnCluster(
+                new HostLimitedTransport(transport, workers),
+                workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+                state.getDeclaredWorkerCount(),
+                tag,
+                definition);
     SnapshotView view =
         new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
     log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));

@@ -503,6 +503,11 @@ components:
           type: [boolean, "null"]
           default: false
           description: Whether a column is NULL in the files that lack it
+        table_version:
+          type: [string, integer, "null"]
+          description: The Delta version or Iceberg snapshot id. By default, the current one
+        where: {type: [string, "null"], description: A SQL condition on partition columns}
+        s3_endpoint: {type: [string, "null"], description: "The server of s3:// paths; only for admins"}
         readers:
           $ref: "#/components/schemas/Names"
           description: Who may profile it and read its rows and results, beside the owner and admins; * is every user
@@ -510,7 +515,7 @@ components:
     Snapshot:
       type: object
       additionalProperties: false
-      required: [id, name, owner, readers, created_at, row_count, size_bytes, shard_count, columns, csv_dialect]
+      required: [id, name, owner, readers, created_at, row_count, size_bytes, shard_count, columns, source, csv_dialect]
       properties:
         id: {type: string}
         name: {type: string}
@@ -530,6 +535,16 @@ components:
               name: {type: string}
               type: {type: string}
               unsupported_reason: {type: [string, "null"]}
+        source:
+          type: object
+          additionalProperties: false
+          required: [kind, table_version, metadata_path, where, s3_endpoint]
+          properties:
+            kind: {enum: [files, delta, iceberg]}
+            table_version: {type: [string, "null"], description: A 64-bit integer}
+            metadata_path: {type: [string, "null"], description: The file that defines the version}
+            where: {type: [string, "null"]}
+            s3_endpoint: {type: [string, "null"]}
         csv_dialect:
           type: [object, "null"]
           additionalProperties: false

@@ -1,7 +1,9 @@
 package dev.keymine.server.auth;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.User;
@@ -10,6 +12,7 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PathGrantsTest {
@@ -37,10 +40,41 @@ class PathGrantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "/data", "a/../..", "sales/*", "a\0"})
+  @ValueSource(
+      strings = {
+        "",
+        "/data",
+        "a/../..",
+        "sales/*",
+        "a\0",
+        "s3://",
+        "s3://lake/a/..",
+        "s3://key:secret@lake"
+      })
   void refusesInvalidGrant(String path) {
     assertThatThrownBy(() -> PathGrants.checkGrants(List.of(path)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s3://lake/sales,s3://lake/sales/*.csv,true",
+    "s3://lake/sales/,s3://lake/sales,true",
+    "s3://lake,s3://lake/hr,true",
+    "s3://lake/sales,s3://lake/sales*,false",
+    "s3://lake/sales,s3://lake/sales-2/a,false",
+    "s3://lake,s3://lake-2/a,false",
+    "s3://lake,s3:/lake/a,false",
+    ".,s3://lake/a,false"
+  })
+  void matchesS3GrantsByBucketAndWholeSegments(String grant, String path, boolean granted) {
+    PathGrants.checkGrants(List.of(grant));
+    User user = new User("ben", false, false, List.of(grant));
+    Throwable refusal =
+        catchThrowable(() ->
+            PathGrants.checkAccess(
+                user, SnapshotDefinition.ofPatterns("name", List.of(path), InputOptions.DEFAULT)));
+    assertThat(refusal == null).isEqualTo(granted);
   }
 
   /** Returns a pattern definition and a manifest, each with a granted path before {@code path}. */

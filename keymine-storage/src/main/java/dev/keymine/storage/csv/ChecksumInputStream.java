@@ -3,14 +3,11 @@ package dev.keymine.storage.csv;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Objects;
 
 /**
  * Reads a file, and computes the checksum of the bytes read. An I/O error, or a file that has
@@ -26,23 +23,27 @@ final class ChecksumInputStream extends InputStream {
   /** A file is read ahead if it fills the buffers this many times. */
   private static final int MIN_READ_AHEAD_RATIO = 16;
 
-  private final Path file;
-  private final BasicFileAttributes initialAttributes;
+  private final DataFile file;
+  private final Object initialVersion;
+  private final long initialSizeBytes;
   private final InputStream input;
   private final Checksum checksum = new Checksum();
 
   /** Opens {@code file}. If it is large, up to {@code readAheadBytes} are read in advance. */
-  ChecksumInputStream(Path file, int readAheadBytes) {
+  ChecksumInputStream(DataFile file, int readAheadBytes) {
     this.file = file;
+    initialVersion = file.getVersion();
+    initialSizeBytes = file.getSizeBytes();
+    Path path = file.findLocalPath();
+    int blockBytes = readAheadBytes / READ_AHEAD_BLOCK_COUNT;
     try {
-      initialAttributes = Files.readAttributes(file, BasicFileAttributes.class);
-      int blockBytes = readAheadBytes / READ_AHEAD_BLOCK_COUNT;
       input =
-          blockBytes >= MAX_READ_BYTES
-                  && initialAttributes.size() / MIN_READ_AHEAD_RATIO >= readAheadBytes
+          path != null
+                  && blockBytes >= MAX_READ_BYTES
+                  && initialSizeBytes / MIN_READ_AHEAD_RATIO >= readAheadBytes
               ? new ReadAheadInputStream(
-                  file, READ_AHEAD_BLOCK_COUNT, Integer.highestOneBit(blockBytes))
-              : new FileInputStream(file.toFile());
+                  path, READ_AHEAD_BLOCK_COUNT, Integer.highestOneBit(blockBytes))
+              : file.openStream();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);
     }
@@ -62,7 +63,7 @@ final class ChecksumInputStream extends InputStream {
         checksum.addBytes(buffer, offset, count);
       } else if (count < 0) {
         checkUnchanged();
-        if (checksum.getSizeBytes() != initialAttributes.size()) {
+        if (checksum.getSizeBytes() != initialSizeBytes) {
           throw createChangedError(file);
         }
       }
@@ -74,19 +75,12 @@ final class ChecksumInputStream extends InputStream {
 
   /** Throws {@code SHARD_UNAVAILABLE} if the file was written or replaced since it was opened. */
   void checkUnchanged() {
-    try {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      if (attributes.size() != initialAttributes.size()
-          || !attributes.lastModifiedTime().equals(initialAttributes.lastModifiedTime())
-          || !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())) {
-        throw createChangedError(file);
-      }
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
+    if (!file.getVersion().equals(initialVersion)) {
+      throw createChangedError(file);
     }
   }
 
-  static KeymineException createChangedError(Path file) {
+  static KeymineException createChangedError(DataFile file) {
     return new KeymineException(ErrorCode.SHARD_UNAVAILABLE, file + " changed while it was read");
   }
 

@@ -1,6 +1,7 @@
 package dev.keymine.storage.csv;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.keymine.storage.file.Zstandard;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -48,7 +49,7 @@ enum Compression {
   }
 
   /** Decompresses {@code input}, which reads {@code file} from its start. */
-  InputStream decompress(InputStream input, Path file) throws IOException {
+  InputStream decompress(InputStream input, DataFile file) throws IOException {
     return Decoders.decompress(this, input, file);
   }
 
@@ -78,7 +79,7 @@ enum Compression {
     /** Twice what {@code xz -9} needs. */
     private static final int XZ_MEMORY_LIMIT_KIB = 132 << 10;
 
-    static InputStream decompress(Compression format, InputStream source, Path file)
+    static InputStream decompress(Compression format, InputStream source, DataFile file)
         throws IOException {
       InputStream input = new BufferedInputStream(source, BUFFER_BYTES);
       return switch (format) {
@@ -88,7 +89,7 @@ enum Compression {
                 .setInputStream(input)
                 .setDecompressConcatenated(true)
                 .get();
-        case ZSTD -> new ZstdInputStreamNoFinalizer(new LastByteAloneInputStream(input));
+        case ZSTD -> Zstandard.decompress(new LastByteAloneInputStream(input));
         case BZIP2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
         case XZ -> new XZInputStream(input, XZ_MEMORY_LIMIT_KIB);
         case ZIP -> openEntry(input, findOnlyEntry(file));
@@ -96,9 +97,14 @@ enum Compression {
     }
 
     /** Reads the central directory, since a stream cannot tell a truncated archive from a whole. */
-    private static String findOnlyEntry(Path file) throws IOException {
+    private static String findOnlyEntry(DataFile file) throws IOException {
+      Path path = file.findLocalPath();
+      if (path == null) {
+        throw InputErrors.createInvalidInput(
+            file, "zip archives are read only from disk; use gzip or Zstandard");
+      }
       List<String> names;
-      try (ZipFile archive = new ZipFile(file.toFile(), StandardCharsets.ISO_8859_1)) {
+      try (ZipFile archive = new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1)) {
         names =
             archive.stream()
                 .map(ZipEntry::getName)

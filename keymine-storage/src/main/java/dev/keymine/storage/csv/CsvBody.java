@@ -4,9 +4,9 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.RowBatch;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ final class CsvBody implements AutoCloseable {
   private static final int HEADER_BUFFER_BYTES = 16 << 10;
   private static final int SEQUENTIAL_BUFFER_BYTES = 256 << 10;
 
-  private final Path file;
+  private final DataFile file;
   private final TextInput input;
   private final CsvChunker chunker;
   private List<String> header = List.of();
@@ -24,7 +24,7 @@ final class CsvBody implements AutoCloseable {
   private long precedingLineCount;
   private int meanLineBytes = 1;
 
-  CsvBody(Path file, CsvDialect dialect, int readAheadBytes) {
+  CsvBody(DataFile file, CsvDialect dialect, int readAheadBytes) {
     this.file = file;
     input = new TextInput(file, dialect.encoding(), dialect.skipFooterLineCount(), readAheadBytes);
     chunker = new CsvChunker(input, CsvSyntax.of(dialect));

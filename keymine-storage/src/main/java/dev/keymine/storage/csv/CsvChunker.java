@@ -2,7 +2,7 @@ package dev.keymine.storage.csv;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import java.nio.file.Path;
+import dev.keymine.storage.spi.DataFile;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class CsvChunker implements AutoCloseable {
   static final class OversizedRecordException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    KeymineException createLocatedError(Path file, long precedingLineCount) {
+    KeymineException createLocatedError(DataFile file, long precedingLineCount) {
       return new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "%s: line %d: a quoted field is unclosed, or the row exceeds the limit of %d MiB"

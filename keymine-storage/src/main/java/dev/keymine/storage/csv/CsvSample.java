@@ -3,8 +3,8 @@ package dev.keymine.storage.csv;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputOptions;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
     }
   }
 
-  static CsvSample readSample(Path file, byte delimiter, InputOptions options) {
+  static CsvSample readSample(DataFile file, byte delimiter, InputOptions options) {
     int skipLineCount = Math.max(0, options.skipLineCount());
     CsvSyntax syntax = CsvSyntax.of(delimiter, options.quote(), options.escape());
     List<Row> rows = new ArrayList<>();

@@ -5,11 +5,11 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvSample.Row;
 import dev.keymine.storage.spi.ColumnNames;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class CsvSchemaInference {
   private CsvSchemaInference() {}
 
   /** Returns null if the file has only blank lines. */
-  public static @Nullable TableSchema inferSchema(Path file, InputOptions options) {
+  public static @Nullable TableSchema inferSchema(DataFile file, InputOptions options) {
     int skipLineCount = Math.max(0, options.skipLineCount());
     OtherFormats.checkFormat(file, options);
     CsvSample sample =
@@ -93,7 +93,7 @@ public final class CsvSchemaInference {
         /* refusesNullMarker= */ options.nullValue() == null && nullValue.isEmpty());
   }
 
-  private static void checkHeaderEncoding(Path file, Row header) {
+  private static void checkHeaderEncoding(DataFile file, Row header) {
     if (String.join("", header.fields()).indexOf('\uFFFD') >= 0) {
       throw InputErrors.createInvalidInput(
           file,
@@ -102,7 +102,7 @@ public final class CsvSchemaInference {
     }
   }
 
-  private static void checkText(Path file, Row row) {
+  private static void checkText(DataFile file, Row row) {
     for (String field : row.fields()) {
       if (field.indexOf('\0') >= 0) {
         throw InputErrors.createInvalidInput(

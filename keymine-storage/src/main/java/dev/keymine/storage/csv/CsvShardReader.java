@@ -6,12 +6,12 @@ import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
 import dev.keymine.storage.spi.ColumnNames;
 import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TextEvidence;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +28,7 @@ public final class CsvShardReader implements ShardReader {
   private static final int MAX_READ_AHEAD_BYTES = 8 << 20;
   private static final int SPLITS_PER_THREAD = 2;
 
-  private final Path file;
+  private final DataFile file;
   private final CsvBody body;
   private final RowChecks checks;
   private final Queue<Workspace> idleWorkspaces = new ConcurrentLinkedQueue<>();
@@ -46,7 +46,7 @@ public final class CsvShardReader implements ShardReader {
   /** The memory of one split. */
   private record Workspace(byte[] buffer, CsvParser parser) {}
 
-  public CsvShardReader(Path file, TableSchema schema, SplitSizing sizing) {
+  public CsvShardReader(DataFile file, TableSchema schema, SplitSizing sizing) {
     this.file = file;
     CsvDialect dialect = Objects.requireNonNull(schema.csvDialect());
     body =
@@ -61,7 +61,7 @@ public final class CsvShardReader implements ShardReader {
   }
 
   /** Returns the names in the header of {@code file}; none if it has no header or no content. */
-  public static List<String> readColumnNames(Path file, CsvDialect dialect) {
+  public static List<String> readColumnNames(DataFile file, CsvDialect dialect) {
     if (!dialect.header()) {
       return List.of();
     }

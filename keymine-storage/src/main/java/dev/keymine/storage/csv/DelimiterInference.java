@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
-import java.nio.file.Path;
 
 /** Chooses the delimiter that divides a file's first records best. */
 final class DelimiterInference {
@@ -19,7 +19,7 @@ final class DelimiterInference {
 
   private DelimiterInference() {}
 
-  static CsvSample chooseDelimiter(Path file, InputOptions options) {
+  static CsvSample chooseDelimiter(DataFile file, InputOptions options) {
     CsvSample best = CsvSample.readSample(file, CANDIDATE_DELIMITERS[0], options);
     int bestRating = scoreSample(best);
     CsvSample rival = null;
@@ -65,7 +65,7 @@ final class DelimiterInference {
   }
 
   /** Refuses a sample of one column if a symbol that is no candidate occurs in all its rows. */
-  static void checkSingleColumn(Path file, CsvSample sample) {
+  static void checkSingleColumn(DataFile file, CsvSample sample) {
     if (sample.rows().size() < 2) {
       return;
     }

@@ -1,9 +1,9 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.RowBatch;
-import java.nio.file.Path;
 import java.util.BitSet;
 
 /**
@@ -51,7 +51,7 @@ final class EmptyRowCensus {
    * Returns true if the empty rows are padding, and false if they are data. Throws {@code
    * INVALID_INPUT} if their position and the other rows disagree.
    */
-  boolean isPadding(Path file) {
+  boolean isPadding(DataFile file) {
     boolean hasRequiredColumn =
         columnCount > 1 && lastFilledRowNumber > 0 && nullableColumns.cardinality() < columnCount;
     boolean ambiguous =

@@ -1,8 +1,8 @@
 package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
-import java.nio.file.Path;
 
 /** A syntax error at an offset of a buffer, whose line number is not yet known. */
 final class MalformedRecordException extends RuntimeException {
@@ -16,7 +16,7 @@ final class MalformedRecordException extends RuntimeException {
   }
 
   /** Returns the error for users, given the line breaks that precede {@code data} in the file. */
-  KeymineException createLocatedError(Path file, byte[] data, long precedingLineCount) {
+  KeymineException createLocatedError(DataFile file, byte[] data, long precedingLineCount) {
     long lineNumber = precedingLineCount + CsvBytes.countLineBreaks(data, 0, offset) + 1;
     return InputErrors.createInvalidInput(file, "line " + lineNumber + ": " + getMessage());
   }

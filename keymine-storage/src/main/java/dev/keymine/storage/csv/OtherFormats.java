@@ -1,11 +1,9 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
-import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Locale;
 
 /** Recognizes the formats that are not CSV, but could be parsed as it. */
@@ -18,7 +16,7 @@ final class OtherFormats {
   private OtherFormats() {}
 
   /** Throws {@code INVALID_INPUT} with the name of the format, if {@code file} has one of them. */
-  static void checkFormat(Path file, InputOptions options) {
+  static void checkFormat(DataFile file, InputOptions options) {
     byte[] bytes = new byte[START_BYTES];
     String start;
     try (TextInput input = new TextInput(file, options.encoding(), 0, 0)) {
@@ -39,7 +37,7 @@ final class OtherFormats {
     }
   }
 
-  private static String findBinaryFormat(Path file, String start) {
+  private static String findBinaryFormat(DataFile file, String start) {
     if (start.startsWith("ORC") && hasOrcTrailer(file)) {
       return "ORC";
     }
@@ -64,17 +62,11 @@ final class OtherFormats {
         : "";
   }
 
-  private static boolean hasOrcTrailer(Path file) {
-    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      byte[] trailer = new byte[ORC_TRAILER.length() + 1];
-      if (input.length() < trailer.length) {
-        return false;
-      }
-      input.seek(input.length() - trailer.length);
-      input.readFully(trailer);
-      return new String(trailer, StandardCharsets.ISO_8859_1).startsWith(ORC_TRAILER);
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
-    }
+  private static boolean hasOrcTrailer(DataFile file) {
+    int length = ORC_TRAILER.length() + 1;
+    long offset = file.getSizeBytes() - length;
+    return offset >= 0
+        && new String(file.readRange(offset, length), StandardCharsets.ISO_8859_1)
+            .startsWith(ORC_TRAILER);
   }
 }

@@ -5,8 +5,8 @@ import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
 import dev.keymine.storage.spi.CsvDialect.Quote;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RowChecks {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  private final Path file;
+  private final DataFile file;
   private final CsvDialect dialect;
   private final List<String> header;
   private final int fieldCount;
@@ -66,7 +66,7 @@ final class RowChecks {
   }
 
   /** {@code header} has the names as the file has them, or none. */
-  RowChecks(Path file, CsvDialect dialect, List<String> header, int fieldCount) {
+  RowChecks(DataFile file, CsvDialect dialect, List<String> header, int fieldCount) {
     this.file = file;
     this.dialect = dialect;
     this.header = header;

@@ -3,6 +3,7 @@ package dev.keymine.storage.csv;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +13,6 @@ import java.io.PushbackInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Locale;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class TextInput implements AutoCloseable {
   private static final String UTF_32_LE_MARK = "\377\376\0\0";
   private static final int ASSUMED_COMPRESSION_RATIO = 4;
 
-  private final Path file;
+  private final DataFile file;
   private final ChecksumInputStream source;
   private final long estimatedBytes;
   private InputStream text;
@@ -33,7 +33,7 @@ final class TextInput implements AutoCloseable {
   private @Nullable Charset charset;
 
   /** Opens {@code file}. A byte order mark overrides {@code encoding}. */
-  TextInput(Path file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
+  TextInput(DataFile file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
     this.file = file;
     charset = encoding == null ? null : parseEncoding(encoding);
     source = new ChecksumInputStream(file, readAheadBytes);
@@ -44,7 +44,7 @@ final class TextInput implements AutoCloseable {
       close();
       throw e instanceof KeymineException known ? known : createDecodingError(e);
     }
-    estimatedBytes = file.toFile().length() * (compression != null ? ASSUMED_COMPRESSION_RATIO : 1);
+    estimatedBytes = file.getSizeBytes() * (compression != null ? ASSUMED_COMPRESSION_RATIO : 1);
   }
 
   static Charset parseEncoding(String name) {

@@ -2,8 +2,8 @@ package dev.keymine.storage.csv;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvSample.Row;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
-import java.nio.file.Path;
 
 /** Finds the rows above a header that are not part of the table. */
 final class TitleRows {
@@ -24,7 +24,7 @@ final class TitleRows {
   }
 
   /** Returns the number of rows above the header, if they cannot be part of the table. */
-  static int countTitleRows(Path file, CsvSample sample) {
+  static int countTitleRows(DataFile file, CsvSample sample) {
     int headerIndex = findHeaderCandidate(sample);
     if (headerIndex == 0) {
       if (hasSecondHeader(sample)) {
@@ -82,7 +82,7 @@ final class TitleRows {
   }
 
   private static KeymineException createAmbiguousTitleError(
-      Path file, CsvSample sample, int headerIndex) {
+      DataFile file, CsvSample sample, int headerIndex) {
     Row first = sample.rows().getFirst();
     Row header = sample.rows().get(headerIndex);
     return InputErrors.createInvalidInput(

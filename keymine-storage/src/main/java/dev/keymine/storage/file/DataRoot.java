@@ -8,6 +8,14 @@ public interface DataRoot {
   /** Returns the file at {@code path}, or throws {@code PERMISSION_DENIED} if it is outside. */
   Path resolveFile(String path);
 
+  /** Like {@link #resolveFile}, for a directory or a path that may not exist. */
+  Path resolvePath(String path);
+
+  /**
+   * Returns {@code path} without {@code .} and {@code ..}, and relative if the root is confined.
+   */
+  String normalizePath(String path);
+
   /** Returns the sorted paths of the data files that a glob, file or directory name matches. */
   default List<String> listFiles(String pattern) {
     return expandPattern(pattern).paths();

@@ -31,7 +31,7 @@ public final class DirectoryDataRoot implements DataRoot {
 
   @Override
   public Path resolveFile(String path) {
-    Path file = resolvePath(parsePath(path));
+    Path file = resolvePath(path);
     if (!Files.isRegularFile(file)) {
       throw new KeymineException(
           ErrorCode.SHARD_UNAVAILABLE,
@@ -42,7 +42,19 @@ public final class DirectoryDataRoot implements DataRoot {
 
   @Override
   public Expansion expandPattern(String pattern) {
-    return new GlobExpander(this::resolvePath).expandPattern(parsePath(pattern));
+    return new GlobExpander(this::resolveLinks).expandPattern(parsePath(pattern));
+  }
+
+  @Override
+  public Path resolvePath(String path) {
+    return resolveLinks(parsePath(path));
+  }
+
+  @Override
+  public String normalizePath(String path) {
+    Path parsed = parsePath(path);
+    // Without confinement, ".." after a symbolic link is the parent of the link's target.
+    return (path.contains("..") ? parsed : parsed.normalize()).toString();
   }
 
   private Path parsePath(String text) {
@@ -66,7 +78,7 @@ public final class DirectoryDataRoot implements DataRoot {
   }
 
   /** Resolves all symbolic links, and applies the confinement to the result. */
-  private Path resolvePath(Path path) {
+  private Path resolveLinks(Path path) {
     Path realPath = findRealPath(directory.resolve(path));
     if (confined && !realPath.startsWith(findRealPath(directory))) {
       throw createOutsideError(path);

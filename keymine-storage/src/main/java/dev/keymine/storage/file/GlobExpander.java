@@ -25,8 +25,8 @@ import java.util.regex.PatternSyntaxException;
  * Expands one glob a segment at a time, so that every directory passes the resolver before it is
  * listed. An unreadable directory is an error, because skipping it would drop shards.
  */
-final class GlobExpander {
-  private static final String ANY_DIRECTORIES = "**";
+public final class GlobExpander {
+  static final String ANY_DIRECTORIES = "**";
 
   private final UnaryOperator<Path> resolver;
 
@@ -112,18 +112,30 @@ final class GlobExpander {
       }
     } else if (!hasWildcard(segment) || Files.exists(realPath.resolve(segment))) {
       expandSegments(path.resolve(segment), rest);
-    } else if (segment.contains(ANY_DIRECTORIES)) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "'**' must be a whole path segment, as in **/*.csv: " + segment);
     } else {
+      checkRecursion(segment);
       for (String name : listNames(realPath, segment)) {
         expandEntry(path.resolve(name), rest);
       }
     }
   }
 
-  private static boolean hasWildcard(String segment) {
+  static void checkRecursion(String segment) {
+    if (segment.contains(ANY_DIRECTORIES) && !segment.equals(ANY_DIRECTORIES)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'**' must be a whole path segment, as in **/*.csv: " + segment);
+    }
+  }
+
+  static KeymineException createSyntaxError(String glob, PatternSyntaxException failure) {
+    return new KeymineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Invalid glob '" + glob + "': " + failure.getDescription(),
+        failure);
+  }
+
+  public static boolean hasWildcard(String segment) {
     return segment.contains("*")
         || segment.contains("?")
         || segment.contains("[")
@@ -144,14 +156,13 @@ final class GlobExpander {
     } catch (DirectoryIteratorException e) {
       throw InputErrors.createUnavailable(directory, Objects.requireNonNull(e.getCause()));
     } catch (PatternSyntaxException e) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT, "Invalid glob '" + glob + "': " + e.getDescription(), e);
+      throw createSyntaxError(glob, e);
     }
     return names;
   }
 
   /** Follows Spark, for which {@code _name=value} is a partition directory. */
-  private static boolean isMetadata(String name) {
+  static boolean isMetadata(String name) {
     return name.startsWith(".")
         || name.endsWith(".crc")
         || (name.startsWith("_") && !name.contains("="));

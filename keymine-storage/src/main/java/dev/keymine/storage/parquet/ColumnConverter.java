@@ -29,12 +29,16 @@ final class ColumnConverter {
     this.target = target;
     // A snapshot of release 0.1.0 records a duration as an integer.
     source = target.kind() == Kind.DURATION ? leaf.type() : ValueType.ofColumn(column);
-    if (!target.equals(target.merge(source))) {
+    if (!target.canRead(source)) {
       throw new IllegalArgumentException(
           "column '%s' is %s, expected %s"
               .formatted(column.name(), source.formatName(), target.formatName()));
     }
-    scaleFactor = BigInteger.TEN.pow(Math.max(0, target.scale() - source.scale()));
+    boolean widensDate = source.kind() == Kind.DATE && target.kind() != Kind.DATE;
+    scaleFactor =
+        BigInteger.TEN
+            .pow(Math.max(0, target.scale() - source.scale()))
+            .multiply(BigInteger.valueOf(widensDate ? SECONDS_PER_DAY : 1));
     unitsPerSecond =
         column.logicalType() instanceof LogicalType.TimestampType type
             ? Math.powExact(10L, ValueType.getScale(type.unit()))
@@ -55,8 +59,17 @@ final class ColumnConverter {
 
   /** Converts {@code count} values from {@code start} to a fixed-width type; NULL is arbitrary. */
   void convertLongs(Page page, int start, int count, long[] output, int outputStart) {
-    readLongs(page, start, count, output, outputStart);
     int end = outputStart + count;
+    if (source.kind() == Kind.WIDE_TIMESTAMP_UTC) {
+      for (int i = outputStart, index = start; i < end; i++, index++) {
+        output[i] =
+            page.isNull(index)
+                ? 0
+                : narrowTimestamp(ByteBuffer.wrap(convertTimestamp(page, index)));
+      }
+      return;
+    }
+    readLongs(page, start, count, output, outputStart);
     if (source.kind() == Kind.INT64 && target.kind() == Kind.DOUBLE) {
       for (int i = outputStart; i < end; i++) {
         output[i] = convertToDouble(output[i]);
@@ -67,6 +80,14 @@ final class ColumnConverter {
         output[i] = Math.multiplyExact(output[i], factor);
       }
     }
+  }
+
+  /** Drops the digits that the target lacks, as Spark does when it reads INT96. */
+  private long narrowTimestamp(ByteBuffer secondsAndNanos) {
+    long targetUnitsPerSecond = scaleFactor.longValueExact();
+    return Math.addExact(
+        Math.multiplyExact(secondsAndNanos.getLong(), targetUnitsPerSecond),
+        secondsAndNanos.getInt() / (NANOS_PER_SECOND / targetUnitsPerSecond));
   }
 
   private void readLongs(Page page, int start, int count, long[] output, int outputStart) {

@@ -97,6 +97,11 @@ final class PageCursor {
     return slices;
   }
 
+  /** Decodes the next page, for a caller that does not use {@link #takeRows}. */
+  Page takePage() {
+    return file.decodePart(description, this::readDataPage).page().getValue();
+  }
+
   private record LocatedHeader(PageHeader header, long offset, int headerBytes) {
     int getTotalBytes() {
       return Math.addExact(headerBytes, header.compressedPageSize());

@@ -24,14 +24,16 @@ final class ParquetBatch implements RowBatch {
   private final int[] starts;
   private final int[] lengths;
   private byte[] data = new byte[INITIAL_DATA_BYTES];
-  private List<@Nullable Column> columns = List.of();
+  private final List<ColumnBinding> bindings;
+  private List<List<PageSlice>> slicesByColumn = List.of();
   private int rowCount;
   private int loadedColumnIndex;
   private @Nullable ColumnValues loadedValues;
 
-  record Column(ColumnConverter converter, List<PageSlice> slices) {}
+  private record Column(ColumnConverter converter, List<PageSlice> slices) {}
 
-  ParquetBatch(VerifiedFile file, int maxRowCount) {
+  ParquetBatch(VerifiedFile file, List<ColumnBinding> bindings, int maxRowCount) {
+    this.bindings = bindings;
     this.file = file;
     longs = new long[maxRowCount];
     nulls = new boolean[maxRowCount];
@@ -39,9 +41,9 @@ final class ParquetBatch implements RowBatch {
     lengths = new int[maxRowCount];
   }
 
-  /** {@code columns} is by schema index, with null for an unsupported column. */
-  void setRows(List<@Nullable Column> columns, int rowCount) {
-    this.columns = columns;
+  /** {@code slicesByColumn} is by schema index, and empty for a column that the file lacks. */
+  void setRows(List<List<PageSlice>> slicesByColumn, int rowCount) {
+    this.slicesByColumn = slicesByColumn;
     this.rowCount = rowCount;
     loadedValues = null;
   }
@@ -53,8 +55,13 @@ final class ParquetBatch implements RowBatch {
 
   @Override
   public ColumnValues getColumn(int columnIndex) {
+    ColumnBinding binding = bindings.get(columnIndex);
+    if (binding.constant() != null) {
+      return binding.constant().repeatValue(rowCount);
+    }
     if (loadedValues == null || loadedColumnIndex != columnIndex) {
-      Column column = Objects.requireNonNull(columns.get(columnIndex));
+      Column column =
+          new Column(Objects.requireNonNull(binding.converter()), slicesByColumn.get(columnIndex));
       decodeOtherColumns(columnIndex, column.slices().getFirst().page());
       ColumnConverter converter = column.converter();
       loadedValues =
@@ -68,15 +75,16 @@ final class ParquetBatch implements RowBatch {
 
   /** Uses the time during which another split decodes {@code awaited}, which this one shares. */
   private void decodeOtherColumns(int columnIndex, LazyValue<Page> awaited) {
-    for (int i = columnIndex + 1; i < columns.size() && awaited.isBeingDecoded(); i++) {
-      Column column = columns.get(i);
-      if (column != null && !column.slices().getFirst().page().isBeingDecoded()) {
-        var _ = column.slices().getFirst().page().getValue();
+    for (int i = columnIndex + 1; i < slicesByColumn.size() && awaited.isBeingDecoded(); i++) {
+      List<PageSlice> slices = slicesByColumn.get(i);
+      if (!slices.isEmpty() && !slices.getFirst().page().isBeingDecoded()) {
+        var _ = slices.getFirst().page().getValue();
       }
     }
   }
 
   private ColumnValues loadLongs(Column column) {
+    int definedLevel = column.converter().getColumn().maxDefinitionLevel();
     boolean hasNull = false;
     int rowIndex = 0;
     for (PageSlice slice : column.slices()) {
@@ -87,7 +95,7 @@ final class ParquetBatch implements RowBatch {
         Arrays.fill(nulls, rowIndex, rowIndex + slice.rowCount(), false);
       } else {
         for (int i = 0; i < slice.rowCount(); i++) {
-          boolean isNull = levels[slice.start() + i] == 0;
+          boolean isNull = levels[slice.start() + i] < definedLevel;
           nulls[rowIndex + i] = isNull;
           hasNull |= isNull;
         }
@@ -100,6 +108,7 @@ final class ParquetBatch implements RowBatch {
 
   private ColumnValues loadBytes(Column column) {
     IdentityHashMap<byte[], Integer> longValueStarts = new IdentityHashMap<>();
+    int definedLevel = column.converter().getColumn().maxDefinitionLevel();
     int size = 0;
     int rowIndex = 0;
     for (PageSlice slice : column.slices()) {
@@ -107,7 +116,7 @@ final class ParquetBatch implements RowBatch {
       int[] levels = page.definitionLevels();
       for (int i = slice.start(); i < slice.start() + slice.rowCount(); i++, rowIndex++) {
         starts[rowIndex] = size;
-        if (levels != null && levels[i] == 0) {
+        if (levels != null && levels[i] < definedLevel) {
           lengths[rowIndex] = -1;
           continue;
         }
@@ -143,7 +152,11 @@ final class ParquetBatch implements RowBatch {
 
   @Override
   public @Nullable String formatValue(int columnIndex, int rowIndex) {
-    ValueType type = Objects.requireNonNull(columns.get(columnIndex)).converter().getTarget();
+    ColumnBinding binding = bindings.get(columnIndex);
+    if (binding.constant() != null) {
+      return binding.constant().formatValue();
+    }
+    ValueType type = Objects.requireNonNull(binding.converter()).getTarget();
     if (getColumn(columnIndex) instanceof ColumnValues.Longs) {
       return nulls[rowIndex] ? null : ValueFormatter.formatLong(type, longs[rowIndex]);
     }

@@ -3,24 +3,37 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import dev.keymine.storage.spi.StoredField;
+import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of a Parquet file.
  *
- * @param fields the top-level fields
+ * @param fields in file order, with each struct replaced by its fields
+ * @param footerOffset where the metadata starts
  */
-record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups) {
-  /** A top-level field; {@code leaf} is null if it is nested. */
-  record Field(String name, @Nullable Leaf leaf) {}
+record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOffset) {
+  /**
+   * A field that is not a struct.
+   *
+   * @param id null if the file gives it none
+   * @param leaf null for a list, a map or a variant
+   */
+  record Field(List<String> path, @Nullable Integer id, @Nullable Leaf leaf) {}
 
   /** A column with at most one value in each row. */
   record Leaf(ColumnSchema column, ValueType type) {}
@@ -35,48 +48,131 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups) {
       throw new IOException(
           "the row groups have %d rows, expected %d".formatted(rowCount, metadata.numRows()));
     }
-    if (metadata.rowGroups().isEmpty() && hasData(file)) {
+    long lengthOffset = file.length() - 2 * Integer.BYTES;
+    long footerOffset =
+        lengthOffset
+            - file.readRange(lengthOffset, Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    if (metadata.rowGroups().isEmpty() && footerOffset > Integer.BYTES) {
       throw new IOException("the file has data, but no row groups");
     }
-    FileSchema schema = FileSchema.fromSchemaElements(metadata.schema());
-    String arrowSchema = metadata.keyValueMetadata().get(ArrowDurations.METADATA_KEY);
-    Map<List<String>, Integer> durationScales =
-        arrowSchema == null ? Map.of() : ArrowDurations.parseScales(arrowSchema);
-    List<Field> fields = new ArrayList<>();
-    for (SchemaNode node : schema.getRootNode().children()) {
-      fields.add(
-          new Field(
-              node.name(),
-              node instanceof SchemaNode.PrimitiveNode leaf && leaf.maxRepetitionLevel() == 0
-                  ? createLeaf(schema.getColumn(leaf.columnIndex()), durationScales)
-                  : null));
-    }
+    List<Field> fields = new FieldCollector(metadata).collectFields();
     if (fields.isEmpty()) {
       throw new IOException("the schema has no columns");
     }
-    return new ParquetFooter(fields, metadata.rowGroups());
+    return new ParquetFooter(fields, metadata.rowGroups(), footerOffset);
   }
 
-  private static Leaf createLeaf(ColumnSchema column, Map<List<String>, Integer> durationScales) {
-    ValueType type = ValueType.ofColumn(column);
-    Integer scale = durationScales.get(column.fieldPath().elements());
-    return new Leaf(
-        column,
-        scale != null && type.kind() == ValueType.Kind.INT64
-            ? new ValueType(ValueType.Kind.DURATION, 0, scale)
-            : type);
+  /** Walks the schema tree together with its serialized elements, which alone have the ids. */
+  private static final class FieldCollector {
+    private final FileSchema schema;
+    private final Iterator<SchemaElement> elements;
+    private final Map<List<String>, Integer> durationScales;
+    private final List<Field> fields = new ArrayList<>();
+
+    FieldCollector(FileMetaData metadata) {
+      schema = FileSchema.fromSchemaElements(metadata.schema());
+      elements = metadata.schema().listIterator(1);
+      String arrowSchema = metadata.keyValueMetadata().get(ArrowDurations.METADATA_KEY);
+      durationScales = arrowSchema == null ? Map.of() : ArrowDurations.parseScales(arrowSchema);
+    }
+
+    List<Field> collectFields() {
+      collectChildren(schema.getRootNode(), List.of());
+      return fields;
+    }
+
+    private void collectChildren(SchemaNode.GroupNode parent, List<String> parentPath) {
+      for (SchemaNode node : parent.children()) {
+        List<String> path = new ArrayList<>(parentPath);
+        path.add(node.name());
+        Integer id = elements.next().fieldId();
+        boolean repeated = node.maxRepetitionLevel() > 0;
+        if (!repeated && node instanceof SchemaNode.PrimitiveNode leaf) {
+          fields.add(new Field(path, id, createLeaf(schema.getColumn(leaf.columnIndex()), path)));
+        } else if (!repeated && node instanceof SchemaNode.GroupNode group && group.isStruct()) {
+          collectChildren(group, path);
+        } else {
+          fields.add(new Field(path, id, null));
+          skipDescendants(node);
+        }
+      }
+    }
+
+    private void skipDescendants(SchemaNode node) {
+      if (node instanceof SchemaNode.GroupNode group) {
+        for (SchemaNode child : group.children()) {
+          elements.next();
+          skipDescendants(child);
+        }
+      }
+    }
+
+    private Leaf createLeaf(ColumnSchema column, List<String> path) {
+      ValueType type = ValueType.ofColumn(column);
+      Integer scale = durationScales.get(path);
+      return new Leaf(
+          column,
+          scale != null && type.kind() == ValueType.Kind.INT64
+              ? new ValueType(ValueType.Kind.DURATION, 0, scale)
+              : type);
+    }
   }
 
-  /** Returns whether any bytes lie between the opening magic and the footer. */
-  private static boolean hasData(VerifiedFile file) {
-    int footerBytes =
-        file.readRange(file.length() - 2 * Integer.BYTES, Integer.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .getInt();
-    return file.length() > footerBytes + 3L * Integer.BYTES;
+  static List<String> listNames(List<Field> fields) {
+    List<String> names = new ArrayList<>();
+    for (Field field : fields) {
+      names.add(String.join(".", field.path()));
+    }
+    return names;
   }
 
-  List<String> getNames() {
-    return fields.stream().map(Field::name).toList();
+  /**
+   * Returns the fields to match with {@code columns}. A struct stays one field if they have it as
+   * one unsupported column, as the snapshots of release 0.1.0 do.
+   */
+  List<Field> listFields(List<TableColumn> columns) {
+    Set<String> unsupportedNames = new HashSet<>();
+    for (TableColumn column : columns) {
+      if (column.unsupportedReason() != null) {
+        unsupportedNames.add(column.name());
+      }
+    }
+    List<Field> listed = new ArrayList<>();
+    Set<String> listedStructs = new HashSet<>();
+    for (Field field : fields) {
+      String rootName = field.path().getFirst();
+      if (field.path().size() == 1 || !unsupportedNames.contains(rootName)) {
+        listed.add(field);
+      } else if (listedStructs.add(rootName)) {
+        listed.add(new Field(List.of(rootName), null, null));
+      }
+    }
+    return listed;
+  }
+
+  /**
+   * Finds a field by its id if both it and the file have ids, and otherwise by its paths. As in
+   * Spark, a name may differ in case if none is equal.
+   */
+  @Nullable Field findField(StoredField stored) {
+    if (stored.id() >= 0 && fields.stream().anyMatch(field -> field.id() != null)) {
+      return fields.stream()
+          .filter(field -> Objects.equals(field.id(), stored.id()))
+          .findFirst()
+          .orElse(null);
+    }
+    Field similar = null;
+    for (Field field : fields) {
+      for (List<String> path : stored.paths()) {
+        if (path.equals(field.path())) {
+          return field;
+        }
+        if (stored.id() < 0
+            && String.join("\0", path).equalsIgnoreCase(String.join("\0", field.path()))) {
+          similar = field;
+        }
+      }
+    }
+    return similar;
   }
 }

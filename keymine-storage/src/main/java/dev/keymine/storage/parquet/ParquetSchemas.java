@@ -1,10 +1,10 @@
 package dev.keymine.storage.parquet;
 
 import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,32 +12,25 @@ import java.util.List;
 public final class ParquetSchemas {
   private ParquetSchemas() {}
 
-  public static TableSchema readSchema(Path path) {
-    try (VerifiedFile file = new VerifiedFile(path)) {
+  public static TableSchema readSchema(DataFile data) {
+    try (VerifiedFile file = new VerifiedFile(data)) {
       List<TableColumn> columns =
-          file.decodePart("footer", () -> listColumns(ParquetFooter.readFooter(file)));
-      InputErrors.checkColumnCount(path, columns.size());
-      return new TableSchema(columns, null);
+          file.decodePart("footer", () -> listColumns(ParquetFooter.readFooter(file).fields()));
+      InputErrors.checkColumnCount(data, columns.size());
+      return TableSchema.ofParquet(columns);
     }
   }
 
-  private static List<TableColumn> listColumns(ParquetFooter footer) {
+  private static List<TableColumn> listColumns(List<ParquetFooter.Field> fields) {
     List<TableColumn> columns = new ArrayList<>();
-    for (String name : ColumnNames.makeUnique(footer.getNames())) {
-      ParquetFooter.Leaf leaf = footer.fields().get(columns.size()).leaf();
+    for (String name : ColumnNames.makeUnique(ParquetFooter.listNames(fields))) {
+      ParquetFooter.Leaf leaf = fields.get(columns.size()).leaf();
       columns.add(
           leaf == null
-              ? new TableColumn(name, "nested", "it is a list, map or struct")
+              ? new TableColumn(name, "nested", "it is a list, map or variant")
               : new TableColumn(name, leaf.type().formatName(), null));
     }
     return columns;
-  }
-
-  /**
-   * Returns whether values of {@code type} are {@link dev.keymine.storage.spi.ColumnValues.Longs}.
-   */
-  public static boolean isFixedWidth(String type) {
-    return ValueType.parseName(type).isFixedWidth();
   }
 
   /** Returns the column whose type covers both. {@code source} names the file of {@code second}. */

@@ -2,16 +2,16 @@ package dev.keymine.storage.parquet;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
-import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
-import dev.keymine.storage.spi.TableSchema;
-import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -27,25 +27,38 @@ public final class ParquetShardReader implements ShardReader {
   private static final int MIN_SPLIT_ROW_COUNT = 4 << 10;
 
   private final VerifiedFile file;
-  private final Iterator<RowGroup> rowGroups;
+  private final ShardFile shard;
+  private final ParquetFooter footer;
+  private final Queue<SelectedGroup> rowGroups = new ArrayDeque<>();
   private final Queue<ParquetBatch> idleBatches = new ConcurrentLinkedQueue<>();
   private final int maxSplitRowCount;
   private final int maxSplitBytes;
 
-  // By schema index; null for an unsupported column.
-  private final List<@Nullable ColumnConverter> converters = new ArrayList<>();
+  // By schema index. A cursor is null unless the file stores the column.
+  private final List<ColumnBinding> bindings;
   private final List<@Nullable PageCursor> cursors = new ArrayList<>();
 
   private long remainingRowCount;
   private long remainingSplitCount;
+  private long nextRowIndex;
   private int nextSplitIndex;
 
-  public ParquetShardReader(Path path, TableSchema schema, SplitSizing sizing) {
-    file = new VerifiedFile(path);
+  /** A row group of the shard, and the index of its first row in the file. */
+  private record SelectedGroup(RowGroup rowGroup, long firstRowIndex) {}
+
+  /**
+   * Reads the range and the constants of {@code shard} from {@code data}, and ignores its deletes.
+   */
+  public ParquetShardReader(
+      DataFile data, ShardFile shard, List<TableColumn> columns, SplitSizing sizing) {
+    this.shard = shard;
+    file = new VerifiedFile(data);
     try {
-      List<RowGroup> groups = file.decodePart("footer", () -> matchColumns(schema));
-      rowGroups = groups.iterator();
-      long rowCount = groups.stream().mapToLong(RowGroup::numRows).sum();
+      footer = file.decodePart("footer", () -> ParquetFooter.readFooter(file));
+      bindings =
+          file.decodePart(
+              "footer", () -> ColumnBinding.bindColumns(footer, columns, shard.constants()));
+      long rowCount = file.decodePart("footer", this::selectRowGroups);
       maxSplitRowCount =
           Math.clamp(
               Math.ceilDiv(rowCount, sizing.threadCount()),
@@ -58,43 +71,50 @@ public final class ParquetShardReader implements ShardReader {
     }
   }
 
-  private List<RowGroup> matchColumns(TableSchema schema) throws IOException {
-    ParquetFooter footer = ParquetFooter.readFooter(file);
-    int[] fieldIndexes = ColumnNames.matchColumns(footer.getNames(), schema.columns());
-    for (TableColumn column : schema.columns()) {
-      ParquetFooter.Leaf leaf = footer.fields().get(fieldIndexes[converters.size()]).leaf();
-      if (column.unsupportedReason() != null) {
-        converters.add(null);
-      } else if (leaf == null) {
-        throw new IOException(
-            "column '%s' is nested, expected %s".formatted(column.name(), column.type()));
-      } else {
-        converters.add(new ColumnConverter(leaf, ValueType.parseName(column.type())));
+  /** Selects the row groups that start in the shard's range, and returns their row count. */
+  private long selectRowGroups() {
+    long rowIndex = 0;
+    long rowCount = 0;
+    long startOffset = file.length();
+    long endOffset = 0;
+    for (RowGroup rowGroup : footer.rowGroups()) {
+      long groupStart = RowGroups.getStartOffset(rowGroup);
+      if (groupStart >= shard.startOffset() && groupStart < shard.endOffset()) {
+        rowGroups.add(new SelectedGroup(rowGroup, rowIndex));
+        rowCount += rowGroup.numRows();
+        startOffset = Math.min(startOffset, groupStart);
+        endOffset = Math.max(endOffset, RowGroups.getEndOffset(rowGroup));
       }
+      rowIndex += rowGroup.numRows();
     }
-    return footer.rowGroups();
+    if (shard.coversWholeFile()) {
+      file.selectRange(0, file.length());
+    } else {
+      file.selectRange(Math.min(startOffset, endOffset), endOffset);
+    }
+    return rowCount;
   }
 
   @Override
-  public @Nullable Split readSplit() {
+  public @Nullable ParquetSplit readSplit() {
     while (remainingRowCount == 0) {
-      if (!rowGroups.hasNext()) {
-        file.advanceChecksum(file.length());
+      SelectedGroup next = rowGroups.poll();
+      if (next == null) {
+        file.finishChecksum(footer.footerOffset());
         return null;
       }
-      remainingRowCount = file.decodePart("row group", () -> startRowGroup(rowGroups.next()));
+      nextRowIndex = next.firstRowIndex();
+      remainingRowCount = file.decodePart("row group", () -> startRowGroup(next.rowGroup()));
     }
     int rowCount = (int) Math.ceilDiv(remainingRowCount, remainingSplitCount--);
     remainingRowCount -= rowCount;
-    List<ParquetBatch.@Nullable Column> columns = new ArrayList<>();
+    List<List<PageCursor.PageSlice>> slices = new ArrayList<>();
     for (PageCursor cursor : cursors) {
-      ColumnConverter converter = converters.get(columns.size());
-      columns.add(
-          cursor == null || converter == null
-              ? null
-              : new ParquetBatch.Column(converter, cursor.takeRows(rowCount)));
+      slices.add(cursor == null ? List.of() : cursor.takeRows(rowCount));
     }
-    return new ParquetSplit(nextSplitIndex++, columns, rowCount);
+    ParquetSplit split = new ParquetSplit(nextSplitIndex++, nextRowIndex, slices, rowCount);
+    nextRowIndex += rowCount;
+    return split;
   }
 
   /** Positions the cursors, and returns the row count. */
@@ -103,15 +123,15 @@ public final class ParquetShardReader implements ShardReader {
     long endOffset = 0;
     long largestColumnBytes = 0;
     cursors.clear();
-    for (ColumnConverter converter : converters) {
+    for (ColumnBinding binding : bindings) {
+      ColumnConverter converter = binding.converter();
       if (converter == null) {
         cursors.add(null);
         continue;
       }
       ColumnChunk chunk = rowGroup.columns().get(converter.getColumn().columnIndex());
       cursors.add(new PageCursor(file, converter.getColumn(), chunk, rowCount));
-      endOffset =
-          Math.max(endOffset, chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize());
+      endOffset = Math.max(endOffset, RowGroups.getEndOffset(chunk));
       largestColumnBytes = Math.max(largestColumnBytes, chunk.metaData().totalUncompressedSize());
     }
     // The sequential read also brings the row group into the page cache.
@@ -127,14 +147,18 @@ public final class ParquetShardReader implements ShardReader {
     return rowCount;
   }
 
-  private final class ParquetSplit implements Split {
+  /** A split whose rows are one batch. */
+  public final class ParquetSplit implements Split {
     private final int index;
-    private final List<ParquetBatch.@Nullable Column> columns;
+    private final long firstRowIndex;
+    private final List<List<PageCursor.PageSlice>> slices;
     private final int rowCount;
 
-    ParquetSplit(int index, List<ParquetBatch.@Nullable Column> columns, int rowCount) {
+    private ParquetSplit(
+        int index, long firstRowIndex, List<List<PageCursor.PageSlice>> slices, int rowCount) {
       this.index = index;
-      this.columns = columns;
+      this.firstRowIndex = firstRowIndex;
+      this.slices = slices;
       this.rowCount = rowCount;
     }
 
@@ -143,12 +167,17 @@ public final class ParquetShardReader implements ShardReader {
       return index;
     }
 
+    /** Returns the index of the split's first row in the whole file. */
+    public long getFirstRowIndex() {
+      return firstRowIndex;
+    }
+
     @Override
     public void parse(Consumer<RowBatch> consumer) {
       ParquetBatch batch =
           Objects.requireNonNullElseGet(
-              idleBatches.poll(), () -> new ParquetBatch(file, maxSplitRowCount));
-      batch.setRows(columns, rowCount);
+              idleBatches.poll(), () -> new ParquetBatch(file, bindings, maxSplitRowCount));
+      batch.setRows(slices, rowCount);
       consumer.accept(batch);
       batch.setRows(List.of(), 0);
       idleBatches.add(batch);
@@ -157,12 +186,20 @@ public final class ParquetShardReader implements ShardReader {
 
   @Override
   public long getSizeBytes() {
-    return file.length();
+    return shard.countBytes(file.length());
   }
 
+  /** Appends the constants, since equal files in two partitions have different rows. */
   @Override
   public String getChecksum() {
-    return file.getChecksum().formatValue();
+    String checksum = file.getChecksum().formatValue();
+    for (ShardFile.Constant constant : shard.constants()) {
+      String text = constant.text();
+      checksum =
+          Checksum.appendValue(
+              checksum, text == null ? null : text.getBytes(StandardCharsets.UTF_8));
+    }
+    return checksum;
   }
 
   @Override

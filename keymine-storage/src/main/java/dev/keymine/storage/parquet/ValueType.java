@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record ValueType(Kind kind, int precision, int scale) {
   static final int NANOSECOND_SCALE = 9;
   private static final int MAX_LONG_PRECISION = 18;
-  private static final int MAX_PRECISION = 1000;
+  static final int MAX_PRECISION = 1000;
 
   enum Kind {
     NULL,
@@ -150,6 +150,29 @@ record ValueType(Kind kind, int precision, int scale) {
       return of(Kind.WIDE_TIMESTAMP_UTC);
     }
     return areBothIn(other, Kind.TEXT, Kind.BINARY) ? of(Kind.BINARY) : null;
+  }
+
+  /**
+   * Returns whether values of {@code source} can be read as this type. Beyond {@link #merge}, that
+   * covers what a Delta or Iceberg schema may declare for an older or imported file.
+   */
+  boolean canRead(ValueType source) {
+    return equals(merge(source))
+        || switch (kind) {
+          case DECIMAL -> source.kind == Kind.INT64;
+          case TEXT, UUID -> source.kind == Kind.BINARY;
+          case BINARY -> source.kind == Kind.UUID;
+          case TIME -> source.kind == Kind.TIME_UTC && source.scale <= scale;
+          case TIMESTAMP, TIMESTAMP_UTC ->
+              source.scale <= scale
+                  && areBothIn(
+                      source,
+                      Kind.TIMESTAMP,
+                      Kind.TIMESTAMP_UTC,
+                      Kind.WIDE_TIMESTAMP_UTC,
+                      Kind.DATE);
+          default -> false;
+        };
   }
 
   private boolean areBothIn(ValueType other, Kind... kinds) {

@@ -4,14 +4,11 @@ import dev.hardwood.InputFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -26,38 +23,62 @@ import java.util.zip.CRC32C;
 final class VerifiedFile implements InputFile {
   private static final int BLOCK_BYTES = 16 << 10;
 
-  /** Also bounds the direct buffer that the JDK caches for each thread. */
   private static final int MAX_READ_BYTES = 128 << 10;
 
   /** The limit on the footer and on a page, compressed or not. */
   static final int MAX_RANGE_BYTES = 256 << 20;
 
-  private final Path file;
-  private final FileChannel channel;
+  private final DataFile file;
+  private final DataFile.Channel channel;
   private final long sizeBytes;
   private final AtomicIntegerArray blockCrcs;
   private final Checksum checksum = new Checksum();
 
-  VerifiedFile(Path file) {
+  // The part of the selected range that the checksum does not cover yet.
+  private long checksumOffset;
+  private long rangeEndOffset;
+
+  VerifiedFile(DataFile file) {
     this.file = file;
-    try {
-      sizeBytes = Files.size(file);
-      blockCrcs = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES)));
-      channel = FileChannel.open(file);
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
-    }
+    sizeBytes = file.getSizeBytes();
+    blockCrcs = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES)));
+    channel = file.openChannel();
+  }
+
+  /** Selects, once, the bytes that will be decoded. The checksum covers them and the footer. */
+  void selectRange(long startOffset, long endOffset) {
+    checksumOffset = alignDown(startOffset);
+    rangeEndOffset = alignUp(endOffset);
+    channel.prefetch(checksumOffset, rangeEndOffset);
   }
 
   /** Extends the checksum to at least {@code endOffset}. Callers serialize their calls. */
   void advanceChecksum(long endOffset) {
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(MAX_READ_BYTES, sizeBytes));
-    while (checksum.getSizeBytes() < Math.min(endOffset, sizeBytes)) {
-      long offset = checksum.getSizeBytes();
+    while (checksumOffset < Math.min(endOffset, rangeEndOffset)) {
       readBlocks(
-          offset, buffer.clear().limit((int) Math.min(buffer.capacity(), sizeBytes - offset)));
+          checksumOffset,
+          buffer.clear().limit((int) Math.min(buffer.capacity(), rangeEndOffset - checksumOffset)));
       checksum.addBytes(buffer.array(), 0, buffer.limit());
+      checksumOffset += buffer.limit();
     }
+  }
+
+  /** Extends the checksum over the rest of the range, and from {@code footerOffset} to the end. */
+  void finishChecksum(long footerOffset) {
+    advanceChecksum(rangeEndOffset);
+    checksumOffset = Math.max(checksumOffset, alignDown(footerOffset));
+    rangeEndOffset = sizeBytes;
+    advanceChecksum(sizeBytes);
+  }
+
+  private static long alignDown(long offset) {
+    return offset - offset % BLOCK_BYTES;
+  }
+
+  private long alignUp(long offset) {
+    return Math.min(
+        sizeBytes, Math.ceilDiv(Math.min(offset, sizeBytes), BLOCK_BYTES) * BLOCK_BYTES);
   }
 
   Checksum getChecksum() {
@@ -77,8 +98,8 @@ final class VerifiedFile implements InputFile {
   private ByteBuffer readRange(long offset, int length, IntFunction<ByteBuffer> allocator) {
     Objects.checkFromIndexSize(offset, length, sizeBytes);
     checkRangeSize(length);
-    long start = offset - offset % BLOCK_BYTES;
-    long end = Math.min(sizeBytes, Math.ceilDiv(offset + length, BLOCK_BYTES) * BLOCK_BYTES);
+    long start = alignDown(offset);
+    long end = alignUp(offset + length);
     ByteBuffer buffer = allocator.apply((int) (end - start));
     readBlocks(start, buffer);
     return buffer.slice((int) (offset - start), length);
@@ -95,31 +116,19 @@ final class VerifiedFile implements InputFile {
 
   private void readBlocks(long offset, ByteBuffer buffer) {
     int length = buffer.limit();
-    try {
-      for (int position = 0; position < length; ) {
-        int count =
-            channel.read(
-                buffer.slice(position, Math.min(MAX_READ_BYTES, length - position)),
-                offset + position);
-        if (count < 0) {
-          throw new EOFException("the file changed while it was read");
-        }
-        position += count;
+    channel.readFully(buffer.duplicate(), offset);
+    CRC32C crc = new CRC32C();
+    for (int position = 0; position < length; position += BLOCK_BYTES) {
+      crc.reset();
+      crc.update(buffer.slice(position, Math.min(BLOCK_BYTES, length - position)));
+      // Zero marks a block that has not been read.
+      int actual = crc.getValue() == 0 ? 1 : (int) crc.getValue();
+      int previous =
+          blockCrcs.compareAndExchange((int) ((offset + position) / BLOCK_BYTES), 0, actual);
+      if (previous != 0 && previous != actual) {
+        throw InputErrors.createUnavailable(
+            file, new IOException("the file changed while it was read"));
       }
-      CRC32C crc = new CRC32C();
-      for (int position = 0; position < length; position += BLOCK_BYTES) {
-        crc.reset();
-        crc.update(buffer.slice(position, Math.min(BLOCK_BYTES, length - position)));
-        // Zero marks a block that has not been read.
-        int actual = crc.getValue() == 0 ? 1 : (int) crc.getValue();
-        int previous =
-            blockCrcs.compareAndExchange((int) ((offset + position) / BLOCK_BYTES), 0, actual);
-        if (previous != 0 && previous != actual) {
-          throw new IOException("the file changed while it was read");
-        }
-      }
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
     }
   }
 
@@ -149,15 +158,11 @@ final class VerifiedFile implements InputFile {
 
   @Override
   public String name() {
-    return String.valueOf(file.getFileName());
+    return file.toString().substring(file.toString().lastIndexOf('/') + 1);
   }
 
   @Override
   public void close() {
-    try {
-      channel.close();
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
-    }
+    channel.close();
   }
 }

@@ -5,17 +5,16 @@ import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 
-/** The failures that readers report. */
+/** The failures that readers report. A {@code file} is a path or a {@link DataFile}. */
 public final class InputErrors {
   private InputErrors() {}
 
-  public static KeymineException createInvalidInput(Path file, String cause) {
+  public static KeymineException createInvalidInput(Object file, String cause) {
     return new KeymineException(ErrorCode.INVALID_INPUT, file + ": " + cause);
   }
 
-  public static KeymineException createUnavailable(Path file, IOException failure) {
+  public static KeymineException createUnavailable(Object file, IOException failure) {
     String cause =
         switch (failure) {
           case NoSuchFileException _ -> "no such file";
@@ -26,6 +25,15 @@ public final class InputErrors {
         Thread.currentThread().isInterrupted() ? ErrorCode.CANCELLED : ErrorCode.SHARD_UNAVAILABLE,
         "Cannot read " + file + ": " + cause,
         failure);
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} above {@link TableSource#MAX_FILE_COUNT}. */
+  public static void checkFileCount(long fileCount) {
+    if (fileCount > TableSource.MAX_FILE_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The snapshot has more than the limit of " + TableSource.MAX_FILE_COUNT + " files");
+    }
   }
 
   /** Throws {@code LIMIT_EXCEEDED} above {@link TableSchema#MAX_COLUMN_COUNT}. */

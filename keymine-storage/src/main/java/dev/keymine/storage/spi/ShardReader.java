@@ -1,6 +1,7 @@
 package dev.keymine.storage.spi;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,27 @@ public interface ShardReader extends AutoCloseable {
 
     /** Passes the rows to {@code consumer} in order, and releases the split. Call it once. */
     void parse(Consumer<RowBatch> consumer);
+
+    /** Returns this split with each batch replaced by {@code mapper}, and empty results omitted. */
+    default Split mapBatches(UnaryOperator<RowBatch> mapper) {
+      Split source = this;
+      return new Split() {
+        @Override
+        public int getIndex() {
+          return source.getIndex();
+        }
+
+        @Override
+        public void parse(Consumer<RowBatch> consumer) {
+          source.parse(batch -> {
+            RowBatch mapped = mapper.apply(batch);
+            if (mapped.getRowCount() > 0) {
+              consumer.accept(mapped);
+            }
+          });
+        }
+      };
+    }
   }
 
   /**
@@ -23,7 +45,7 @@ public interface ShardReader extends AutoCloseable {
    */
   @Nullable Split readSplit();
 
-  /** Returns the size of the file, once {@link #readSplit} has returned null. */
+  /** Returns the size of the file or of its range, once {@link #readSplit} has returned null. */
   long getSizeBytes();
 
   /** Returns the checksum of the bytes that the splits parse, once all splits have been read. */

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param name unique within the table
  * @param type the type under which all shards' values are compared, such as {@code text}
  * @param unsupportedReason why the column cannot be profiled, or null
+ * @param field how a Delta or Iceberg table stores the column; null for plain files
  */
 public record TableColumn(
-    String name, String type, @Nullable String unsupportedReason, Origin origin) {
+    String name,
+    String type,
+    @Nullable String unsupportedReason,
+    Origin origin,
+    @Nullable StoredField field) {
   /** Where the values of a column are stored. */
   public enum Origin {
     EVERY_FILE,
@@ -28,6 +33,18 @@ public record TableColumn(
 
   public TableColumn(String name, String type, @Nullable String unsupportedReason) {
     this(name, type, unsupportedReason, Origin.EVERY_FILE);
+  }
+
+  public TableColumn(String name, String type, @Nullable String unsupportedReason, Origin origin) {
+    this(name, type, unsupportedReason, origin, null);
+  }
+
+  public static TableColumn ofField(String name, String type, StoredField field) {
+    return new TableColumn(name, type, null, Origin.EVERY_FILE, field);
+  }
+
+  public static TableColumn ofUnsupportedField(String name, String reason, StoredField field) {
+    return new TableColumn(name, "nested", reason, Origin.EVERY_FILE, field);
   }
 
   /**

@@ -1,19 +1,44 @@
 package dev.keymine.storage.spi;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How files combine into a table.
+ * Which files are a table, and how they combine.
  *
  * @param partitionColumns the names of the {@code name=value} directories that become columns, or
  *     null to decide them from the paths
  * @param unionByName whether a column is NULL in the files that lack it, instead of unsupported
+ * @param version a Delta version or an Iceberg snapshot id; null for the current one
+ * @param where a condition on partition columns
+ * @param s3Endpoint the URL of the object store; null for the default of the process that reads
  */
-public record TableOptions(@Nullable List<String> partitionColumns, boolean unionByName) {
-  public static final TableOptions DEFAULT = new TableOptions(null, false);
+public record TableOptions(
+    @Nullable List<String> partitionColumns,
+    boolean unionByName,
+    @Nullable Long version,
+    @Nullable String where,
+    @Nullable String s3Endpoint) {
+  public static final TableOptions DEFAULT = new TableOptions(null, false, null, null, null);
+
+  public TableOptions {
+    // The URL is stored and shown, so it must have no place for a secret, and is not repeated here.
+    if (s3Endpoint != null
+        && !s3Endpoint.matches(
+            "https?://([a-zA-Z0-9.-]{1,253}|\\[[\\p{XDigit}:.]{2,45}])(:\\d{1,5})?/?")) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--s3-endpoint must be http://HOST[:PORT] or https://HOST[:PORT], without credentials or a path");
+    }
+  }
 
   public TableOptions withPartitionColumns(List<String> names) {
-    return new TableOptions(names, unionByName);
+    return new TableOptions(names, unionByName, version, where, s3Endpoint);
+  }
+
+  public TableOptions withoutFilter() {
+    return new TableOptions(partitionColumns, unionByName, version, null, s3Endpoint);
   }
 }

@@ -1,15 +1,54 @@
 package dev.keymine.storage.spi;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything needed to read any shard of a snapshot.
  *
- * @param csvDialect null for Parquet
+ * @param csvDialect present exactly if the format is CSV
  */
-public record TableSchema(List<TableColumn> columns, @Nullable CsvDialect csvDialect) {
+public record TableSchema(
+    List<TableColumn> columns, Format format, @Nullable CsvDialect csvDialect) {
   public static final int MAX_COLUMN_COUNT = 1024;
+
+  /** The format of every file of a table. */
+  public enum Format {
+    CSV,
+    PARQUET
+  }
+
+  public TableSchema {
+    // Absent from the snapshots that release 0.1.0 stored.
+    format = Objects.requireNonNullElse(format, csvDialect == null ? Format.PARQUET : Format.CSV);
+  }
+
+  public TableSchema(List<TableColumn> columns, CsvDialect csvDialect) {
+    this(columns, Format.CSV, csvDialect);
+  }
+
+  public static TableSchema ofParquet(List<TableColumn> columns) {
+    return new TableSchema(columns, Format.PARQUET, null);
+  }
+
+  /** Returns the schema of a table format, where a struct's field may repeat a column's name. */
+  public static TableSchema ofFields(List<TableColumn> fields) {
+    InputErrors.checkColumnCount("The table", fields.size());
+    List<TableColumn> columns = new ArrayList<>();
+    for (String name : ColumnNames.makeUnique(ofParquet(fields).listNames())) {
+      TableColumn field = fields.get(columns.size());
+      columns.add(
+          new TableColumn(
+              name, field.type(), field.unsupportedReason(), field.origin(), field.field()));
+    }
+    return ofParquet(columns);
+  }
+
+  public TableSchema withColumns(List<TableColumn> newColumns) {
+    return new TableSchema(newColumns, format, csvDialect);
+  }
 
   public List<String> listNames() {
     return columns.stream().map(TableColumn::name).toList();

@@ -7,8 +7,11 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
@@ -27,12 +30,16 @@ import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +149,67 @@ class ParquetShardReaderTest {
   }
 
   @Test
+  void readsStructFieldsAsColumns() throws SQLException {
+    Path file =
+        writeParquet(
+            "struct",
+            "FROM (VALUES ({b: 1, c: {d: 'x'}, e: [1]}, 7), ({b: NULL, c: NULL, e: []}, 8), (NULL, 9)) t(a, f)",
+            "");
+    TableSchema schema = TestTables.inferSchema(file);
+    assertThat(schema.listNames()).containsExactly("a.b", "a.c.d", "a.e", "f");
+    assertThat(TestTables.readRows(file, schema))
+        .containsExactly(
+            List.of("1", "x", "7"), Arrays.asList(null, null, "8"), Arrays.asList(null, null, "9"));
+
+    // Release 0.1.0 stored a struct as one unsupported column.
+    TableSchema stored =
+        TableSchema.ofParquet(
+            List.of(
+                new TableColumn("a", "nested", "it is a struct"),
+                new TableColumn("f", "int64", null)));
+    assertThat(TestTables.readRows(file, stored))
+        .containsExactly(List.of("7"), List.of("8"), List.of("9"));
+  }
+
+  @Test
+  void readsEveryRowOnceFromTheRangesOfAFileAndDeletesByTheIndexInTheFile() throws SQLException {
+    Path file =
+        writeParquet(
+            "ranges", "SELECT i, md5(i::TEXT) h FROM range(20000) t(i)", "ROW_GROUP_SIZE 2048");
+    Path deletes =
+        writeParquet(
+            "deletes",
+            "SELECT 'data' file_path, i * 1000 pos FROM range(20) t(i) UNION ALL SELECT 'other', 5",
+            "");
+    TableSchema schema = TestTables.inferSchema(file);
+    Storage storage = new Storage(DirectoryDataRoot.createUnconfined(), directory, null);
+    DeleteFile delete =
+        new DeleteFile(
+            DeleteFile.Kind.POSITIONS, storage.getFile(deletes.toString()), 0, "data", List.of());
+    ShardFile whole =
+        new ShardFile(
+            storage.getFile(file.toString()), 0, Long.MAX_VALUE, List.of(), List.of(delete), null);
+    List<ShardFile> parts = RowGroups.divideFile(storage.openFile(whole), whole, 100_000);
+    List<String> values = new ArrayList<>();
+    Set<String> checksums = new HashSet<>();
+    long sizeBytes = 0;
+    for (ShardFile part : parts) {
+      ShardReader reader = ShardReaders.openShard(storage, part, schema, SplitSizing.DEFAULT);
+      TestTables.readRows(reader, schema).forEach(row -> values.add(row.getFirst()));
+      checksums.add(reader.getChecksum());
+      sizeBytes += reader.getSizeBytes();
+    }
+    assertThat(checksums).hasSizeGreaterThan(3).hasSameSizeAs(parts);
+    assertThat(sizeBytes).isEqualTo(whole.file().sizeBytes());
+    assertThat(values)
+        .isEqualTo(
+            IntStream.range(0, 20_000)
+                .filter(i -> i % 1000 != 0)
+                .mapToObj(String::valueOf)
+                .toList());
+  }
+
+  @Test
   void refusesIntegerThatNoDoubleEquals() throws SQLException {
     Path first = writeParquet("first", "SELECT 9007199254740993 a", "");
     TableSchema schema = mergeSchemas(first, writeParquet("second", "SELECT 1::DOUBLE a", ""));
@@ -234,7 +302,10 @@ class ParquetShardReaderTest {
     for (int i = 0; i < columns.size(); i++) {
       int columnIndex = i;
       // DuckDB cannot decode every byte-stream-split column; that file has a plain copy of each.
-      String name = '"' + columns.get(i).name().replace("_byte_stream_split", "_plain") + '"';
+      String name =
+          '"'
+              + columns.get(i).name().replace("_byte_stream_split", "_plain").replace(".", "\".\"")
+              + '"';
       String type = columns.get(i).type();
       List<Object> values = representations.stream().map(row -> row.get(columnIndex)).toList();
       assertThat(queryColumn(file, "count(DISTINCT " + name + ")"))

@@ -2,17 +2,21 @@ package dev.keymine.engine.encoding.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TextEvidence;
 
 /**
  * Parses one shard file, and keeps its staged columns on the worker for the first job. Malformed
  * content fails with {@code INVALID_INPUT}, and an unreadable file with {@code SHARD_UNAVAILABLE}.
- *
- * @param path relative to the worker's data root
  */
-public record ScanShard(JobTag tag, String path, TableSchema schema)
+public record ScanShard(JobTag tag, ShardFile file, TableSchema schema)
     implements Request<ScanShard.Result> {
+  /** {@code path} is relative to the worker's data root. */
+  public ScanShard(JobTag tag, String path, TableSchema schema) {
+    this(tag, ShardFile.ofLocalPath(path), schema);
+  }
+
   /** The manifest entry of the file, and the evidence of its character set. */
   public record Result(long sizeBytes, String checksum, long rowCount, TextEvidence textEvidence) {
     public Result(long sizeBytes, String checksum, long rowCount) {

@@ -31,6 +31,18 @@ public final class EncodingDriver {
       JobTag tag,
       Snapshot snapshot,
       List<WorkerCapacity> liveWorkers) {
+    return snapshot.hasSharedFiles()
+        ? new SharedPlacement(transport, snapshot, liveWorkers)
+            .encodeWith(placed -> encodeAtLocations(transport, driverId, tag, placed, liveWorkers))
+        : encodeAtLocations(transport, driverId, tag, snapshot, liveWorkers);
+  }
+
+  private static Encoding encodeAtLocations(
+      Transport transport,
+      String driverId,
+      JobTag tag,
+      Snapshot snapshot,
+      List<WorkerCapacity> liveWorkers) {
     EncodingInventory inventory =
         EncodingInventory.collectInventory(transport::call, snapshot, liveWorkers);
     Encoding encoding = inventory.selectColumns().findCompleteEncoding();

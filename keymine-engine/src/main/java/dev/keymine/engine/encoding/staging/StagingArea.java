@@ -12,12 +12,12 @@ import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.storage.ProjectedShardReader;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,12 +50,12 @@ public final class StagingArea implements AutoCloseable {
 
   /** Opens a shard file. */
   public interface ReaderFactory {
-    ShardReader open(Path file, TableSchema schema, SplitSizing sizing);
+    ShardReader open(Storage storage, ShardFile file, TableSchema schema, SplitSizing sizing);
   }
 
   /** A staged shard. It is not evicted while it is pinned. */
   public static final class Entry {
-    private final String path;
+    private final ShardFile file;
     private final TableSchema schema;
     private final StagedShard shard;
     private int pinCount = 1;
@@ -64,8 +64,8 @@ public final class StagingArea implements AutoCloseable {
     /** The snapshot whose run used this entry last, and failed. */
     private @Nullable String snapshotId;
 
-    private Entry(String path, TableSchema schema, StagedShard shard) {
-      this.path = path;
+    private Entry(ShardFile file, TableSchema schema, StagedShard shard) {
+      this.file = file;
       this.schema = schema;
       this.shard = shard;
     }
@@ -84,7 +84,7 @@ public final class StagingArea implements AutoCloseable {
 
   public ScanShard.Result scanShard(ScanShard request) {
     int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
-    Entry entry = stageFile(request.tag(), request.path(), request.schema(), columnIndexes);
+    Entry entry = stageFile(request.tag(), request.file(), request.schema(), columnIndexes);
     unpin(entry, false);
     return entry.shard.file();
   }
@@ -95,7 +95,8 @@ public final class StagingArea implements AutoCloseable {
    */
   public Entry pin(PrepareShard request) {
     Shard shard = request.shard();
-    String path = request.path();
+    ShardFile file = shard.getFileAt(request.path());
+    String path = file.formatId();
     TableSchema schema = request.schema();
     ScanShard.Result expected =
         new ScanShard.Result(shard.sizeBytes(), shard.checksum(), shard.rowCount());
@@ -103,7 +104,7 @@ public final class StagingArea implements AutoCloseable {
       for (Entry entry : entries) {
         if (!entry.obsolete
             && !entry.shard.store().isDamaged()
-            && entry.path.equals(path)
+            && entry.file.equals(file)
             && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
             && isSameFile(entry.shard.file(), expected)
             && entry.schema.columns().equals(schema.columns())
@@ -115,7 +116,7 @@ public final class StagingArea implements AutoCloseable {
     }
     Entry entry;
     try {
-      entry = stageFile(request.tag(), path, schema, request.columnIndexes());
+      entry = stageFile(request.tag(), file, schema, request.columnIndexes());
     } catch (KeymineException e) {
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
@@ -210,7 +211,7 @@ public final class StagingArea implements AutoCloseable {
     return !released.isEmpty();
   }
 
-  private Entry stageFile(JobTag tag, String path, TableSchema schema, int[] columnIndexes) {
+  private Entry stageFile(JobTag tag, ShardFile file, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
     BlockStore store = blockCache.createScratchStore();
@@ -218,7 +219,7 @@ public final class StagingArea implements AutoCloseable {
     tableAccounts.add(tableMemory);
     SplitSizing sizing = chooseSplitSizing(activeScanCount.incrementAndGet());
     Entry entry;
-    try (ShardReader reader = openShard(path, schema, sizing)) {
+    try (ShardReader reader = readerFactory.open(context.getStorage(), file, schema, sizing)) {
       ShardStager stager =
           new ShardStager(
               schema,
@@ -228,7 +229,7 @@ public final class StagingArea implements AutoCloseable {
               tableMemory,
               tableBudgetBytes,
               () -> countTableBytes() > tableBudgetBytes);
-      entry = new Entry(path, schema, stager.stageShard(reader, compute, splitPermits));
+      entry = new Entry(file, schema, stager.stageShard(reader, compute, splitPermits));
     } catch (RuntimeException | Error e) {
       store.delete();
       tableMemory.close();
@@ -239,17 +240,11 @@ public final class StagingArea implements AutoCloseable {
     }
     synchronized (this) {
       for (Entry older : entries) {
-        older.obsolete |= older.path.equals(path);
+        older.obsolete |= older.file.formatId().equals(file.formatId());
       }
       entries.add(entry);
     }
     return entry;
-  }
-
-  private ShardReader openShard(String path, TableSchema schema, SplitSizing sizing) {
-    Path file = context.dataRoot().resolveFile(path);
-    return ProjectedShardReader.open(
-        file, path, schema, fileSchema -> readerFactory.open(file, fileSchema, sizing));
   }
 
   /** Each open reader keeps a buffer for every split that it has had in flight. */

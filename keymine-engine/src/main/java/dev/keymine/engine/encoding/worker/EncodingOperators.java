@@ -56,7 +56,7 @@ public final class EncodingOperators implements AutoCloseable {
   private final Thread expiryThread;
 
   public EncodingOperators(WorkerContext context) {
-    this(context, ShardReaders::open);
+    this(context, ShardReaders::openShard);
   }
 
   EncodingOperators(WorkerContext context, StagingArea.ReaderFactory readerFactory) {

@@ -156,8 +156,8 @@ class EncodingExactnessTest {
             (_, shardIndex) -> shardIndex == 0 ? null : "7",
             (_, _) -> null);
     try (TestCluster cluster = new TestCluster(directory, 2, Settings.DEFAULT)) {
-      cluster.setReaderFactory(
-          (file, schema, sizing) -> new LongColumnReader(ShardReaders.open(file, schema, sizing)));
+      cluster.setReaderFactory((storage, file, schema, sizing) ->
+          new LongColumnReader(ShardReaders.openShard(storage, file, schema, sizing)));
       Encoding encoding =
           encodeAndVerify(cluster, "longs", TestTable.generateTable(3, columns, 10_000, 0, 5_000));
       assertThat(encoding.columns())

@@ -144,8 +144,8 @@ class EncodingReuseTest {
             (random, shardIndex) -> Long.toString(random.nextInt(100) + 60L * shardIndex),
             (random, _) -> Long.toString(random.nextInt(100) * (Long.MAX_VALUE / 100)));
     try (TestCluster cluster = new TestCluster(directory, WORKER_COUNT, Settings.DEFAULT)) {
-      cluster.setReaderFactory(
-          (file, schema, sizing) -> new LongColumnReader(ShardReaders.open(file, schema, sizing)));
+      cluster.setReaderFactory((storage, file, schema, sizing) ->
+          new LongColumnReader(ShardReaders.openShard(storage, file, schema, sizing)));
       assertOnlyLostShardIsEncoded(cluster, TestTable.generateTable(1, columns, 500, 500, 500), 2);
     }
   }
@@ -156,8 +156,8 @@ class EncodingReuseTest {
     try (TestCluster cluster = createCluster(3 << 20)) {
       Snapshot snapshot = cluster.createSnapshot("s", table, 1);
       Encoding first = cluster.encode(snapshot);
-      cluster.setReaderFactory(
-          (file, schema, _) -> ShardReaders.open(file, schema, new SplitSizing(2, 77_777)));
+      cluster.setReaderFactory((storage, file, schema, _) ->
+          ShardReaders.openShard(storage, file, schema, new SplitSizing(2, 77_777)));
       injectFault(cluster, Fault.LOST_DISK, "w2");
       cluster.takeMessages();
 
@@ -184,8 +184,8 @@ class EncodingReuseTest {
       int interruptedRunCount = 0;
       for (int i = 0; i < 12; i++) {
         int splitBytes = random.nextInt(65_536, 200_000);
-        cluster.setReaderFactory(
-            (file, schema, _) -> ShardReaders.open(file, schema, new SplitSizing(2, splitBytes)));
+        cluster.setReaderFactory((storage, file, schema, _) ->
+            ShardReaders.openShard(storage, file, schema, new SplitSizing(2, splitBytes)));
         AtomicInteger remainingCount = new AtomicInteger(1 << random.nextInt(i == 0 ? 5 : 10));
         cluster.setInterceptor((_, request) -> {
           if (request instanceof ReadColumnFile

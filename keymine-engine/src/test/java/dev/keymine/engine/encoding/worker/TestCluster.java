@@ -66,7 +66,7 @@ final class TestCluster implements Transport, AutoCloseable {
   private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
   private final AtomicInteger droppedRequestCount = new AtomicInteger();
   private volatile BiConsumer<String, Request<?>> interceptor = (_, _) -> {};
-  private volatile StagingArea.ReaderFactory readerFactory = ShardReaders::open;
+  private volatile StagingArea.ReaderFactory readerFactory = ShardReaders::openShard;
 
   record Settings(long memoryBytes, long cacheBytes, boolean persistCache, int hashBits) {
     static final Settings DEFAULT = new Settings(256 << 20, 1L << 30, true, 64);
@@ -105,9 +105,9 @@ final class TestCluster implements Transport, AutoCloseable {
     EncodingOperators operators =
         new EncodingOperators(
             context,
-            (file, schema, sizing) -> {
-              openedFiles.add(file);
-              return readerFactory.open(file, schema, sizing);
+            (storage, file, schema, sizing) -> {
+              openedFiles.add(storage.openFile(file).findLocalPath());
+              return readerFactory.open(storage, file, schema, sizing);
             });
     RequestRouter router = new RequestRouter();
     operators.registerHandlers(router);

@@ -1,0 +1,154 @@
+package dev.keymine.engine.encoding.run;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Gives live locations to the shards of a snapshot that several workers can read, so that the rest
+ * of the encoding treats them as it does files on the workers' disks.
+ */
+final class SharedPlacement {
+  /** A shard that this many workers in turn could not read has itself changed or gone. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  private final Transport transport;
+  private final Snapshot snapshot;
+  private final List<WorkerCapacity> liveWorkers;
+
+  /** The workers that failed to read some shard. They keep their other shards, and get no more. */
+  private final Set<String> failedIds = new HashSet<>();
+
+  SharedPlacement(Transport transport, Snapshot snapshot, List<WorkerCapacity> liveWorkers) {
+    this.transport = transport;
+    this.snapshot = snapshot;
+    this.liveWorkers = liveWorkers;
+  }
+
+  /**
+   * Calls {@code encoder} with the placed snapshot, and again for shards that a worker could not
+   * read.
+   */
+  Encoding encodeWith(Function<Snapshot, Encoding> encoder) {
+    Set<String> failedShardIds = Set.of();
+    for (int attemptCount = 1; ; attemptCount++) {
+      Snapshot placed = placeShards(failedShardIds);
+      try {
+        return encoder.apply(placed);
+      } catch (ShardsUnreachableException e) {
+        failedShardIds = Set.copyOf(e.getShardIds());
+        for (Shard shard : placed.shards()) {
+          if (failedShardIds.contains(shard.id())) {
+            shard.locations().forEach(location -> failedIds.add(location.workerId()));
+          }
+        }
+        if (attemptCount == MAX_ATTEMPT_COUNT
+            || listCandidates(snapshot.source()::isReadableBy).isEmpty()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * A shard is at the workers that have encoded columns of it, or else at the one that scanned it,
+   * or else at the one with the fewest bytes.
+   */
+  private Snapshot placeShards(Set<String> failedShardIds) {
+    Map<String, CachedColumns> replies = listCachedColumns();
+    Map<Integer, Set<String>> holdersByShard = new HashMap<>();
+    replies.forEach((workerId, reply) ->
+        reply
+            .columns()
+            .forEach(column ->
+                column
+                    .shardIndexes()
+                    .forEach(index ->
+                        holdersByShard
+                            .computeIfAbsent(index, _ -> new TreeSet<>())
+                            .add(workerId))));
+    WorkerLoads loads = new WorkerLoads();
+    Map<Integer, Long> unplacedSizes = new HashMap<>();
+    for (int index = 0; index < snapshot.shards().size(); index++) {
+      Shard shard = snapshot.shards().get(index);
+      Set<String> holderIds = holdersByShard.computeIfAbsent(index, _ -> new TreeSet<>());
+      String scannerId = shard.locations().getFirst().workerId();
+      if (holderIds.isEmpty()
+          && replies.containsKey(scannerId)
+          && !failedShardIds.contains(shard.id())) {
+        holderIds.add(scannerId);
+      }
+      if (holderIds.isEmpty() || failedShardIds.contains(shard.id())) {
+        unplacedSizes.put(index, shard.sizeBytes());
+      } else {
+        loads.addShard(holderIds.iterator().next(), shard.sizeBytes());
+      }
+    }
+    List<String> candidateIds = listCandidates(replies::containsKey);
+    if (!candidateIds.isEmpty()) {
+      loads
+          .assignShards(unplacedSizes, candidateIds)
+          .forEach((workerId, indexes) ->
+              indexes.forEach(
+                  index -> Objects.requireNonNull(holdersByShard.get(index)).add(workerId)));
+    }
+    List<Shard> shards = new ArrayList<>();
+    for (Shard shard : snapshot.shards()) {
+      shards.add(
+          shard.withWorkers(
+              List.copyOf(Objects.requireNonNull(holdersByShard.get(shards.size())))));
+    }
+    return snapshot.withShards(shards);
+  }
+
+  private List<String> listCandidates(Predicate<String> filter) {
+    List<WorkerCapacity> candidates =
+        liveWorkers.stream()
+            .filter(
+                worker -> filter.test(worker.workerId()) && !failedIds.contains(worker.workerId()))
+            .toList();
+    return WorkerCapacity.excludeDraining(candidates).stream()
+        .map(WorkerCapacity::workerId)
+        .toList();
+  }
+
+  /** Returns the reply of each live worker that can read the files, and answers. */
+  private Map<String, CachedColumns> listCachedColumns() {
+    Map<String, CachedColumns> replies = new ConcurrentHashMap<>();
+    Futures.runForEach(
+        liveWorkers.stream()
+            .map(WorkerCapacity::workerId)
+            .filter(snapshot.source()::isReadableBy)
+            .toList(),
+        EncodingInventory.CALL_CONCURRENCY,
+        workerId -> {
+          try {
+            replies.put(workerId, transport.call(workerId, new ListColumns(snapshot.id())));
+          } catch (KeymineException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+              throw e;
+            }
+          }
+        });
+    return replies;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.run.WorkerLoads;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Scans files that any of {@code workers} can read, with about equal bytes on each. */
+record SharedScan(SharedWorkers workers, JobTag tag, TableSchema schema) {
+  /** Returns a shard for each of {@code files}, located at the worker that has staged it. */
+  List<Shard> scanFiles(List<ShardFile> files) {
+    Map<Integer, ScannedFile> scans = new ConcurrentHashMap<>();
+    WorkerLoads loads = new WorkerLoads();
+    while (scans.size() < files.size()) {
+      Map<Integer, Long> pendingSizes = new HashMap<>();
+      for (int i = 0; i < files.size(); i++) {
+        if (!scans.containsKey(i)) {
+          pendingSizes.put(i, files.get(i).countBytes(files.get(i).file().sizeBytes()));
+        }
+      }
+      Map<String, List<Integer>> indexesByWorker =
+          loads.assignShards(pendingSizes, workers.listLiveIds());
+      var _ =
+          WorkerCalls.mapWorkers(
+              indexesByWorker.keySet(),
+              workerId ->
+                  Futures.mapConcurrently(
+                      Objects.requireNonNull(indexesByWorker.get(workerId)),
+                      SnapshotBuilder.MAX_CONCURRENT_SCANS_PER_WORKER,
+                      index -> {
+                        ShardFile file = files.get(index);
+                        ScanShard.Result scan =
+                            workers.tryCall(workerId, new ScanShard(tag, file, schema));
+                        if (scan != null) {
+                          scans.put(
+                              index,
+                              new ScannedFile(new ShardLocation(workerId, file.getPath()), scan));
+                        }
+                        return index;
+                      }));
+    }
+    List<ScannedFile> ordered = List.copyOf(new TreeMap<>(scans).values());
+    CharacterSetCheck.checkAgreement(ordered);
+    List<Shard> shards = new ArrayList<>();
+    for (ScannedFile scanned : ordered) {
+      ShardFile file = files.get(shards.size());
+      ScanShard.Result scan = scanned.scan();
+      shards.add(
+          new Shard(
+              file.formatId(),
+              List.of(scanned.location()),
+              scan.sizeBytes(),
+              scan.checksum(),
+              scan.rowCount(),
+              file));
+    }
+    return shards;
+  }
+}

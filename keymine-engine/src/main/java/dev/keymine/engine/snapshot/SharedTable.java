@@ -1,0 +1,216 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.SnapshotSource;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TableSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A Delta, Iceberg or S3 table, whose files several workers can read, at one version. */
+public final class SharedTable {
+  /** A little under the 128 MiB of a usual row group, so that each becomes a shard. */
+  private static final long MIN_RANGE_BYTES = 112 << 20;
+
+  private final SharedWorkers workers;
+  private final SnapshotDefinition definition;
+  private final TableSource.Plan plan;
+  private final List<String> holderIds;
+
+  private SharedTable(SharedWorkers workers, SnapshotDefinition definition, boolean inS3) {
+    this.workers = workers;
+    this.definition = definition;
+    plan =
+        workers.callAny(
+            definition.name().hashCode(),
+            new PlanTable(definition.patterns(), definition.inputOptions().table()));
+    holderIds = inS3 ? List.of() : workers.listLiveIds();
+  }
+
+  /**
+   * Lists the files of the table that {@code definition} names, or returns null if it names plain
+   * files on the workers' own disks.
+   */
+  public static @Nullable SharedTable findTable(
+      Transport transport, List<String> liveWorkerIds, SnapshotDefinition definition) {
+    List<String> patterns = definition.patterns();
+    if (!patterns.isEmpty() && FileReference.isS3Path(patterns.getFirst())) {
+      return new SharedTable(
+          new SharedWorkers(transport, liveWorkerIds), definition, /* inS3= */ true);
+    }
+    List<String> holderIds =
+        patterns.size() == 1 ? findHolders(transport, liveWorkerIds, patterns) : List.of();
+    if (holderIds.isEmpty()) {
+      return null;
+    }
+    SharedTable table =
+        new SharedTable(new SharedWorkers(transport, holderIds), definition, /* inS3= */ false);
+    table.checkSameTable();
+    return table;
+  }
+
+  private static List<String> findHolders(
+      Transport transport, List<String> workerIds, List<String> patterns) {
+    SharedWorkers workers = new SharedWorkers(transport, workerIds);
+    Iterator<Boolean> replies =
+        WorkerCalls.mapWorkers(
+                workerIds,
+                workerId -> {
+                  FindTable.Result result = workers.tryCall(workerId, new FindTable(patterns));
+                  return result != null && result.found();
+                })
+            .iterator();
+    List<String> holderIds = new ArrayList<>();
+    for (String workerId : workerIds) {
+      if (replies.next()) {
+        holderIds.add(workerId);
+      }
+    }
+    return holderIds;
+  }
+
+  /**
+   * Refuses workers that each have a table of their own at the path, of which one would be read.
+   */
+  private void checkSameTable() {
+    if (holderIds.size() == 1) {
+      return;
+    }
+    ComputeChecksum request = new ComputeChecksum(Objects.requireNonNull(plan.metadataPath()));
+    Set<String> checksums = ConcurrentHashMap.newKeySet();
+    var _ =
+        WorkerCalls.mapWorkers(
+            holderIds,
+            workerId -> {
+              ComputeChecksum.Result result = workers.tryCall(workerId, request);
+              return result != null && checksums.add(result.checksum());
+            });
+    if (checksums.size() > 1) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT,
+          "The workers have different tables at %s: %s differs. They must share one directory, or have equal copies"
+              .formatted(definition.patterns().getFirst(), plan.metadataPath()));
+    }
+  }
+
+  /** Returns all files that the snapshot would read. A table's metadata may name files anywhere. */
+  public Stream<String> listPaths() {
+    return plan.files().stream()
+        .flatMap(file ->
+            Stream.concat(
+                Stream.of(file.file()),
+                file.deletes().stream().map(DeleteFile::file).filter(Objects::nonNull)))
+        .map(FileReference::path)
+        .distinct();
+  }
+
+  /** Scans the files. Blocks; an interrupt cancels. */
+  public Snapshot createSnapshot(JobTag tag) {
+    TableOptions options = definition.inputOptions().table();
+    checkOptions(options);
+    SnapshotFiles.checkShardCount(definition, plan.files().size());
+    TableSchema schema = plan.schema() != null ? plan.schema() : inferSchema();
+    List<Shard> shards = new SharedScan(workers, tag, schema).scanFiles(divideFiles(schema));
+    return new Snapshot(
+        SnapshotBuilder.createSnapshotId(),
+        definition.name(),
+        schema,
+        plan.kind() == TableSource.Kind.FILES
+            ? ShardGrouping.removeCopies(shards, definition.equalFiles())
+            : shards,
+        new SnapshotSource(
+            plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds));
+  }
+
+  private void checkOptions(TableOptions options) {
+    String table = String.join(", ", definition.patterns());
+    if (plan.kind() == TableSource.Kind.FILES) {
+      SnapshotFiles.checkNoVersion(definition);
+    } else if (definition.inputOptions().hasCsvOptions() || options.partitionColumns() != null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          table
+              + " has its own schema; the CSV options and --no-partition-columns apply only to plain files");
+    }
+    if (plan.files().isEmpty()) {
+      throw SnapshotFiles.createEmptyError(definition);
+    }
+  }
+
+  private TableSchema inferSchema() {
+    InputOptions options = definition.inputOptions();
+    List<ShardFile> files = plan.files();
+    SchemaUnion first = null;
+    int nextIndex = 0;
+    while (first == null && nextIndex < files.size()) {
+      first =
+          workers
+              .callAny(0, new InferSchema(List.of(files.get(nextIndex++)), options, null))
+              .union();
+    }
+    SchemaUnion seed = first;
+    List<InferSchema.Result> others =
+        workers.mapFiles(
+            files.subList(nextIndex, files.size()), run -> new InferSchema(run, options, seed));
+    return SchemaInference.mergeResults(
+        first, others, files.stream().map(ShardFile::getPath).toList(), definition);
+  }
+
+  private List<ShardFile> divideFiles(TableSchema schema) {
+    List<ShardFile> parts = new ArrayList<>();
+    List<ShardFile> largeFiles = new ArrayList<>();
+    for (ShardFile file : plan.files()) {
+      boolean large =
+          schema.format() == TableSchema.Format.PARQUET
+              && file.file().sizeBytes() > MIN_RANGE_BYTES * 3 / 2;
+      (large ? largeFiles : parts).add(file);
+    }
+    for (DivideFiles.Result result :
+        workers.mapFiles(largeFiles, run -> new DivideFiles(run, MIN_RANGE_BYTES))) {
+      parts.addAll(result.parts());
+    }
+    InputErrors.checkFileCount(parts.size());
+    // The sort is stable, so the ranges of a file stay in order.
+    parts.sort(Comparator.comparing(ShardFile::getPath));
+    return parts;
+  }
+
+  /**
+   * Throws {@code CONFLICT} unless this is the version, with the files, that {@code snapshot} has.
+   */
+  public void verifySnapshot(Snapshot snapshot) {
+    Set<ShardFile> storedFiles = new HashSet<>();
+    for (Shard shard : snapshot.shards()) {
+      if (shard.file() != null) {
+        storedFiles.add(shard.file().withRange(0, Long.MAX_VALUE));
+      }
+    }
+    if (!Objects.equals(plan.version(), snapshot.source().version())
+        || !storedFiles.equals(new HashSet<>(plan.files()))
+        || (plan.schema() != null && !plan.schema().equals(snapshot.schema()))) {
+      throw SnapshotVerifier.createConflict(
+          snapshot, String.join(", ", definition.patterns()) + " has changed");
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keymine.engine.snapshot;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
+import dev.keymine.storage.spi.ShardFile;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that can read a table's files. The work of one that stops answering goes to the
+ * others, for as long as there are any.
+ */
+final class SharedWorkers {
+  private final WorkerCalls calls;
+  private final Set<String> liveIds;
+
+  SharedWorkers(Transport transport, List<String> workerIds) {
+    calls = new WorkerCalls(transport, workerIds);
+    liveIds = Collections.synchronizedSet(new LinkedHashSet<>(workerIds));
+  }
+
+  List<String> listLiveIds() {
+    List<String> workerIds = List.copyOf(liveIds);
+    if (workerIds.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "No worker that can read the table answers");
+    }
+    return workerIds;
+  }
+
+  /** Returns null, and stops using the worker, if it does not answer. */
+  <R> @Nullable R tryCall(String workerId, Request<R> request) {
+    try {
+      return liveIds.contains(workerId) ? calls.call(workerId, request) : null;
+    } catch (KeymineException e) {
+      // A worker that shuts down cancels its requests.
+      boolean lost =
+          e.getCode() == ErrorCode.UNAVAILABLE
+              || (e.getCode() == ErrorCode.CANCELLED
+                  && !Thread.currentThread().isInterrupted()
+                  && calls.workerIds().size() > 1);
+      if (!lost) {
+        throw e;
+      }
+      liveIds.remove(workerId);
+      return null;
+    }
+  }
+
+  /** Sends {@code request} to the live worker with the index {@code spread}, modulo their count. */
+  <R> R callAny(int spread, Request<R> request) {
+    while (true) {
+      List<String> workerIds = listLiveIds();
+      R reply = tryCall(workerIds.get(Math.floorMod(spread, workerIds.size())), request);
+      if (reply != null) {
+        return reply;
+      }
+    }
+  }
+
+  /**
+   * Gives each worker a run of {@code files}, and returns the replies in the order of the files.
+   */
+  <R> List<R> mapFiles(List<ShardFile> files, Function<List<ShardFile>, Request<R>> createRequest) {
+    int runCount = Math.min(files.size(), listLiveIds().size());
+    return Futures.mapConcurrently(
+        IntStream.range(0, runCount).boxed().toList(),
+        Math.max(1, runCount),
+        i ->
+            callAny(
+                i,
+                createRequest.apply(
+                    files.subList(
+                        i * files.size() / runCount, (i + 1) * files.size() / runCount))));
+  }
+}

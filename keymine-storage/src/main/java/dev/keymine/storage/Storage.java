@@ -1,0 +1,63 @@
+package dev.keymine.storage;
+
+import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.LocalStore;
+import dev.keymine.storage.s3.S3Store;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.ShardFile;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that a worker can read: those under its data root, and objects in S3.
+ *
+ * @param scratchDirectory see {@link S3Store}
+ * @param s3Endpoint null for the worker's default
+ */
+public record Storage(DataRoot dataRoot, Path scratchDirectory, @Nullable String s3Endpoint)
+    implements FileStore {
+  public Storage withS3Endpoint(@Nullable String endpoint) {
+    return new Storage(dataRoot, scratchDirectory, endpoint);
+  }
+
+  /** Opens the file of {@code shard}, at the shard's own endpoint. */
+  public DataFile openFile(ShardFile shard) {
+    return withS3Endpoint(shard.s3Endpoint()).openFile(shard.file());
+  }
+
+  @Override
+  public DataFile openFile(FileReference file) {
+    return selectStore(file.path()).openFile(file);
+  }
+
+  @Override
+  public @Nullable FileReference findFile(String path) {
+    return selectStore(path).findFile(path);
+  }
+
+  @Override
+  public List<Entry> listDirectory(String directory, String firstName) {
+    return selectStore(directory).listDirectory(directory, firstName);
+  }
+
+  @Override
+  public boolean isDirectory(String path) {
+    return selectStore(path).isDirectory(path);
+  }
+
+  @Override
+  public String normalizePath(String path) {
+    return selectStore(path).normalizePath(path);
+  }
+
+  S3Store createS3Store() {
+    return new S3Store(s3Endpoint, scratchDirectory);
+  }
+
+  private FileStore selectStore(String path) {
+    return FileReference.isS3Path(path) ? createS3Store() : new LocalStore(dataRoot);
+  }
+}

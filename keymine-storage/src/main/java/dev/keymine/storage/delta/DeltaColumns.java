@@ -1,0 +1,85 @@
+package dev.keymine.storage.delta;
+
+import dev.keymine.storage.spi.StoredField;
+import dev.keymine.storage.spi.TableColumn;
+import io.delta.kernel.Snapshot;
+import io.delta.kernel.internal.util.ColumnMapping;
+import io.delta.kernel.types.BinaryType;
+import io.delta.kernel.types.BooleanType;
+import io.delta.kernel.types.ByteType;
+import io.delta.kernel.types.DataType;
+import io.delta.kernel.types.DateType;
+import io.delta.kernel.types.DecimalType;
+import io.delta.kernel.types.DoubleType;
+import io.delta.kernel.types.FloatType;
+import io.delta.kernel.types.IntegerType;
+import io.delta.kernel.types.LongType;
+import io.delta.kernel.types.ShortType;
+import io.delta.kernel.types.StringType;
+import io.delta.kernel.types.StructField;
+import io.delta.kernel.types.StructType;
+import io.delta.kernel.types.TimestampNTZType;
+import io.delta.kernel.types.TimestampType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a Delta schema, with each struct replaced by its fields. */
+final class DeltaColumns {
+  private final ColumnMapping.ColumnMappingMode mode;
+  private final List<TableColumn> columns = new ArrayList<>();
+
+  private DeltaColumns(ColumnMapping.ColumnMappingMode mode) {
+    this.mode = mode;
+  }
+
+  static List<TableColumn> listColumns(Snapshot snapshot) {
+    DeltaColumns collector =
+        new DeltaColumns(ColumnMapping.getColumnMappingMode(snapshot.getTableProperties()));
+    collector.collectFields(snapshot.getSchema(), "", List.of());
+    return collector.columns;
+  }
+
+  private void collectFields(StructType struct, String namePrefix, List<String> parentPath) {
+    for (StructField field : struct.fields()) {
+      String name = namePrefix + field.getName();
+      List<String> path = new ArrayList<>(parentPath);
+      path.add(
+          mode == ColumnMapping.ColumnMappingMode.NONE
+              ? field.getName()
+              : ColumnMapping.getPhysicalName(field));
+      if (field.getDataType() instanceof StructType nested) {
+        collectFields(nested, name + ".", path);
+        continue;
+      }
+      int id =
+          mode == ColumnMapping.ColumnMappingMode.ID
+              ? Math.toIntExact(field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY))
+              : -1;
+      StoredField stored = new StoredField(id, List.of(path), null);
+      String type = findTypeName(field.getDataType());
+      columns.add(
+          type == null
+              ? TableColumn.ofUnsupportedField(
+                  name, "it is a list, map, variant or geometry", stored)
+              : TableColumn.ofField(name, type, stored));
+    }
+  }
+
+  private static @Nullable String findTypeName(DataType type) {
+    return switch (type) {
+      case BooleanType _ -> "boolean";
+      case ByteType _, ShortType _, IntegerType _, LongType _ -> "int64";
+      case FloatType _ -> "float";
+      case DoubleType _ -> "double";
+      case DecimalType decimal ->
+          "decimal(" + decimal.getPrecision() + "," + decimal.getScale() + ")";
+      case StringType _ -> "text";
+      case BinaryType _ -> "binary";
+      case DateType _ -> "date";
+      case TimestampType _ -> "timestamp_utc(6)";
+      case TimestampNTZType _ -> "timestamp(6)";
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,186 @@
+package dev.keymine.storage.delta;
+
+import dev.keymine.storage.lake.PartitionFilter;
+import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TableSource;
+import io.delta.kernel.Snapshot;
+import io.delta.kernel.SnapshotBuilder;
+import io.delta.kernel.TableManager;
+import io.delta.kernel.data.Row;
+import io.delta.kernel.engine.Engine;
+import io.delta.kernel.internal.InternalScanFileUtils;
+import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
+import io.delta.kernel.internal.util.Utils;
+import io.delta.kernel.utils.CloseableIterator;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Delta Lake table. Delta Kernel replays its log, and refuses the reader features that it lacks.
+ */
+public final class DeltaTable implements TableSource {
+  /** Held strongly, because the level is lost if the logger is collected. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("io.delta");
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.SEVERE);
+  }
+
+  /**
+   * What Kernel is told the table's path is, since it would misread some characters of the real
+   * one.
+   */
+  private static final String KERNEL_LOCATION = "table://delta/root";
+
+  private final TablePaths paths;
+
+  /** A data file of the version. */
+  private record AddedFile(
+      String location,
+      List<ShardFile.Constant> constants,
+      @Nullable DeletionVectorDescriptor vector) {}
+
+  public DeltaTable(FileStore store, String directory) {
+    paths = new TablePaths(store, directory, KERNEL_LOCATION);
+  }
+
+  @Override
+  public Plan planTable(TableOptions options) {
+    try {
+      Engine engine = new KernelEngine(new KernelFileIo(paths));
+      SnapshotBuilder builder = TableManager.loadSnapshot(KERNEL_LOCATION);
+      Snapshot snapshot =
+          (options.version() == null ? builder : builder.atVersion(options.version()))
+              .build(engine);
+      List<TableColumn> columns = DeltaColumns.listColumns(snapshot);
+      List<AddedFile> files =
+          listFiles(engine, snapshot, columns, new PartitionFilter(options.where()));
+      return new Plan(
+          Kind.DELTA,
+          snapshot.getVersion(),
+          paths.resolveLocation(snapshot.getLogSegment().getDeltaFileAtEndVersion().getPath()),
+          TableSchema.ofFields(columns),
+          describeFiles(files, options));
+    } catch (RuntimeException | IOException e) {
+      throw paths.describeFailure("Delta", e);
+    }
+  }
+
+  private List<AddedFile> listFiles(
+      Engine engine, Snapshot snapshot, List<TableColumn> columns, PartitionFilter filter)
+      throws IOException {
+    List<TableColumn> partitionColumns = new ArrayList<>();
+    for (String name : snapshot.getPartitionColumnNames()) {
+      partitionColumns.add(
+          columns.stream()
+              .filter(column -> column.name().equalsIgnoreCase(name) && getPath(column).size() == 1)
+              .findFirst()
+              .orElseThrow(() ->
+                  new IOException("the partition column '" + name + "' is not in the schema")));
+    }
+    List<AddedFile> files = new ArrayList<>();
+    try (CloseableIterator<Row> rows =
+        Utils.intoRows(snapshot.getScanBuilder().build().getScanFiles(engine))) {
+      while (rows.hasNext()) {
+        Row row = rows.next();
+        Map<String, String> recordedValues = InternalScanFileUtils.getPartitionValues(row);
+        Map<String, PartitionFilter.Value> values = new HashMap<>();
+        List<ShardFile.Constant> constants = new ArrayList<>();
+        for (TableColumn column : partitionColumns) {
+          String text = findPartitionText(recordedValues, column);
+          values.put(column.name(), new PartitionFilter.Value(column.type(), text));
+          constants.add(
+              new ShardFile.Constant(Objects.requireNonNull(column.field()).formatKey(), text));
+        }
+        String location = InternalScanFileUtils.getAddFileStatus(row).getPath();
+        if (filter.acceptsFile(paths.directory(), values::get)) {
+          files.add(
+              new AddedFile(
+                  location,
+                  constants,
+                  InternalScanFileUtils.getDeletionVectorDescriptorFromRow(row)));
+        }
+      }
+    }
+    return files;
+  }
+
+  private static List<String> getPath(TableColumn column) {
+    return Objects.requireNonNull(column.field()).paths().getFirst();
+  }
+
+  /** The protocol makes the empty string NULL, for every type. */
+  private static @Nullable String findPartitionText(
+      Map<String, String> values, TableColumn column) {
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      String text = entry.getValue();
+      if (entry.getKey().equalsIgnoreCase(getPath(column).getFirst())
+          && text != null
+          && !text.isEmpty()) {
+        return column.type().equals("binary")
+            ? HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8))
+            : text;
+      }
+    }
+    return null;
+  }
+
+  private List<ShardFile> describeFiles(List<AddedFile> files, TableOptions options) {
+    List<String> locations = new ArrayList<>();
+    for (AddedFile file : files) {
+      locations.add(file.location());
+      if (file.vector() != null && file.vector().isOnDisk()) {
+        locations.add(file.vector().getAbsolutePath(KERNEL_LOCATION));
+      }
+    }
+    Map<String, FileReference> references = paths.findFiles(locations);
+    return files.stream()
+        .map(file ->
+            new ShardFile(
+                Objects.requireNonNull(references.get(file.location())),
+                0,
+                Long.MAX_VALUE,
+                file.constants(),
+                file.vector() == null
+                    ? List.of()
+                    : List.of(describeVector(file.vector(), references)),
+                options.s3Endpoint()))
+        .sorted(Comparator.comparing(ShardFile::getPath))
+        .toList();
+  }
+
+  private static DeleteFile describeVector(
+      DeletionVectorDescriptor vector, Map<String, FileReference> references) {
+    return vector.isInline()
+        ? new DeleteFile(
+            DeleteFile.Kind.INLINE_VECTOR,
+            null,
+            0,
+            Base64.getEncoder().encodeToString(vector.inlineData()),
+            List.of())
+        : new DeleteFile(
+            DeleteFile.Kind.VECTOR,
+            references.get(vector.getAbsolutePath(KERNEL_LOCATION)),
+            vector.getOffset().orElse(0),
+            "",
+            List.of());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.keymine.storage.delta;
+
+import dev.keymine.storage.lake.SeekableStream;
+import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
+import io.delta.kernel.defaults.engine.fileio.FileIO;
+import io.delta.kernel.defaults.engine.fileio.InputFile;
+import io.delta.kernel.defaults.engine.fileio.OutputFile;
+import io.delta.kernel.defaults.engine.fileio.SeekableInputStream;
+import io.delta.kernel.internal.util.Utils;
+import io.delta.kernel.utils.CloseableIterator;
+import io.delta.kernel.utils.FileStatus;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.commons.io.IOUtils;
+
+/** Gives Delta Kernel read access to a table's log. */
+record KernelFileIo(TablePaths paths) implements FileIO {
+  DataFile openFile(String location) throws FileNotFoundException {
+    return paths.store().openFile(getReference(location));
+  }
+
+  /** Kernel probes for optional files, and expects this exception. */
+  private FileReference getReference(String location) throws FileNotFoundException {
+    FileReference file = paths.store().findFile(paths.resolveMetadataLocation(location));
+    if (file == null) {
+      throw new FileNotFoundException(location);
+    }
+    return file;
+  }
+
+  @Override
+  public CloseableIterator<FileStatus> listFrom(String location) {
+    String parent = location.substring(0, location.lastIndexOf('/') + 1);
+    return Utils.toCloseableIterator(
+        paths
+            .store()
+            .listDirectory(
+                paths.resolveMetadataLocation(parent), location.substring(parent.length()))
+            .stream()
+            .map(entry ->
+                FileStatus.of(
+                    parent + entry.name(), entry.file().sizeBytes(), entry.modifiedMillis()))
+            .iterator());
+  }
+
+  @Override
+  public FileStatus getFileStatus(String location) throws FileNotFoundException {
+    return FileStatus.of(location, getReference(location).sizeBytes(), 0);
+  }
+
+  @Override
+  public String resolvePath(String location) {
+    return location;
+  }
+
+  @Override
+  public InputFile newInputFile(String location, long sizeBytes) {
+    return new InputFile() {
+      @Override
+      public long length() throws IOException {
+        return getReference(location).sizeBytes();
+      }
+
+      @Override
+      public String path() {
+        return location;
+      }
+
+      @Override
+      public SeekableInputStream newStream() throws IOException {
+        return new KernelStream(new SeekableStream(openFile(location)));
+      }
+    };
+  }
+
+  @Override
+  public Optional<String> getConf(String key) {
+    return Optional.empty();
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public boolean mkdirs(String location) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public boolean delete(String location) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public void copyFileAtomically(String source, String target, boolean overwrite) {
+    throw createReadOnlyError();
+  }
+
+  static UnsupportedOperationException createReadOnlyError() {
+    return new UnsupportedOperationException("Keymine never writes to a table");
+  }
+
+  private static final class KernelStream extends SeekableInputStream {
+    private final SeekableStream input;
+
+    KernelStream(SeekableStream input) {
+      this.input = input;
+    }
+
+    @Override
+    public long getPos() {
+      return input.getPosition();
+    }
+
+    @Override
+    public void seek(long offset) {
+      input.setPosition(offset);
+    }
+
+    @Override
+    public void readFully(byte[] target, int offset, int length) throws IOException {
+      IOUtils.readFully(input, target, offset, length);
+    }
+
+    @Override
+    public int read() {
+      return input.read();
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      return input.read(target, offset, length);
+    }
+
+    @Override
+    public void close() {
+      input.close();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keymine.storage.file;
+
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.InputErrors;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A file of the local file system. */
+public record LocalFile(Path path) implements DataFile {
+  private record Version(long sizeBytes, FileTime modifiedTime, @Nullable Object fileKey) {
+    // A record's own equals is linked through invokedynamic, which delays every start.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Version version
+          && sizeBytes == version.sizeBytes
+          && modifiedTime.equals(version.modifiedTime)
+          && Objects.equals(fileKey, version.fileKey);
+    }
+
+    @Override
+    public int hashCode() {
+      return modifiedTime.hashCode();
+    }
+  }
+
+  BasicFileAttributes readAttributes() {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(this, e);
+    }
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return readAttributes().size();
+  }
+
+  @Override
+  public Object getVersion() {
+    BasicFileAttributes attributes = readAttributes();
+    return new Version(attributes.size(), attributes.lastModifiedTime(), attributes.fileKey());
+  }
+
+  @Override
+  public InputStream openStream() {
+    try {
+      return new FileInputStream(path.toFile());
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(this, e);
+    }
+  }
+
+  @Override
+  public Channel openChannel() {
+    try {
+      return new LocalChannel(this, FileChannel.open(path));
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(this, e);
+    }
+  }
+
+  @Override
+  public Path findLocalPath() {
+    return path;
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.keymine.storage.iceberg;
+
+import dev.keymine.storage.lake.PartitionFilter;
+import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.StoredField;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the tasks of an Iceberg scan into shard files. */
+final class ScanTranslator {
+  private final TablePaths paths;
+  private final IcebergColumns columns;
+  private final TableOptions options;
+  private final Map<Integer, TableColumn> keyColumnsById = new HashMap<>();
+  private Map<String, FileReference> references = Map.of();
+
+  ScanTranslator(TablePaths paths, IcebergColumns columns, TableOptions options) {
+    this.paths = paths;
+    this.columns = columns;
+    this.options = options;
+  }
+
+  List<ShardFile> describeFiles(TableScan scan) throws IOException {
+    PartitionFilter filter = new PartitionFilter(options.where());
+    List<FileScanTask> tasks = new ArrayList<>();
+    List<String> locations = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> plannedTasks = scan.planFiles()) {
+      for (FileScanTask task : plannedTasks) {
+        if (filter.acceptsFile(
+            task.file().location(), name -> findPartitionValue(task, scan.schema(), name))) {
+          tasks.add(task);
+          locations.add(getSupportedLocation(task.file()));
+          for (org.apache.iceberg.DeleteFile delete : task.deletes()) {
+            locations.add(getSupportedLocation(delete));
+          }
+        }
+      }
+    }
+    references = paths.findFiles(locations);
+    return tasks.stream()
+        .map(this::describeFile)
+        .sorted(Comparator.comparing(ShardFile::getPath))
+        .toList();
+  }
+
+  private static String getSupportedLocation(ContentFile<?> file) throws IOException {
+    if (file.format() != FileFormat.PARQUET && file.format() != FileFormat.PUFFIN) {
+      throw new IOException(
+          "the file format %s is not supported: %s".formatted(file.format(), file.location()));
+    }
+    return file.location();
+  }
+
+  /**
+   * An identity partition is named by its column, and another by its field, such as {@code
+   * time_day}.
+   */
+  private static PartitionFilter.@Nullable Value findPartitionValue(
+      FileScanTask task, Schema schema, String name) {
+    List<PartitionField> fields = task.spec().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      PartitionField field = fields.get(i);
+      Object value = task.partition().get(i, Object.class);
+      Type type = task.spec().partitionType().fields().get(i).type();
+      String typeName = Objects.requireNonNullElse(IcebergColumns.findTypeName(type), "text");
+      if (field.transform().isIdentity()) {
+        if (name.equals(schema.findColumnName(field.sourceId()))) {
+          return new PartitionFilter.Value(typeName, IcebergColumns.formatValue(type, value));
+        }
+      } else if (name.equals(field.name()) && !field.transform().isVoid()) {
+        // Years, months and hours are counted from 1970, and users know them as in directory names.
+        boolean isPeriod = Set.of("year", "month", "hour").contains(field.transform().toString());
+        return isPeriod && value != null
+            ? new PartitionFilter.Value("text", formatPeriod(field, type, value))
+            : new PartitionFilter.Value(typeName, IcebergColumns.formatValue(type, value));
+      }
+    }
+    return null;
+  }
+
+  @SuppressWarnings("unchecked")
+  private static String formatPeriod(PartitionField field, Type type, Object value) {
+    return ((Transform<?, Object>) field.transform()).toHumanString(type, value);
+  }
+
+  private ShardFile describeFile(FileScanTask task) {
+    // Imported files do not store their partition columns.
+    List<ShardFile.Constant> constants = new ArrayList<>();
+    List<PartitionField> fields = task.spec().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i).transform().isIdentity()) {
+        Type type = task.spec().partitionType().fields().get(i).type();
+        constants.add(
+            new ShardFile.Constant(
+                new StoredField(fields.get(i).sourceId(), List.of(), null).formatKey(),
+                IcebergColumns.formatValue(type, task.partition().get(i, Object.class))));
+      }
+    }
+    String location = task.file().location();
+    return new ShardFile(
+        Objects.requireNonNull(references.get(location)),
+        0,
+        Long.MAX_VALUE,
+        constants,
+        task.deletes().stream()
+            .sorted(Comparator.comparing(ContentFile::location))
+            .map(delete -> describeDelete(delete, location))
+            .toList(),
+        options.s3Endpoint());
+  }
+
+  private DeleteFile describeDelete(org.apache.iceberg.DeleteFile delete, String dataLocation) {
+    FileReference file = references.get(delete.location());
+    if (delete.content() == FileContent.EQUALITY_DELETES) {
+      List<TableColumn> keyColumns =
+          delete.equalityFieldIds().stream()
+              .sorted()
+              .map(id -> keyColumnsById.computeIfAbsent(id, columns::getKeyColumn))
+              .toList();
+      return new DeleteFile(DeleteFile.Kind.EQUALITY, file, 0, "", keyColumns);
+    }
+    return delete.format() == FileFormat.PUFFIN
+        ? new DeleteFile(DeleteFile.Kind.VECTOR, file, delete.contentOffset(), "", List.of())
+        : new DeleteFile(DeleteFile.Kind.POSITIONS, file, 0, dataLocation, List.of());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keymine.storage.lake;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.InputErrors;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/**
+ * Maps the locations in a table's metadata to paths of {@code store}.
+ *
+ * @param directory where the table was found
+ * @param recordedDirectory what its metadata calls that directory. A table that was copied or moved
+ *     is thereby read from its own files, and not from the original's.
+ */
+public record TablePaths(FileStore store, String directory, String recordedDirectory) {
+  private static final int MAX_CONCURRENT_LOOKUPS = 64;
+  private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]://");
+  private static final Pattern FILE_SCHEME = Pattern.compile("^file:/+");
+
+  /** Returns the path of a data or delete file, which may lie outside the table. */
+  public String resolveLocation(String location) {
+    String path = unifyScheme(location);
+    String recordedPrefix = unifyScheme(recordedDirectory + "/").replaceFirst("/+$", "/");
+    if (path.startsWith(recordedPrefix)) {
+      return store.normalizePath(directory + "/" + path.substring(recordedPrefix.length()));
+    }
+    boolean readable =
+        FileReference.isS3Path(path)
+            || (path.startsWith("/") && !FileReference.isS3Path(directory));
+    if (!readable) {
+      throw InputErrors.createInvalidInput(
+          directory,
+          "the table refers to "
+              + location
+              + ", which is neither in S3 nor in the table's file system");
+    }
+    return store.normalizePath(path);
+  }
+
+  /** Returns the path of a metadata file. These are read before the user's grants are checked. */
+  public String resolveMetadataLocation(String location) {
+    String path = resolveLocation(location);
+    String prefix = store.normalizePath(directory);
+    boolean inside = prefix.isEmpty() || path.equals(prefix) || path.startsWith(prefix + "/");
+    if (!inside) {
+      throw InputErrors.createInvalidInput(
+          directory, "the metadata file " + location + " is outside the table's directory");
+    }
+    return path;
+  }
+
+  /** Returns the current version of each of {@code locations}. A missing file is an error. */
+  public Map<String, FileReference> findFiles(Collection<String> locations) {
+    List<String> distinct = List.copyOf(new LinkedHashSet<>(locations));
+    InputErrors.checkFileCount(distinct.size());
+    List<FileReference> files =
+        Futures.mapConcurrently(
+            distinct, MAX_CONCURRENT_LOOKUPS, location -> findFile(resolveLocation(location)));
+    Map<String, FileReference> filesByLocation = new HashMap<>();
+    for (int i = 0; i < files.size(); i++) {
+      filesByLocation.put(distinct.get(i), files.get(i));
+    }
+    return filesByLocation;
+  }
+
+  private FileReference findFile(String path) {
+    FileReference file = store.findFile(path);
+    if (file == null) {
+      throw InputErrors.createInvalidInput(
+          directory,
+          "this version needs "
+              + path
+              + ", which does not exist; it may have been vacuumed or expired");
+    }
+    return file;
+  }
+
+  /** Returns the error for a failure of a table format's library, which may wrap one of ours. */
+  public KeymineException describeFailure(String formatName, Exception failure) {
+    Throwable last = failure;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof KeymineException known) {
+        return known;
+      }
+      last = cause;
+    }
+    return new KeymineException(
+        ErrorCode.INVALID_INPUT,
+        "%s: cannot read the %s table: %s"
+            .formatted(
+                directory,
+                formatName,
+                Objects.requireNonNullElse(last.getMessage(), last.toString())
+                    .replace(recordedDirectory, directory)
+                    .replaceAll("\\s+", " ")),
+        failure);
+  }
+
+  private static String unifyScheme(String location) {
+    return FILE_SCHEME
+        .matcher(S3_SCHEME.matcher(location).replaceFirst(FileReference.S3_PREFIX))
+        .replaceFirst("/");
+  }
+}

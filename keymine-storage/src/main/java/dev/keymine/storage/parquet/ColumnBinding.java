@@ -1,0 +1,65 @@
+package dev.keymine.storage.parquet;
+
+import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.StoredField;
+import dev.keymine.storage.spi.TableColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one file has the values of a table's column. Both components are null for an unsupported
+ * column, and otherwise exactly one is.
+ */
+record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConstant constant) {
+  private static final ColumnBinding UNSUPPORTED = new ColumnBinding(null, null);
+
+  /** Binds the columns of plain files by name, and those of a table format by their fields. */
+  static List<ColumnBinding> bindColumns(
+      ParquetFooter footer, List<TableColumn> columns, List<ShardFile.Constant> constants) {
+    List<ColumnBinding> bindings = new ArrayList<>();
+    if (columns.getFirst().field() != null) {
+      for (TableColumn column : columns) {
+        bindings.add(
+            column.unsupportedReason() != null
+                ? UNSUPPORTED
+                : bindField(footer, column, constants));
+      }
+      return bindings;
+    }
+    List<ParquetFooter.Field> fields = footer.listFields(columns);
+    int[] fieldIndexes = ColumnNames.matchColumns(ParquetFooter.listNames(fields), columns);
+    for (TableColumn column : columns) {
+      bindings.add(
+          column.unsupportedReason() != null
+              ? UNSUPPORTED
+              : bindStored(fields.get(fieldIndexes[bindings.size()]), column));
+    }
+    return bindings;
+  }
+
+  private static ColumnBinding bindField(
+      ParquetFooter footer, TableColumn column, List<ShardFile.Constant> constants) {
+    StoredField field = Objects.requireNonNull(column.field());
+    for (ShardFile.Constant constant : constants) {
+      if (constant.fieldKey().equals(field.formatKey())) {
+        return new ColumnBinding(null, ColumnConstant.parseText(column.type(), constant.text()));
+      }
+    }
+    ParquetFooter.Field stored = footer.findField(field);
+    return stored == null
+        ? new ColumnBinding(null, ColumnConstant.parseText(column.type(), field.defaultText()))
+        : bindStored(stored, column);
+  }
+
+  private static ColumnBinding bindStored(ParquetFooter.Field field, TableColumn column) {
+    if (field.leaf() == null) {
+      throw new IllegalArgumentException(
+          "column '%s' is nested, expected %s".formatted(column.name(), column.type()));
+    }
+    return new ColumnBinding(
+        new ColumnConverter(field.leaf(), ValueType.parseName(column.type())), null);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.keymine.storage.s3;
+
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.InputErrors;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.utils.IoUtils;
+
+/** A range of one version of an object. A response that breaks off is resumed where it ended. */
+final class S3InputStream extends InputStream {
+  /** Each attempt has the client's own retries. A byte that arrives resets the count. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final @Nullable String endpoint;
+  private final FileReference file;
+  private final long endOffset;
+  private long offset;
+  private long nextRequestBytes;
+  private long responseEndOffset;
+  private @Nullable ResponseInputStream<GetObjectResponse> response;
+
+  /** {@code firstRequestBytes} bounds what is transferred if only the start is read. */
+  S3InputStream(
+      @Nullable String endpoint,
+      FileReference file,
+      long offset,
+      long endOffset,
+      long firstRequestBytes) {
+    this.endpoint = endpoint;
+    this.file = file;
+    this.offset = offset;
+    this.endOffset = endOffset;
+    nextRequestBytes = firstRequestBytes;
+  }
+
+  @Override
+  public int read() {
+    byte[] buffer = new byte[1];
+    return read(buffer, 0, 1) < 0 ? -1 : buffer[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] buffer, int bufferOffset, int length) {
+    if (length == 0 || offset >= endOffset) {
+      return length == 0 ? 0 : -1;
+    }
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return readResponse(buffer, bufferOffset, length);
+      } catch (IOException | SdkException e) {
+        close();
+        if (attemptCount == MAX_ATTEMPT_COUNT || Thread.currentThread().isInterrupted()) {
+          throw InputErrors.createUnavailable(file.path(), new IOException(e.getMessage(), e));
+        }
+      }
+    }
+  }
+
+  private int readResponse(byte[] buffer, int bufferOffset, int length) throws IOException {
+    if (response == null) {
+      responseEndOffset = offset + Math.min(nextRequestBytes, endOffset - offset);
+      nextRequestBytes = Long.MAX_VALUE;
+      response = requestRange();
+      if (!Objects.equals(response.response().contentLength(), responseEndOffset - offset)) {
+        throw new IOException("the store did not return the requested range");
+      }
+    }
+    int count = response.read(buffer, bufferOffset, length);
+    if (count < 0) {
+      throw new EOFException("the response ended at offset " + offset);
+    }
+    offset += count;
+    if (offset == responseEndOffset) {
+      // Unlike abort, this keeps the connection for the next request.
+      response.close();
+      response = null;
+    }
+    return count;
+  }
+
+  private ResponseInputStream<GetObjectResponse> requestRange() {
+    S3Path object = S3Path.parse(file.path());
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(object.bucket())
+            .key(object.key())
+            .ifMatch(file.version())
+            .range("bytes=" + offset + "-" + (responseEndOffset - 1))
+            .build();
+    return S3Clients.call(endpoint, file.path(), client -> client.getObject(request));
+  }
+
+  @Override
+  public void close() {
+    if (response != null) {
+      response.abort();
+      IoUtils.closeQuietly(response, null);
+      response = null;
+    }
+  }
+}

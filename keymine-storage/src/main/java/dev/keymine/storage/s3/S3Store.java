@@ -1,0 +1,140 @@
+package dev.keymine.storage.s3;
+
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * The objects of an S3 service.
+ *
+ * @param endpoint null for the SDK's default
+ * @param scratchDirectory holds the ranges of Parquet objects while they are decoded
+ */
+public record S3Store(@Nullable String endpoint, Path scratchDirectory) implements FileStore {
+  @Override
+  public DataFile openFile(FileReference file) {
+    return new S3File(this, file);
+  }
+
+  @Override
+  public @Nullable FileReference findFile(String path) {
+    S3Path object = S3Path.parse(path);
+    if (object.key().isEmpty()) {
+      return null;
+    }
+    HeadObjectRequest request =
+        HeadObjectRequest.builder().bucket(object.bucket()).key(object.key()).build();
+    Optional<HeadObjectResponse> response =
+        S3Clients.call(
+            endpoint,
+            path,
+            client -> {
+              try {
+                return Optional.of(client.headObject(request));
+              } catch (NoSuchKeyException e) {
+                return Optional.empty();
+              }
+            });
+    return response
+        .map(head -> new FileReference(path, head.contentLength(), head.eTag()))
+        .orElse(null);
+  }
+
+  @Override
+  public List<Entry> listDirectory(String directory, String firstName) {
+    S3Path parent = S3Path.parse(directory);
+    // The listing starts after the given key, so that key must precede firstName.
+    String precedingName = firstName.substring(0, Math.max(0, firstName.length() - 1));
+    List<Entry> entries = new ArrayList<>();
+    visitObjects(
+        parent,
+        request ->
+            request
+                .delimiter("/")
+                .startAfter(precedingName.isEmpty() ? null : parent.getPrefix() + precedingName),
+        entry -> {
+          if (entry.name().compareTo(firstName) >= 0) {
+            entries.add(entry);
+          }
+        });
+    entries.sort(Comparator.comparing(Entry::name));
+    return entries;
+  }
+
+  /**
+   * Passes each object at any depth below {@code directory} to {@code visitor}, named by its path
+   * from there.
+   */
+  public void visitTree(String directory, Consumer<Entry> visitor) {
+    visitObjects(S3Path.parse(directory), UnaryOperator.identity(), visitor);
+  }
+
+  private void visitObjects(
+      S3Path parent, UnaryOperator<ListObjectsV2Request.Builder> options, Consumer<Entry> visitor) {
+    ListObjectsV2Request request = options.apply(describeListing(parent)).build();
+    var _ =
+        S3Clients.call(
+            endpoint,
+            parent.toString(),
+            client -> {
+              for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
+                // Consoles and Hadoop mark a directory with an empty object.
+                if (!object.key().endsWith("/") && !object.key().endsWith("_$folder$")) {
+                  String path = new S3Path(parent.bucket(), object.key()).toString();
+                  visitor.accept(
+                      new Entry(
+                          object.key().substring(parent.getPrefix().length()),
+                          new FileReference(path, object.size(), object.eTag()),
+                          object.lastModified().toEpochMilli()));
+                }
+              }
+              return request;
+            });
+  }
+
+  @Override
+  public boolean isDirectory(String path) {
+    ListObjectsV2Request request = describeListing(S3Path.parse(path)).maxKeys(1).build();
+    return S3Clients.call(
+        endpoint,
+        path,
+        client -> {
+          try {
+            return !client.listObjectsV2(request).contents().isEmpty();
+          } catch (S3Exception e) {
+            // A policy may cover only the table's prefix, and its ancestors are probed too.
+            if ("AccessDenied".equals(e.awsErrorDetails().errorCode())) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  private static ListObjectsV2Request.Builder describeListing(S3Path parent) {
+    return ListObjectsV2Request.builder()
+        .bucket(parent.bucket())
+        .prefix(parent.getPrefix())
+        .encodingType(EncodingType.URL);
+  }
+
+  @Override
+  public String normalizePath(String path) {
+    return S3Path.parse(path).toString();
+  }
+}

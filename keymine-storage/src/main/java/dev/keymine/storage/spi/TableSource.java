@@ -1,0 +1,37 @@
+package dev.keymine.storage.spi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table whose files any worker can read. Its metadata or one listing says what all of them are.
+ */
+public interface TableSource {
+  /** The limit on the files of a snapshot, replicas included. */
+  int MAX_FILE_COUNT = 100_000;
+
+  /** What keeps the list of a table's files. */
+  enum Kind {
+    FILES,
+    DELTA,
+    ICEBERG
+  }
+
+  /**
+   * The files of one version of a table.
+   *
+   * @param version a Delta version or an Iceberg snapshot id; null for {@code FILES}
+   * @param metadataPath the file that defines {@code version}; null for {@code FILES}
+   * @param schema null if it must be inferred from the files
+   * @param files whole files, sorted by path
+   */
+  record Plan(
+      Kind kind,
+      @Nullable Long version,
+      @Nullable String metadataPath,
+      @Nullable TableSchema schema,
+      List<ShardFile> files) {}
+
+  /** Lists the files that the version and the partition filter of {@code options} select. */
+  Plan planTable(TableOptions options);
+}

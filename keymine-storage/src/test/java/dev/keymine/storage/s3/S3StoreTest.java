@@ -1,0 +1,116 @@
+package dev.keymine.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.util.Throwables;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The responses that a real server gives only under load, from a mock. */
+class S3StoreTest {
+  private static final byte[] CONTENT = new byte[1 << 20];
+
+  static {
+    new Random(1).nextBytes(CONTENT);
+  }
+
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private HttpServer server;
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void retriesThrottledRequestsAndResumesCutResponses() throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          if (requestCount.incrementAndGet() <= 3) {
+            sendError(exchange, 503, "<Code>SlowDown</Code>");
+            return;
+          }
+          String[] range = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
+          int start = Integer.parseInt(range[1]);
+          int length = Integer.parseInt(range[2]) + 1 - start;
+          exchange.sendResponseHeaders(206, length);
+          exchange.getResponseBody().write(CONTENT, start, Math.min(length, 100_000));
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+    try (InputStream input = file.openStream()) {
+      assertThat(input.readAllBytes()).isEqualTo(CONTENT);
+    }
+    try (DataFile.Channel channel = file.openChannel()) {
+      channel.prefetch(1000, 600_000);
+      int prefetchedCount = requestCount.get();
+      ByteBuffer buffer = ByteBuffer.allocate(500_000);
+      channel.readFully(buffer, 2000);
+      assertThat(buffer.array()).isEqualTo(Arrays.copyOfRange(CONTENT, 2000, 502_000));
+      assertThat(requestCount).hasValue(prefetchedCount);
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void omitsTheTextOfARefusal() throws IOException {
+    DataFile file =
+        openFile(exchange ->
+            sendError(
+                exchange,
+                403,
+                "<Code>InvalidToken</Code><Message>Rejected session-token</Message>"));
+    assertThatThrownBy(() -> file.readRange(0, 1))
+        .hasMessageContaining("s3://bucket/key: S3 answered 403 InvalidToken")
+        .satisfies(failure ->
+            assertThat(Throwables.getStackTrace(failure)).doesNotContain("session-token"));
+  }
+
+  @Test
+  void refusesAResponseThatIgnoresTheRange() throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          exchange.sendResponseHeaders(200, CONTENT.length);
+          exchange.getResponseBody().write(CONTENT);
+          exchange.close();
+        });
+    assertThatThrownBy(() -> file.readRange(5, 1))
+        .hasMessageContaining("did not return the requested range");
+  }
+
+  private DataFile openFile(HttpHandler handler) throws IOException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+    server.start();
+    return new S3Store("http://127.0.0.1:" + server.getAddress().getPort(), directory)
+        .openFile(new FileReference("s3://bucket/key", CONTENT.length, "\"etag\""));
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String fields)
+      throws IOException {
+    byte[] body = ("<Error>" + fields + "</Error>").getBytes(StandardCharsets.UTF_8);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
+  }
+}
