@@ -4,17 +4,19 @@ import {fetchJson} from './api.js';
 import {createCard, createField, createHint, createLinks, createSubmitButton} from './components.js';
 import {html, setChildren} from './dom.js';
 import {getToken, signIn, signOut} from './session.js';
-import {clearError, createActionListener, setCoordinatorUrls, showError} from './tasks.js';
+import {clearError, createActionListener, setCoordinatorUrls, showError, startPolling} from './tasks.js';
 import {showJob} from './views/job.js';
 import {showJobs} from './views/jobs.js';
 import {showSnapshot, showSnapshots} from './views/snapshots.js';
 import {showSubmitForm} from './views/submit.js';
+import {showUploadForm} from './views/upload.js';
 import {showWorkers} from './views/workers.js';
 
 const SECTIONS = new Map([
   ['jobs', {label: 'Jobs', showList: showJobs, showDetails: showJob}],
   ['snapshots', {label: 'Snapshots', showList: showSnapshots, showDetails: showSnapshot}],
   ['workers', {label: 'Workers', showList: showWorkers}],
+  ['upload', {label: 'Upload', showList: showUploadForm}],
   ['submit', {label: 'New job', showList: showSubmitForm}],
 ]);
 
@@ -34,10 +36,10 @@ async function showRoute() {
   }
   try {
     if (user === null) {
-      const caller = await fetchJson(['user'], {signal});
-      const {coordinators} = await fetchJson(['coordinators'], {signal});
-      setCoordinatorUrls(coordinators.map(({url}) => url));
-      user = caller;
+      await loadUser(container, signal);
+    }
+    if (user === null || signal.aborted) {
+      return;
     }
     const url = new URL(location.hash.slice(1), location.origin);
     const [sectionName, ...segments] = url.pathname.split('/').slice(1).map(decodeURIComponent);
@@ -48,6 +50,19 @@ async function showRoute() {
   } catch (error) {
     showError(error);
   }
+}
+
+/** Sets `user`, and retries while the cluster has no leader. */
+async function loadUser(container, signal) {
+  setChildren(container, createHint('Signing in… The page retries until a leader answers. ', html('button', {onclick: signOut}, 'Cancel')));
+  await startPolling(signal, async () => {
+    const caller = await fetchJson(['user'], {signal});
+    const {coordinators} = await fetchJson(['coordinators'], {signal});
+    setCoordinatorUrls(coordinators.map(({url}) => url));
+    setChildren(container);
+    user = caller;
+    return true;
+  });
 }
 
 function showHeader(currentSection) {

@@ -33,20 +33,25 @@ export function createLinks(links) {
   return links.map(([label, href, isCurrent]) => html('a', {href, 'aria-current': isCurrent && 'page'}, label));
 }
 
+/** Creates a button that is disabled without `href`. */
+export function createPageLink(label, href) {
+  return html('a', {class: 'button', href: href || null, 'aria-disabled': !href && 'true'}, label);
+}
+
 /** Takes [label, value] pairs. */
 export function createFigures(figures) {
   return html('dl', {class: 'figures'},
       figures.map(([label, value]) => html('div', {}, html('dt', {}, label), html('dd', {}, value))));
 }
 
-/** Each of `columns` is [title, row => content, optional CSS class]. */
-export function createTable(columns, rows, emptyText) {
+/** Each of `columns` is [title, row => content, optional CSS class]. A `stacked` table wraps its rows on a phone. */
+export function createTable(columns, rows, emptyText, tableClass) {
   if (rows.length === 0) {
     return html('p', {class: 'empty'}, emptyText);
   }
   const createRow = (row) => html('tr', {},
-      columns.map(([, getContent, cssClass]) => html('td', {class: cssClass}, getContent(row))));
-  return html('div', {class: 'scroll'}, html('table', {},
+      columns.map(([title, getContent, cssClass]) => html('td', {class: cssClass, 'data-label': tableClass && title}, getContent(row))));
+  return html('div', {class: 'scroll'}, html('table', {class: tableClass},
       html('thead', {}, html('tr', {}, columns.map(([title, , cssClass]) => html('th', {class: cssClass}, title)))),
       html('tbody', {}, rows.map(createRow))));
 }

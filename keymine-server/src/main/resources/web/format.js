@@ -4,6 +4,11 @@ const COUNT_FORMAT = new Intl.NumberFormat('en-US');
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {dateStyle: 'medium', timeStyle: 'short'});
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
 
+/** A joiner or non-joiner that follows a letter of a script that uses it, a mark, or an emoji. */
+const JOINER = /(?<=[\p{Script=Arabic}\p{M}\p{Extended_Pictographic}\p{Emoji_Modifier}])[\u200c\u200d](?=[^\p{ASCII}\p{C}])/u;
+const SUBDIVISION_FLAG = /\u{1f3f4}[\u{e0030}-\u{e007a}]{3,7}\u{e007f}/u;
+const INVISIBLE_PATTERN = new RegExp(`(${JOINER.source}|${SUBDIVISION_FLAG.source})|[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]`, 'gu');
+
 export function formatCount(count) {
   return COUNT_FORMAT.format(count);
 }
@@ -39,10 +44,13 @@ export function formatLevels(levels) {
   return levels.length <= 1 ? String(levels[0] ?? 'none') : `0 to ${levels.at(-1)}`;
 }
 
-/** Makes line breaks, controls and bidirectional overrides in a name or value visible. */
+/**
+ * Makes line breaks, controls and bidirectional overrides in a name or value visible. Format
+ * characters that are part of ordinary spelling or of an emoji stay.
+ */
 export function escapeInvisible(text) {
-  return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
-      (character) => `\\u${character.codePointAt(0).toString(16).padStart(4, '0')}`);
+  return text.replace(INVISIBLE_PATTERN,
+      (character, retained) => retained ?? `\\u${character.codePointAt(0).toString(16).padStart(4, '0')}`);
 }
 
 export function formatPath(...segments) {

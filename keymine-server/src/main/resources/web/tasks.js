@@ -1,7 +1,8 @@
 // Asynchronous work of the views, and the display of its failures.
 
-import {html, setChildren} from './dom.js';
+import {html, patchChildren} from './dom.js';
 import {escapeInvisible} from './format.js';
+import {replaceOptionNames} from './labels.js';
 import {signOut} from './session.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -15,6 +16,25 @@ export function setCoordinatorUrls(urls) {
 
 export function clearError() {
   document.getElementById('alert').hidden = true;
+  document.getElementById('view').classList.remove('stale');
+}
+
+export function formatError(message) {
+  return escapeInvisible(replaceOptionNames(message));
+}
+
+/** Returns whether a later attempt may succeed. */
+export function isTransient(error) {
+  return error.code === 'unavailable' || error.code === 'not_leader';
+}
+
+/** Opens the view at `link`, also if it is the current one. */
+export function navigateTo(link) {
+  if (location.hash === link) {
+    dispatchEvent(new Event('hashchange'));
+  } else {
+    location.hash = link;
+  }
 }
 
 export function showError(error) {
@@ -26,10 +46,10 @@ export function showError(error) {
   }
   const alert = document.getElementById('alert');
   // Another coordinator is another origin, so the user signs in again there.
-  const otherUrls = error.code === 'unavailable' ? coordinatorUrls.filter((url) => url !== location.origin) : [];
+  const otherUrls = isTransient(error) ? coordinatorUrls.filter((url) => url !== location.origin) : [];
   const links = (error.leaderUrl ? [error.leaderUrl] : otherUrls)
       .map((url) => [' ', html('a', {href: `${url}/${location.hash}`, onclick: signOut}, `Continue on ${new URL(url).host}.`)]);
-  setChildren(alert, escapeInvisible(error.message), links);
+  patchChildren(alert, formatError(error.message), links);
   alert.hidden = false;
 }
 
@@ -50,26 +70,29 @@ export function createActionListener(action) {
   };
 }
 
-/** Calls `refresh` now, and then while the tab is visible until it returns true or `signal` aborts. */
+/** Calls `refresh` now, and then while the tab is visible until it returns true, fails permanently or `signal` aborts. */
 export async function startPolling(signal, refresh) {
   let failed = false;
   let first = true;
   while (!signal.aborted) {
     try {
-      const finished = (first || !document.hidden) && await refresh();
-      if (failed) {
-        clearError();
-      }
-      failed = false;
-      if (finished) {
-        return;
+      if (first || !document.hidden) {
+        const finished = await refresh();
+        if (failed) {
+          clearError();
+        }
+        failed = false;
+        if (finished) {
+          return;
+        }
       }
     } catch (error) {
       showError(error);
       failed = true;
-      if (error.code === 'not_found') {
+      if (!isTransient(error)) {
         return;
       }
+      document.getElementById('view').classList.add('stale');
     }
     first = false;
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));

@@ -61,13 +61,20 @@ function wrapNames(names, maxLineCount) {
     if (lines.length > 0 && [...lines.at(-1), name].join(', ').length < MAX_LINE_LENGTH) {
       lines.at(-1).push(name);
     } else {
-      lines.push([name.length < MAX_LINE_LENGTH ? name : `${name.slice(0, MAX_LINE_LENGTH - 2)}…`]);
+      lines.push([name]);
     }
   }
   if (lines.length > maxLineCount) {
     lines.push([`+${lines.splice(maxLineCount - 1).flat().length} more`]);
   }
-  return lines.map((line, index) => line.join(', ') + (index < lines.length - 1 ? ',' : ''));
+  return lines.flatMap((line, index) => splitLine(line.join(', ') + (index < lines.length - 1 ? ',' : '')));
+}
+
+/** Continues a long name on further lines: an ellipsis could hide the part in which two names differ. */
+function splitLine(text) {
+  const graphemes = Array.from(new Intl.Segmenter().segment(text), ({segment}) => segment);
+  return Array.from({length: Math.ceil(graphemes.length / MAX_LINE_LENGTH)},
+      (_, index) => graphemes.slice(index * MAX_LINE_LENGTH, (index + 1) * MAX_LINE_LENGTH).join(''));
 }
 
 function countDescendants(box) {

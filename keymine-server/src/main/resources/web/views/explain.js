@@ -4,32 +4,38 @@ import {
   createNullsField, createSelect, createSubmitButton, createTable, listNameOptions,
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
-import {escapeInvisible, formatCount, formatQuantity} from '../format.js';
-import {createActionListener} from '../tasks.js';
+import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
+import {navigateTo, showError} from '../tasks.js';
+import {createValue} from './values.js';
 
-export function createExplainPanel(snapshot, query, signal, nulls = 'equal') {
+/** Creates the form, whose check has its own URL under the path `segments`. */
+export function createExplainPanel(segments, snapshot, query, signal, defaultNulls = 'equal') {
   const names = snapshot.columns.filter((column) => !column.unsupported_reason).map(({name}) => name);
   const lhs = createColumnPicker('lhs', 'LHS', names, query.getAll('lhs'));
   const outcome = html('div', {'aria-live': 'polite'});
-  const onsubmit = createActionListener(async () => {
-    const body = {snapshot_id: snapshot.id, lhs: lhs.getSelection(), rhs: form.elements.rhs.value || null, nulls: form.elements.nulls.value};
+  if (query.has('nulls')) {
+    const body = {snapshot_id: query.get('id') ?? snapshot.id, lhs: query.getAll('lhs'), rhs: query.get('rhs'), nulls: query.get('nulls')};
     setChildren(outcome, html('progress'));
-    let content = null;
-    try {
-      content = createOutcome(names, body, await fetchJson(['snapshots', snapshot.name, 'explain'], {method: 'POST', body, signal}));
-    } finally {
-      setChildren(outcome, content);
-    }
-  });
+    fetchJson(['snapshots', snapshot.name, 'explain'], {method: 'POST', body, signal})
+        .then((explanation) => setChildren(outcome, createOutcome(snapshot, names, body, explanation)))
+        .catch((error) => {
+          setChildren(outcome);
+          showError(error);
+        });
+  }
+  const onsubmit = (event) => {
+    event.preventDefault();
+    navigateTo(formatLink(segments, {...Object.fromEntries(new FormData(form)), lhs: lhs.getSelection(), id: snapshot.id}));
+  };
   const form = html('form', {class: 'fields', onsubmit},
       lhs.element,
       createField('RHS', createSelect('rhs', [['', 'none: check as a key'], ...listNameOptions(names)], query.get('rhs'))),
-      createNullsField(nulls),
+      createNullsField(query.get('nulls') ?? defaultNulls),
       createSubmitButton('Check'));
   return createCard('Explain', createHint('Checks one key or dependency on all rows, and shows two rows that violate it.'), form, outcome);
 }
 
-function createOutcome(names, {lhs, rhs}, explanation) {
+function createOutcome(snapshot, names, {lhs, rhs}, explanation) {
   const item = [rhs === null && 'Key ', lhs.length > 0 ? createColumnList(lhs) : '(no columns)', rhs !== null && [' → ', createColumnList([rhs])]];
   if (explanation.holds) {
     return createNotice('success', item, html('strong', {}, ' holds'), ` on all ${formatQuantity(explanation.row_count, 'row')}.`);
@@ -41,7 +47,7 @@ function createOutcome(names, {lhs, rhs}, explanation) {
     ['Column', (name) => [
       createColumnList([name]), ' ',
       checkedNames.includes(name) && html('span', {class: 'hint'}, name === rhs ? 'RHS' : 'LHS')]],
-    ...witness.map((row) => [describeRow(row), (name) => createValue(row.values[name], witness[0].values[name] !== witness[1].values[name])]),
+    ...witness.map((row, index) => [describeRow(snapshot, row), (name) => createValue(row.values[name], witness[1 - index].values[name])]),
   ];
   return [
     createNotice('warning', item, html('strong', {}, ' does not hold'),
@@ -51,13 +57,7 @@ function createOutcome(names, {lhs, rhs}, explanation) {
   ];
 }
 
-function describeRow({shard, row}) {
-  return `${escapeInvisible(shard)}, row ${formatCount(row)}`;
-}
-
-function createValue(value, differs) {
-  const content = value === null || value === ''
-    ? html('em', {}, value === null ? 'NULL' : 'empty string')
-    : escapeInvisible(value);
-  return html(differs ? 'mark' : 'span', {class: 'value'}, content);
+function describeRow(snapshot, {shard, row}) {
+  const [{worker, path}] = snapshot.shards.find(({id}) => id === shard).locations;
+  return `${escapeInvisible(snapshot.upload?.file_name ?? `${path} on ${worker}`)}, row ${formatCount(row)}`;
 }

@@ -1,8 +1,9 @@
-import {sendRequest} from '../api.js';
+import {fetchJson, fetchText} from '../api.js';
 import {createCard, createField, createHint, createNotice, createSelect, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
-import {formatCount, formatLink} from '../format.js';
-import {createActionListener} from '../tasks.js';
+import {saveToFile, streamToFile} from '../download.js';
+import {formatBytes, formatCount, formatLink} from '../format.js';
+import {createActionListener, formatError, showError} from '../tasks.js';
 
 const RANKED_FORMATS = [
   ['sql', 'SQL key constraints'],
@@ -15,11 +16,11 @@ const FILE_EXTENSIONS = {
   sql: 'sql', decomposition: 'sql', dbt: 'yml', summary: 'txt', csv: 'csv', jsonl: 'jsonl', canonical: 'txt',
 };
 
-const OBJECT_URL_LIFETIME_MILLIS = 60_000;
+const SAMPLE_ITEM_COUNT = 100;
 
 /**
  * Creates a button that saves the result with the parameters that `readQuery` returns at the click,
- * unless it returns null. A link cannot send the token.
+ * unless it returns null.
  */
 export function createDownloadButton(job, label, readQuery) {
   const onclick = createActionListener(async () => {
@@ -27,13 +28,30 @@ export function createDownloadButton(job, label, readQuery) {
     if (query === null) {
       return;
     }
-    const response = await sendRequest(['jobs', job.id, 'result'], {query});
-    const href = URL.createObjectURL(await response.blob());
-    const qualifier = job.state === 'partial' ? '-partial' : '';
-    html('a', {href, download: `${job.snapshot}${qualifier}-${query.format}.${FILE_EXTENSIONS[query.format]}`}).click();
-    setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MILLIS);
+    const segments = ['jobs', job.id, 'result'];
+    const {format, ...filter} = query;
+    const fileName = `${job.snapshot}${job.state === 'partial' ? '-partial' : ''}-${format}.${FILE_EXTENSIONS[format]}`;
+    if (RANKED_FORMATS.some(([name]) => name === format)) {
+      await saveToFile(segments, query, fileName);
+    } else {
+      // The download manager would not show why a filter is refused.
+      await fetchJson(['jobs', job.id, 'items'], {query: {...filter, limit: 0}});
+      await streamToFile(segments, query, fileName);
+    }
   });
   return html('button', {type: 'button', onclick}, label);
+}
+
+/** Returns an element that receives the size of the CSV, extrapolated from the median items. */
+function createSizeEstimate(job, signal) {
+  const element = html('span');
+  const itemCount = job.key_count + job.dependency_count;
+  const offset = Math.max(0, Math.floor((itemCount - SAMPLE_ITEM_COUNT) / 2));
+  fetchJson(['jobs', job.id, 'items'], {query: {offset, limit: SAMPLE_ITEM_COUNT}, signal}).then(({items}) => {
+    const sample = new Blob(items.map(({kind, lhs, rhs}) => `${kind},"${lhs.join(', ')}",${lhs.length},"${rhs ?? ''}"\n`));
+    element.append(items.length === 0 ? '' : `, about ${formatBytes(sample.size / items.length * itemCount)} as CSV`);
+  }, showError);
+  return element;
 }
 
 export async function createExportPanel(job, query, signal) {
@@ -41,14 +59,14 @@ export async function createExportPanel(job, query, signal) {
   if (!RANKED_FORMATS.some(([format]) => format === options.format)) {
     options.format = 'sql';
   }
-  const preview = await sendRequest(['jobs', job.id, 'result'], {query: options, signal})
-      .then(async (response) => html('pre', {}, await response.text()))
+  const preview = await fetchText(['jobs', job.id, 'result'], {query: options, signal})
+      .then((text) => html('pre', {}, text))
       .catch((error) => {
         // The form stays available, so that the user can choose other options.
         if (error.code !== 'invalid_argument') {
           throw error;
         }
-        return createNotice('error', error.message);
+        return createNotice('error', formatError(error.message));
       });
   const showPreview = (event) => {
     event.preventDefault();
@@ -66,8 +84,8 @@ export async function createExportPanel(job, query, signal) {
   return [
     createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', () => form.reportValidity() ? Object.fromEntries(new FormData(form)) : null)),
     createCard('All items',
-        createHint(`${formatCount(job.key_count + job.dependency_count)} lines. The browser buffers a download; `,
-            html('code', {}, 'keymine job result'), ' streams it.'),
+        createHint(`${formatCount(job.key_count + job.dependency_count)} lines`, createSizeEstimate(job, signal),
+            '. The browser\'s list of downloads shows the progress, and can stop it.'),
         html('div', {class: 'actions'},
             [['csv', 'CSV'], ['jsonl', 'JSON Lines'], ['canonical', 'Canonical']]
                 .map(([format, label]) => createDownloadButton(job, label, () => ({format}))))),

@@ -1,10 +1,11 @@
 import {fetchJson} from '../api.js';
 import {
-  createCard, createColumnList, createColumnPicker, createField, createSelect, createSubmitButton,
-  createTable, listNameOptions,
+  createCard, createColumnList, createColumnPicker, createField, createNotice, createPageLink, createSelect,
+  createSubmitButton, createTable, listNameOptions,
 } from '../components.js';
 import {html} from '../dom.js';
 import {formatCount, formatLink} from '../format.js';
+import {formatError} from '../tasks.js';
 import {createDownloadButton} from './export.js';
 
 const PAGE_SIZE = 50;
@@ -12,17 +13,24 @@ const PAGE_SIZE = 50;
 export async function createItemsPanel(job, query, signal) {
   const filter = Object.fromEntries(
       ['kind', 'min_level', 'max_level', 'column', 'lhs', 'rhs'].map((name) => [name, query.getAll(name)]));
-  const page = await fetchJson(['jobs', job.id, 'items'],
-      {query: {...filter, offset: query.get('offset'), limit: PAGE_SIZE}, signal});
+  const fetchPage = (parameters) => fetchJson(['jobs', job.id, 'items'], {query: parameters, signal});
   const linkToItems = (parameters) => formatLink(['jobs', job.id, 'items'], parameters);
+  let page;
+  try {
+    page = await fetchPage({...filter, offset: query.get('offset'), limit: PAGE_SIZE});
+  } catch (error) {
+    if (error.code !== 'invalid_argument') {
+      throw error;
+    }
+    const {columns: columnNames} = await fetchPage({limit: 0});
+    return createCard(null, createFilterForm(columnNames, filter, linkToItems).form, createNotice('error', formatError(error.message)));
+  }
   const columns = [
     ['Kind', (item) => item.kind === 'key' ? 'key' : 'FD'],
     ['Level', (item) => item.lhs.length],
     ['LHS', (item) => item.lhs.length > 0 ? createColumnList(item.lhs) : html('span', {class: 'hint'}, 'no columns')],
     ['RHS', (item) => item.rhs != null && createColumnList([item.rhs])],
   ];
-  const createPageLink = (label, offset, enabled) =>
-    html('a', {class: 'button', href: enabled && linkToItems({...filter, offset}), 'aria-disabled': !enabled && 'true'}, label);
   const end = page.offset + page.items.length;
   const {form, readFilter} = createFilterForm(page.columns, filter, linkToItems);
   return [
@@ -31,8 +39,8 @@ export async function createItemsPanel(job, query, signal) {
         page.total_count > 0 && html('div', {class: 'pager'},
             html('span', {}, page.items.length > 0 && `${formatCount(page.offset + 1)} to ${formatCount(end)} of `, formatCount(page.total_count)),
             createDownloadButton(job, 'Download as CSV', () => form.reportValidity() ? {...readFilter(), format: 'csv'} : null),
-            createPageLink('Previous', Math.max(0, page.offset - PAGE_SIZE), page.offset > 0),
-            createPageLink('Next', end, end < page.total_count)),
+            createPageLink('Previous', page.offset > 0 && linkToItems({...filter, offset: Math.max(0, page.offset - PAGE_SIZE)})),
+            createPageLink('Next', end < page.total_count && linkToItems({...filter, offset: end}))),
         createTable(columns, page.items, job.options.keys_only ? 'No key matches. Dependencies were not searched.' : 'No item matches.')),
   ];
 }

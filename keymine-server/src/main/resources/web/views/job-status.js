@@ -1,6 +1,6 @@
 // What the job list and the job view both show of a job.
 
-import {sendRequest} from '../api.js';
+import {fetchJson} from '../api.js';
 import {html} from '../dom.js';
 import {formatCount, formatDuration} from '../format.js';
 import {createActionListener} from '../tasks.js';
@@ -24,7 +24,7 @@ export function formatDependencyCount(job) {
 export function createCancelButton(job, user) {
   const onclick = createActionListener(async () => {
     if (confirm(`Cancel job ${job.id} on ${job.snapshot}? Its progress will be lost.`)) {
-      await sendRequest(['jobs', job.id, 'cancel'], {method: 'POST'});
+      await fetchJson(['jobs', job.id, 'cancel'], {method: 'POST'});
     }
   });
   return isActive(job) && (user.admin || user.name === job.owner) &&

@@ -2,7 +2,7 @@ import {fetchJson} from '../api.js';
 import {createBadge, createCard, createFigures, createHeading, createHint, createLinks, createNotice} from '../components.js';
 import {html, patchChildren, setChildren} from '../dom.js';
 import {escapeInvisible, formatBytes, formatCount, formatDuration, formatLevels, formatLink, formatQuantity, formatTime} from '../format.js';
-import {startPolling} from '../tasks.js';
+import {formatError, startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
@@ -23,7 +23,7 @@ async function createJobExplainPanel(job, query, signal) {
   if (snapshot.id !== job.snapshot_id) {
     return createNotice('warning', `The snapshot of this job was deleted. '${job.snapshot}' now names another one, which cannot explain this result.`);
   }
-  return createExplainPanel(snapshot, query, signal, job.options.nulls);
+  return createExplainPanel(['jobs', job.id, 'explain'], snapshot, query, signal, job.options.nulls);
 }
 
 export async function showJob({container, segments: [id, tabName], query, signal, user}) {
@@ -87,11 +87,11 @@ function createStateNotice(job) {
       `${escapeInvisible(shards.slice(0, MAX_LISTED_SHARDS).join(', '))}${shards.length > MAX_LISTED_SHARDS ? ', …' : ''}`;
   switch (job.state) {
     case 'failed':
-      return createNotice('error', escapeInvisible(job.message ?? job.reason));
+      return createNotice('error', formatError(job.message ?? job.reason));
     case 'cancelled':
       return createNotice('warning', 'The job was cancelled and has no result.');
     case 'held':
-      return createNotice('warning', 'The job resumes when its shards return.', shardText);
+      return createNotice('warning', 'The job resumes when its shards return.', shardText, html('p', {}, formatError(job.message ?? '')));
     case 'partial':
       return createNotice('warning', html('strong', {}, `Partial result (${job.reason}). `),
           'Every listed item holds on all rows, but ',

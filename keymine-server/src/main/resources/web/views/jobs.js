@@ -1,49 +1,88 @@
 import {fetchJson} from '../api.js';
-import {createBadge, createCard, createHeading, createHint, createTable} from '../components.js';
-import {html, patchChildren} from '../dom.js';
+import {
+  createBadge, createCard, createField, createHeading, createPageLink, createSelect, createSubmitButton,
+  createTable, listNameOptions,
+} from '../components.js';
+import {html, patchChildren, setChildren} from '../dom.js';
 import {formatCount, formatDuration, formatLink, formatTime} from '../format.js';
-import {startPolling} from '../tasks.js';
+import {navigateTo, startPolling} from '../tasks.js';
 import {ACTIVE_STATES, createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
 
-const RECENT_JOB_LIMIT = 100;
+const PAGE_SIZE = 50;
 const ACTIVE_JOB_LIMIT = 1000;
+const FINAL_STATES = ['complete', 'partial', 'failed', 'cancelled'];
 
 const COMMON_COLUMNS = [
   ['Job', ({id}) => html('a', {href: formatLink(['jobs', id])}, id)],
+  ['State', (job) => [createBadge(job.state), ' ', html('span', {class: 'hint'}, job.reason)]],
   ['Snapshot', (job) => job.snapshot],
   ['Owner', (job) => job.owner],
-  ['State', (job) => [createBadge(job.state), ' ', html('span', {class: 'hint'}, job.reason)]],
+  ['Submitted', (job) => formatTime(job.submitted_at)],
 ];
 
-const FINISHED_COLUMNS = [
+export const JOB_COLUMNS = [
   ...COMMON_COLUMNS,
-  ['Finished', (job) => formatTime(job.finished_at)],
   ['Keys', (job) => hasResult(job) && formatCount(job.key_count), 'number'],
   ['Dependencies', (job) => hasResult(job) && formatDependencyCount(job), 'number'],
   ['Time', (job) => formatDuration(job.stats.elapsed_seconds), 'number'],
 ];
 
-export function showJobs({container, signal, user}) {
+export function showJobs({container, query, signal, user}) {
+  const filter = Object.fromEntries(['snapshot', 'owner', 'state', 'from', 'to'].map((name) => [name, query.get(name)]));
+  const pageToken = query.get('page');
   const activeColumns = [
     ...COMMON_COLUMNS,
     ['Progress', createProgress],
     ['', (job) => createCancelButton(job, user), 'number'],
   ];
-  const fetchJobs = async (query) => (await fetchJson(['jobs'], {query, signal})).jobs;
+  const lists = html('div');
+  setChildren(container,
+      createHeading('Jobs', html('a', {class: 'button primary', href: '#/submit'}, 'New job')),
+      createCard(null, createFilterForm(filter)),
+      lists);
+  const fetchJobs = async (states, parameters) => {
+    const state = states.filter((name) => name === (filter.state ?? name));
+    return state.length === 0 ? {jobs: []} : fetchJson(['jobs'], {signal, query: {
+      snapshot: filter.snapshot,
+      owner: filter.owner,
+      state,
+      since: findStartOfDay(filter.from, 0),
+      until: findStartOfDay(filter.to, 1),
+      ...parameters,
+    }});
+  };
   return startPolling(signal, async () => {
-    const recentJobs = await fetchJobs({limit: RECENT_JOB_LIMIT});
-    const truncated = recentJobs.length === RECENT_JOB_LIMIT;
-    // A long job can be older than all of the recent ones.
-    const olderJobs = truncated
-      ? await Promise.all(ACTIVE_STATES.map((state) => fetchJobs({state, limit: ACTIVE_JOB_LIMIT})))
-      : [];
-    const jobs = [...new Map([recentJobs, ...olderJobs].flat().map((job) => [job.id, job])).values()];
-    const activeJobs = jobs.filter(isActive).sort((left, right) => (left.queue_position ?? 0) - (right.queue_position ?? 0));
-    patchChildren(container,
-        createHeading('Jobs', html('a', {class: 'button primary', href: '#/submit'}, 'New job')),
-        createCard('Queue', createTable(activeColumns, activeJobs, 'No job is queued or running.')),
+    const active = await fetchJobs(pageToken ? [] : ACTIVE_STATES, {limit: ACTIVE_JOB_LIMIT});
+    const finished = await fetchJobs(FINAL_STATES, {limit: PAGE_SIZE, page_token: pageToken});
+    active.jobs.sort((left, right) => (left.queue_position ?? 0) - (right.queue_position ?? 0));
+    patchChildren(lists,
+        !pageToken && createCard('Queue', createTable(activeColumns, active.jobs, 'No job is queued or running.', 'stacked')),
         createCard('Finished',
-            createTable(FINISHED_COLUMNS, jobs.filter((job) => !isActive(job)), 'No recent job has finished.'),
-            truncated && createHint(`Among the ${RECENT_JOB_LIMIT} newest jobs; keymine job list shows more.`)));
+            (pageToken || finished.next_page_token) && html('div', {class: 'pager'},
+                createPageLink('Newest', pageToken && formatLink(['jobs'], filter)),
+                createPageLink('Older', finished.next_page_token && formatLink(['jobs'], {...filter, page: finished.next_page_token}))),
+            createTable(JOB_COLUMNS, finished.jobs, 'No finished job matches.', 'stacked')));
   });
+}
+
+/** Returns the local midnight `dayOffset` days after `date` (YYYY-MM-DD), or null without a date. */
+function findStartOfDay(date, dayOffset) {
+  const time = new Date(`${date}T00:00`);
+  time.setDate(time.getDate() + dayOffset);
+  return date && time.toISOString();
+}
+
+function createFilterForm(filter) {
+  const createInput = (name, type) => html('input', {name, type, value: filter[name], placeholder: 'any'});
+  const onsubmit = (event) => {
+    event.preventDefault();
+    navigateTo(formatLink(['jobs'], Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]))));
+  };
+  return html('form', {class: 'fields', onsubmit},
+      createField('Snapshot', createInput('snapshot', 'text')),
+      createField('Owner', createInput('owner', 'text')),
+      createField('State', createSelect('state', [['', 'any'], ...listNameOptions([...ACTIVE_STATES, ...FINAL_STATES])], filter.state)),
+      createField('Submitted from', createInput('from', 'date')),
+      createField('To', createInput('to', 'date')),
+      createSubmitButton('Filter'));
 }

@@ -4,8 +4,10 @@ import {html, patchChildren, setChildren} from '../dom.js';
 import {escapeInvisible, formatBytes, formatCount, formatLink, formatTime} from '../format.js';
 import {startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
+import {JOB_COLUMNS} from './jobs.js';
 
 const MAX_LISTED_SHARDS = 500;
+const MAX_LISTED_JOBS = 10;
 
 const SNAPSHOT_COLUMNS = [
   ['Snapshot', ({name}) => html('a', {href: formatLink(['snapshots', name])}, name)],
@@ -33,23 +35,33 @@ export function showSnapshots({container, signal}) {
   return startPolling(signal, async () => {
     const {snapshots} = await fetchJson(['snapshots'], {signal});
     patchChildren(container, createHeading('Snapshots'), createCard(null,
-        createTable(SNAPSHOT_COLUMNS, snapshots, 'You own or may read no snapshot. Create one with keymine snapshot create.')));
+        createTable(SNAPSHOT_COLUMNS, snapshots, 'You own or may read no snapshot. Upload a file, or use keymine snapshot create.', 'stacked')));
   });
 }
 
 export async function showSnapshot({container, segments: [name], query, signal}) {
   const snapshot = await fetchJson(['snapshots', name], {signal});
+  const {jobs} = await fetchJson(['jobs'], {query: {snapshot: name, limit: MAX_LISTED_JOBS}, signal});
   setChildren(container,
       createHeading(snapshot.name, createSubmitLink(snapshot, 'button primary')),
+      createHint([
+        `Owner ${snapshot.owner}`,
+        snapshot.readers.length > 0 ? `readers ${snapshot.readers.join(', ')}` : 'no other readers',
+        `created ${formatTime(snapshot.created_at)}`,
+        snapshot.upload && `expires ${formatTime(snapshot.upload.expires_at)}`,
+      ].filter(Boolean).join(' · ')),
       snapshot.id !== (query.get('id') ?? snapshot.id) &&
-          createNotice('warning', 'The snapshot of that job was deleted. This is another one with the same name.'),
+          createNotice('warning', 'The snapshot of that link was deleted. This is another one with the same name.'),
       createFigures([
         ['Rows', formatCount(snapshot.row_count)],
         ['Columns', formatCount(snapshot.columns.length)],
         ['Shards', formatCount(snapshot.shard_count)],
         ['Size', formatBytes(snapshot.size_bytes)]]),
       createCard('Columns', createColumnList(snapshot.columns.map((column) => column.name))),
-      createExplainPanel(snapshot, query, signal),
+      createExplainPanel(['snapshots', name], snapshot, query, signal),
+      createCard('Jobs',
+          createTable(JOB_COLUMNS, jobs.filter((job) => job.snapshot_id === snapshot.id), 'No job has used this snapshot.', 'stacked'),
+          createHint(html('a', {href: formatLink(['jobs'], {snapshot: name})}, 'All jobs on a snapshot of this name'))),
       createCard('Shards',
           createTable(SHARD_COLUMNS, snapshot.shards.slice(0, MAX_LISTED_SHARDS)),
           snapshot.shard_count > MAX_LISTED_SHARDS &&

@@ -11,7 +11,7 @@ export async function showSubmitForm({container, query, signal, user}) {
   const {snapshots} = await fetchJson(['snapshots'], {signal});
   if (snapshots.length === 0) {
     setChildren(container, createHeading('New job'),
-        createNotice('warning', 'A job needs a snapshot. Create one with keymine snapshot create.'));
+        createNotice('warning', 'A job needs a snapshot. Upload a file, or use keymine snapshot create.'));
     return;
   }
   const requestedName = query.get('snapshot');

@@ -11,13 +11,17 @@ const WORKER_COLUMNS = [
   ['Reserved memory', (worker) => [
     html('progress', {value: worker.reserved_memory_bytes, max: worker.memory_bytes}),
     ` ${formatBytes(worker.reserved_memory_bytes)} of ${formatBytes(worker.memory_bytes)}`]],
+  ['Free disk', (worker) => worker.disk_free_bytes != null && formatBytes(worker.disk_free_bytes), 'number'],
+  ['Version', (worker) => worker.version, 'number'],
   ['Threads', (worker) => worker.thread_count, 'number'],
   ['Drivers', (worker) => worker.driver_count, 'number'],
 ];
 
 const COORDINATOR_COLUMNS = [
-  ['Coordinator', (coordinator) => [coordinator.id, ' ', coordinator.leader && createBadge('leader')]],
+  ['Coordinator', (coordinator) => coordinator.id],
+  ['State', (coordinator) => createBadge(coordinator.state)],
   ['URL', (coordinator) => coordinator.url],
+  ['Version', (coordinator) => coordinator.version, 'number'],
 ];
 
 export function showWorkers({container, signal}) {

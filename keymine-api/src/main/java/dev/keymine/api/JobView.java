@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId never reused, unlike the name in {@code snapshot}
  * @param reason of a partial job, {@link PartialReason#getApiName}; of a failed job, the lower-case
  *     {@code ErrorCode}
- * @param message why the job failed
+ * @param message why the job failed or is held
  * @param queuePosition from 1, or 0 if the job is not queued
  * @param checkedLevel levels 0 to this one are fully checked; -1 for none
  * @param progress null unless a driver is running

@@ -2,12 +2,24 @@ package dev.keymine.api;
 
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored snapshot.
  *
  * @param readers who may profile it and read its rows and results, beside the owner and admins;
  *     {@code *} is every user
+ * @param upload null unless the snapshot is an uploaded file
  */
 public record SnapshotView(
-    Snapshot snapshot, String owner, List<String> readers, long createTimeMillis) {}
+    Snapshot snapshot,
+    String owner,
+    List<String> readers,
+    long createTimeMillis,
+    @Nullable Upload upload) {
+  /** Creates the view of files under the data roots. */
+  public SnapshotView(
+      Snapshot snapshot, String owner, List<String> readers, long createTimeMillis) {
+    this(snapshot, owner, readers, createTimeMillis, null);
+  }
+}

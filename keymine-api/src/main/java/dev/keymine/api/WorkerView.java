@@ -1,9 +1,12 @@
 package dev.keymine.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A registered worker.
  *
  * @param driverCount the jobs whose driver it hosts
+ * @param report the last one that this leader received
  */
 public record WorkerView(
     String id,
@@ -13,4 +16,5 @@ public record WorkerView(
     int threadCount,
     long memoryBytes,
     long reservedMemoryBytes,
-    int driverCount) {}
+    int driverCount,
+    @Nullable WorkerReport report) {}

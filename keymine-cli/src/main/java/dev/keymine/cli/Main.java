@@ -15,6 +15,8 @@ import dev.keymine.cli.profile.ExplainCommand;
 import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.result.ResultCommand;
 import dev.keymine.cli.snapshot.SnapshotCommand;
+import dev.keymine.cli.snapshot.UploadCommand;
+import dev.keymine.common.Version;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -82,7 +84,7 @@ public final class Main implements RootCommand {
     CommandSpec specification =
         CommandSpec.wrapWithoutInspection(new Main(environment))
             .name("keymine")
-            .version("keymine 0.1.0")
+            .version("keymine " + Version.CURRENT)
             .addOption(
                 OptionSpec.builder("-h", "--help")
                     .usageHelp(true)
@@ -117,6 +119,7 @@ public final class Main implements RootCommand {
     subcommands.put("explain", () -> new ExplainCommand());
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());
+    subcommands.put("upload", () -> new UploadCommand());
     subcommands.put("job", () -> new JobCommand());
     subcommands.put("result", () -> new ResultCommand());
     subcommands.put("user", () -> new UserCommand());

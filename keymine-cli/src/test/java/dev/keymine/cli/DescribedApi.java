@@ -14,7 +14,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -64,6 +66,20 @@ final class DescribedApi implements AutoCloseable {
         .get(operation.method().toLowerCase(Locale.ROOT));
   }
 
+  /** Returns every schema whose type is or includes integer. */
+  List<JsonNode> listIntegerSchemas() {
+    List<JsonNode> schemasOfIntegers = new ArrayList<>();
+    Deque<JsonNode> remaining = new ArrayDeque<>(List.of(description));
+    while (!remaining.isEmpty()) {
+      JsonNode node = remaining.pop();
+      if (!node.path("type").isObject() && node.path("type").toString().contains("integer")) {
+        schemasOfIntegers.add(node);
+      }
+      node.forEach(remaining::push);
+    }
+    return schemasOfIntegers;
+  }
+
   JsonNode resolveReference(JsonNode node) {
     return node.has("$ref") ? description.at(node.get("$ref").asText().substring(1)) : node;
   }
@@ -92,7 +108,12 @@ final class DescribedApi implements AutoCloseable {
       assertThat(content.has(mediaType))
           .as("%s answered %s with %s", target, status, mediaType)
           .isTrue();
-      validateJson(content.get(mediaType).path("schema"), response.body());
+      assertThat(content.get(mediaType).has("schema"))
+          .as("%s has a schema for %s", target, mediaType)
+          .isTrue();
+      if (mediaType.equals("application/json")) {
+        validateJson(content.get(mediaType).get("schema"), response.body());
+      }
     }
     if (response.statusCode() < 300) {
       succeededOperations.add(operation);

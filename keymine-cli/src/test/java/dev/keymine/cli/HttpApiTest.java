@@ -188,6 +188,60 @@ class HttpApiTest {
   }
 
   @Test
+  void acceptsADownloadLinkOnceAndOnlyWithTheRightsOfItsCreator() {
+    String body = "{'target': '%s/%s/result?format=csv'}".formatted(JOBS, jobId);
+    String url =
+        parseBody(sendExpecting(200, ana, "POST", "/api/v1/download-links", body)).getString("url");
+    sendExpecting(401, null, "GET", url.replace("csv", "sql"), "");
+    assertThat(sendExpecting(200, null, "GET", url, "")).startsWith("kind,lhs");
+    sendExpecting(401, null, "GET", url, "");
+    url =
+        parseBody(sendExpecting(200, ben, "POST", "/api/v1/download-links", body)).getString("url");
+    sendExpecting(403, null, "GET", url, "");
+  }
+
+  @Test
+  void repeatsAnUploadOnlyForTheSameContent() {
+    String target = "/api/v1/uploads?snapshot=own&file_name=..&request_id=r&size_bytes=";
+    sendExpecting(400, ben, "POST", target + "9", "a,b\n1,2\n");
+    sendExpecting(400, ben, "POST", target + "7", "a,b\n1,2\n");
+    assertThat(sendExpecting(422, ben, "POST", target + (11L << 30) + "&dry_run=true", ""))
+        .contains("upload quota");
+    String snapshot = sendExpecting(200, ben, "POST", target + "8", "a,b\n1,2\n");
+    assertThat(sendExpecting(200, ben, "POST", target + "8", "a,b\n1,2\n")).isEqualTo(snapshot);
+    sendExpecting(409, ben, "POST", target + "8", "a,b\n1,3\n");
+    sendExpecting(409, ana, "POST", target + "8", "a,b\n1,2\n");
+    // The stored 8 bytes count.
+    String other = "/api/v1/uploads?snapshot=other&file_name=f&dry_run=true&size_bytes=";
+    sendExpecting(204, ben, "POST", other + ((10L << 30) - 8), "");
+    sendExpecting(422, ben, "POST", other + ((10L << 30) - 7), "");
+    String location =
+        parseBody(snapshot)
+            .getObjects("shards")
+            .getFirst()
+            .getObjects("locations")
+            .getFirst()
+            .format();
+    sendExpecting(
+        403,
+        admin,
+        "POST",
+        SNAPSHOTS,
+        "{'name': 'alias', 'shards': [{'locations': [" + location + "]}]}");
+  }
+
+  @Test
+  void describesWhatClientGeneratorsNeed() {
+    assertThat(api.listOperations())
+        .extracting(operation -> api.getDescription(operation).path("operationId").asText())
+        .doesNotContain("")
+        .doesNotHaveDuplicates();
+    assertThat(api.listIntegerSchemas())
+        .isNotEmpty()
+        .allMatch(schema -> schema.path("format").asText().equals("int64"));
+  }
+
+  @Test
   void pointsToTheLeaderFromAFollower() {
     String leader = fixture.listCoordinators(true).getFirst().getString("url");
     String follower = fixture.listCoordinators(false).getFirst().getString("url");
@@ -261,6 +315,13 @@ class HttpApiTest {
     assertThat(sendExpecting(200, ana, "GET", "/metrics", ""))
         .contains("keymine_live_workers 2.0", "keymine_jobs{state=\"complete\"}");
     sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", "{'lhs': ['id']}");
+    sendExpecting(200, ana, "POST", "/api/v1/download-links", "{'target': '/api/v1/user'}");
+    sendExpecting(
+        200,
+        ana,
+        "POST",
+        "/api/v1/uploads?snapshot=up&file_name=up.csv&size_bytes=8",
+        "a,b\n1,2\n");
     sendExpecting(200, ana, "POST", JOBS + "/" + jobId + "/cancel", "");
     sendExpecting(204, ana, "DELETE", JOBS + "/" + jobId, "");
     sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'unused', 'path': 'before'}");

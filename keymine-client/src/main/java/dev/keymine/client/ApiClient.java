@@ -178,7 +178,7 @@ public final class ApiClient {
           Cause.UNREACHABLE,
           "Cannot reach " + url + " (" + failure.getMessage() + ")",
           connected,
-          null);
+          failure instanceof CoordinatorConnector.LeaderLostException lost ? lost.leaderUrl : null);
     }
   }
 

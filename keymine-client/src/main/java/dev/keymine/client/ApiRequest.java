@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * A request under {@code /api/v1}.
  *
  * @param target the encoded path and query
+ * @param file is streamed as the body, in place of {@code body}
  * @param idempotent whether it may be repeated after an attempt with an unknown outcome
  */
 public record ApiRequest(
-    String method, String target, @Nullable JsonObject body, boolean idempotent) {
+    String method,
+    String target,
+    @Nullable JsonObject body,
+    @Nullable Path file,
+    boolean idempotent) {
   /** Creates an idempotent request without a body. */
   public static ApiRequest create(String method, String... pathSegments) {
     StringBuilder target = new StringBuilder("/api/v1");
@@ -29,7 +35,7 @@ public record ApiRequest(
       }
       target.append('/').append(encode(segment));
     }
-    return new ApiRequest(method, target.toString(), null, true);
+    return new ApiRequest(method, target.toString(), null, null, true);
   }
 
   /** Appends a query parameter, unless {@code value} is null. */
@@ -40,11 +46,16 @@ public record ApiRequest(
     String text =
         value instanceof Enum<?> constant ? JsonObject.formatEnum(constant) : value.toString();
     String separator = target.contains("?") ? "&" : "?";
-    return new ApiRequest(method, target + separator + name + "=" + encode(text), body, idempotent);
+    return new ApiRequest(
+        method, target + separator + name + "=" + encode(text), body, file, idempotent);
   }
 
   public ApiRequest withBody(JsonObject newBody) {
-    return new ApiRequest(method, target, newBody, idempotent);
+    return new ApiRequest(method, target, newBody, null, idempotent);
+  }
+
+  public ApiRequest withFile(Path newFile) {
+    return new ApiRequest(method, target, null, newFile, idempotent);
   }
 
   /** Sets a body that is idempotent by its {@code request_id}, which is generated if null. */
@@ -54,7 +65,7 @@ public record ApiRequest(
   }
 
   public ApiRequest withoutRetry() {
-    return new ApiRequest(method, target, body, false);
+    return new ApiRequest(method, target, body, file, false);
   }
 
   private static String encode(String text) {

@@ -3,6 +3,7 @@ package dev.keymine.client;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,10 +12,14 @@ import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CoordinatorConnector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final int PROBE_INTERVAL_MILLIS = 2000;
+  private static final int PROBE_INTERVAL_MILLIS = 750;
+  private static final int LEADER_SEARCH_INTERVAL_MILLIS = 100;
+  private static final int UPLOAD_BUFFER_BYTES = 1 << 18;
   private static final int PROBE_TIMEOUT_MILLIS = 3000;
   private static final int STREAM_READ_TIMEOUT_MILLIS = 60_000;
 
@@ -46,6 +53,19 @@ final class CoordinatorConnector {
 
     NotSentException(IOException cause) {
       super(cause.getMessage(), cause);
+    }
+  }
+
+  /** An abandoned request, whose coordinator is not the leader or does not answer. */
+  static final class LeaderLostException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    /** The coordinator that says that it is the leader, if one was found. */
+    final @Nullable String leaderUrl;
+
+    LeaderLostException(@Nullable String leaderUrl) {
+      super("no response");
+      this.leaderUrl = leaderUrl;
     }
   }
 
@@ -68,8 +88,9 @@ final class CoordinatorConnector {
         try {
           return response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException stillWaiting) {
-          if (!isLeader(baseUrl) && response.cancel(true)) {
-            throw new SocketTimeoutException("no response");
+          String leaderUrl = findLeader(baseUrl, response);
+          if (!baseUrl.equals(leaderUrl) && response.cancel(true)) {
+            throw new LeaderLostException(leaderUrl);
           }
         }
       }
@@ -97,6 +118,10 @@ final class CoordinatorConnector {
       connection.setDoOutput(true);
       // Streaming mode also turns off HttpURLConnection's own silent retry.
       connection.setFixedLengthStreamingMode(requestBody.length);
+    } else if (request.file() != null) {
+      connection.setRequestProperty("Content-Type", "application/octet-stream");
+      connection.setDoOutput(true);
+      connection.setFixedLengthStreamingMode(Files.size(request.file()));
     }
     try {
       connection.connect();
@@ -112,6 +137,11 @@ final class CoordinatorConnector {
       try (OutputStream output = connection.getOutputStream()) {
         output.write(requestBody);
       }
+    } else if (request.file() != null) {
+      try (OutputStream output =
+          new BufferedOutputStream(connection.getOutputStream(), UPLOAD_BUFFER_BYTES)) {
+        Files.copy(request.file(), output);
+      }
     }
     int status = connection.getResponseCode();
     InputStream body =
@@ -126,6 +156,38 @@ final class CoordinatorConnector {
       byte[] content = body.readAllBytes();
       return new Response(status, connection.getContentType(), new ByteArrayInputStream(content));
     }
+  }
+
+  /**
+   * Asks {@code baseUrl} whether it is the leader. While it is silent, the other coordinators are
+   * asked too, so that a paused leader is abandoned as soon as it has a successor.
+   */
+  private @Nullable String findLeader(String baseUrl, Future<Response> response)
+      throws InterruptedException, ExecutionException {
+    Future<Boolean> ownProbe = startProbe(baseUrl);
+    Map<String, Future<Boolean>> otherProbes = new HashMap<>();
+    while (!response.isDone()) {
+      try {
+        return ownProbe.get(LEADER_SEARCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS) ? baseUrl : null;
+      } catch (TimeoutException silent) {
+        for (String url : config.coordinators()) {
+          Future<Boolean> probe = otherProbes.get(url);
+          if (!url.equals(baseUrl) && (probe == null || probe.isDone())) {
+            if (probe != null && probe.get()) {
+              return url;
+            }
+            otherProbes.put(url, startProbe(url));
+          }
+        }
+      }
+    }
+    return baseUrl;
+  }
+
+  private Future<Boolean> startProbe(String baseUrl) {
+    FutureTask<Boolean> probe = new FutureTask<>(() -> isLeader(baseUrl));
+    Thread.ofPlatform().daemon().name("api-probe").start(probe);
+    return probe;
   }
 
   private boolean isLeader(String baseUrl) {

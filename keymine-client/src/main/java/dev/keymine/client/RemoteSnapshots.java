@@ -1,8 +1,10 @@
 package dev.keymine.client;
 
 import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.UploadRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.SnapshotJson;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,5 +25,30 @@ public record RemoteSnapshots(ApiClient client) {
 
   public JsonObject getSnapshot(String name) {
     return client.send(ApiRequest.create("GET", "snapshots", name));
+  }
+
+  /** Sends {@code file} after a dry run, whose refusal does not have to wait for the content. */
+  public JsonObject uploadFile(UploadRequest upload, Path file) {
+    ApiRequest request =
+        ApiRequest.create("POST", "uploads")
+            .withParameter("snapshot", upload.snapshotName())
+            .withParameter("file_name", upload.fileName())
+            .withParameter("size_bytes", upload.sizeBytes())
+            .withParameter("expires_millis", upload.lifetimeMillis())
+            .withParameter(
+                "options",
+                SnapshotJson.encodeInputOptions(upload.inputOptions())
+                    .set("readers", upload.readers())
+                    .format())
+            .withParameter("request_id", upload.requestId());
+    client.send(request.withParameter("dry_run", true));
+    return client.send(request.withFile(file));
+  }
+
+  /** With the id, a retry cannot delete a newer snapshot of the same name. */
+  public void deleteSnapshot(JsonObject snapshot) {
+    client.send(
+        ApiRequest.create("DELETE", "snapshots", snapshot.getString("name"))
+            .withParameter("id", snapshot.getString("id")));
   }
 }

@@ -2,6 +2,7 @@ package dev.keymine.server;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
+import dev.keymine.api.WorkerReport;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.ResultSummary;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Small values for the tests of the state machine and the scheduler. */
 public final class Fixtures {
   public static final long DRIVER_MEMORY_BYTES = 400;
+  public static final WorkerReport WORKER_REPORT = new WorkerReport("test", 1000, 2000);
 
   private Fixtures() {}
 

@@ -97,7 +97,8 @@ public final class TestCluster implements AutoCloseable {
             new TransportConfig(id, address),
             directory.resolve("state").resolve(id),
             new InetSocketAddress(LOOPBACK, 0),
-            members);
+            members,
+            CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES);
     coordinators.put(id, CoordinatorNode.start(config, credentials));
   }
 

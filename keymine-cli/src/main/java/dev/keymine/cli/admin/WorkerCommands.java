@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code cluster} subcommands that manage workers through the API. */
+/** The {@code cluster} subcommands that list nodes and manage workers through the API. */
 public final class WorkerCommands {
   private WorkerCommands() {}
 
@@ -33,7 +33,21 @@ public final class WorkerCommands {
           "draining",
           "driver_count",
           "thread_count",
-          "memory_bytes");
+          "memory_bytes",
+          "disk_free_bytes",
+          "version");
+    }
+  }
+
+  /** {@code cluster coordinators}. */
+  @Command(
+      name = "coordinators",
+      description = "List the coordinators, as the leader sees them.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine cluster coordinators --json")
+  public static final class ListCoordinators extends ListCommand {
+    public ListCoordinators() {
+      super("coordinators", "id", "url", "state", "version");
     }
   }
 

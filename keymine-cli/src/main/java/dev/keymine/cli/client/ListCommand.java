@@ -35,6 +35,10 @@ public abstract class ListCommand extends ClientCommand {
             json
                 ? response.format()
                 : TextTable.formatObjects(response.getObjects(listName), fieldNames));
+    if (!json && response.hasValue("next_page_token")) {
+      getEnvironment()
+          .printMessage("More follow; add --page-token " + response.getString("next_page_token"));
+    }
     return ExitStatus.SUCCESS;
   }
 }

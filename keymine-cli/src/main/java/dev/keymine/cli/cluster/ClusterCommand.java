@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
       ClusterCommand.Stop.class,
       ForceRejoinCommand.class,
       WorkerCommands.ListWorkers.class,
+      WorkerCommands.ListCoordinators.class,
       WorkerCommands.SetSize.class,
       WorkerCommands.DrainWorker.class,
       WorkerCommands.RemoveWorker.class

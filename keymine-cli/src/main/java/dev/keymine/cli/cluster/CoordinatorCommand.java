@@ -8,6 +8,7 @@ import dev.keymine.server.node.CoordinatorNode;
 import java.net.InetSocketAddress;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code keymine coordinator}. */
 @Command(
@@ -19,6 +20,14 @@ import picocli.CommandLine.Command;
       "    --credentials /etc/keymine/credentials --state-directory /var/lib/keymine"
     })
 public final class CoordinatorCommand extends NodeCommand {
+  @Option(
+      names = "--upload-quota",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "The limit on each user's uploaded files. Set it on all coordinators. Default: 10g.")
+  long uploadQuotaBytes = CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES;
+
   @Override
   RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials) {
     CoordinatorAddress own =
@@ -44,7 +53,8 @@ public final class CoordinatorCommand extends NodeCommand {
                 createTransportConfig(own.nodePort()),
                 stateDirectory,
                 new InetSocketAddress(bindAddress, own.apiPort()),
-                members),
+                members,
+                uploadQuotaBytes),
             credentials);
     return new RunningNode(own.getApiUrl(), node::close, node::awaitTermination);
   }

@@ -6,6 +6,7 @@ import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.option.TimeConverter;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.result.DiffOptions;
@@ -17,6 +18,9 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -194,8 +198,35 @@ public final class JobCommand {
     @Option(
         names = "--state",
         paramLabel = "STATE",
+        split = ",",
         description = "queued, running, held, complete, partial, failed or cancelled.")
-    @Nullable JobState state;
+    List<JobState> states = new ArrayList<>();
+
+    @Option(
+        names = "--snapshot",
+        paramLabel = "NAME",
+        description = "Only jobs on a snapshot of this name.")
+    @Nullable String snapshotName;
+
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description = "Submitted at or after 2027-01-31, 2027-01-31T06:00:00Z or 7d (ago).")
+    @Nullable Instant since;
+
+    @Option(
+        names = "--until",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description = "Submitted before this time.")
+    @Nullable Instant until;
+
+    @Option(
+        names = "--page-token",
+        paramLabel = "TOKEN",
+        description = "Continue a list that --limit ended.")
+    @Nullable String pageToken;
 
     @Option(
         names = "--limit",
@@ -218,9 +249,16 @@ public final class JobCommand {
 
     @Override
     protected ApiRequest addParameters(ApiRequest request) {
-      return request
+      ApiRequest filtered = request;
+      for (JobState state : states) {
+        filtered = filtered.withParameter("state", state);
+      }
+      return filtered
+          .withParameter("snapshot", snapshotName)
           .withParameter("owner", owner)
-          .withParameter("state", state)
+          .withParameter("since", since)
+          .withParameter("until", until)
+          .withParameter("page_token", pageToken)
           .withParameter("limit", limit);
     }
   }

@@ -11,7 +11,6 @@ import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.TextTable;
 import dev.keymine.client.ApiClient;
-import dev.keymine.client.ApiRequest;
 import dev.keymine.client.RemoteSnapshots;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.SnapshotJson;
@@ -204,6 +203,9 @@ public final class SnapshotCommand {
               fields.add(List.of(field, value.toString()));
             }
           });
+      if (snapshot.hasValue("upload")) {
+        fields.add(List.of("expires_at", snapshot.getObject("upload").getString("expires_at")));
+      }
       if (snapshot.hasValue("csv_dialect")) {
         fields.add(List.of("csv_dialect", snapshot.getObject("csv_dialect").format()));
       }
@@ -228,15 +230,14 @@ public final class SnapshotCommand {
   @Command(
       name = "delete",
       description =
-          "Delete one of your snapshots, unless a job uses it. Its files and results stay.",
+          "Delete one of your snapshots, unless a job uses it. Its results stay, and so do its files unless they were uploaded.",
       footerHeading = "%nExample:%n",
       footer = "  keymine snapshot delete shipments")
   static final class Delete extends SingleSnapshotCommand {
     @Override
     protected int execute(ApiClient client) {
-      // With the id, a retry cannot delete a newer snapshot of the same name.
-      String id = new RemoteSnapshots(client).getSnapshot(name).getString("id");
-      client.send(ApiRequest.create("DELETE", "snapshots", name).withParameter("id", id));
+      RemoteSnapshots snapshots = new RemoteSnapshots(client);
+      snapshots.deleteSnapshot(snapshots.getSnapshot(name));
       return ExitStatus.SUCCESS;
     }
   }

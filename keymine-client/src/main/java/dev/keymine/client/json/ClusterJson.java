@@ -2,6 +2,7 @@ package dev.keymine.client.json;
 
 import dev.keymine.api.CoordinatorView;
 import dev.keymine.api.User;
+import dev.keymine.api.WorkerReport;
 import dev.keymine.api.WorkerView;
 
 /** The JSON form of nodes and users. */
@@ -9,6 +10,7 @@ public final class ClusterJson {
   private ClusterJson() {}
 
   public static JsonObject encodeWorker(WorkerView worker) {
+    WorkerReport report = worker.report();
     return new JsonObject()
         .set("id", worker.id())
         .set("address", worker.address())
@@ -17,14 +19,19 @@ public final class ClusterJson {
         .set("thread_count", worker.threadCount())
         .set("memory_bytes", worker.memoryBytes())
         .set("reserved_memory_bytes", worker.reservedMemoryBytes())
-        .set("driver_count", worker.driverCount());
+        .set("driver_count", worker.driverCount())
+        .set("version", report == null ? null : report.version())
+        .set("disk_free_bytes", report == null ? null : report.diskFreeBytes())
+        .set("disk_total_bytes", report == null ? null : report.diskTotalBytes());
   }
 
   public static JsonObject encodeCoordinator(CoordinatorView coordinator) {
     return new JsonObject()
         .set("id", coordinator.id())
         .set("url", coordinator.apiUrl())
-        .set("leader", coordinator.leader());
+        .set("leader", coordinator.state() == CoordinatorView.State.LEADER)
+        .set("state", coordinator.state())
+        .set("version", coordinator.version());
   }
 
   public static JsonObject encodeUser(User user) {

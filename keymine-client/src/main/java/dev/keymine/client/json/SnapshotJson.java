@@ -4,6 +4,7 @@ import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.SnapshotDefinition.ManifestShard;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.api.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.CsvDialect;
@@ -43,6 +44,7 @@ public final class SnapshotJson {
         .set("owner", view.owner())
         .set("readers", view.readers())
         .set("created_at", JobJson.formatTime(view.createTimeMillis()))
+        .set("upload", view.upload() == null ? null : encodeUpload(view.upload()))
         .set("row_count", snapshot.countRows())
         .set("size_bytes", snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum())
         .set("shard_count", snapshot.shards().size())
@@ -54,8 +56,7 @@ public final class SnapshotJson {
   }
 
   public static JsonObject encodeDefinition(SnapshotDefinition definition) {
-    InputOptions input = definition.inputOptions();
-    return new JsonObject()
+    return encodeInputOptions(definition.inputOptions())
         .set("name", definition.name())
         .set("paths", definition.patterns())
         .set(
@@ -66,7 +67,11 @@ public final class SnapshotJson {
         .set(
             "expect_shards",
             definition.expectedShardCount() > 0 ? definition.expectedShardCount() : null)
-        .set("equal_files", definition.equalFiles())
+        .set("equal_files", definition.equalFiles());
+  }
+
+  public static JsonObject encodeInputOptions(InputOptions input) {
+    return new JsonObject()
         .set("delimiter", input.delimiter())
         .set("header", input.header())
         .set("skip_lines", input.skipLineCount() >= 0 ? input.skipLineCount() : null)
@@ -84,29 +89,17 @@ public final class SnapshotJson {
   }
 
   public static SnapshotDefinition decodeDefinition(JsonObject request) {
-    request.allowOnly(
-        "name",
-        "path",
-        "paths",
-        "shards",
-        "expect_shards",
-        "equal_files",
-        "delimiter",
-        "header",
-        "skip_lines",
-        "null_value",
-        "quote",
-        "escape",
-        "skip_footer",
-        "encoding",
-        "layout_rows",
-        "partition_columns",
-        "union_by_name",
-        "table_version",
-        "where",
-        "s3_endpoint",
-        "readers",
-        "request_id");
+    InputOptions inputOptions =
+        decodeInputOptions(
+            request,
+            "name",
+            "path",
+            "paths",
+            "shards",
+            "expect_shards",
+            "equal_files",
+            "readers",
+            "request_id");
     return new SnapshotDefinition(
         request.getString("name"),
         Stream.concat(
@@ -115,24 +108,31 @@ public final class SnapshotJson {
         decodeManifest(request),
         request.getInt("expect_shards", 1, -1),
         request.getEnum("equal_files", EqualFiles.REFUSE),
-        new InputOptions(
-            request.findString("delimiter"),
-            request.hasValue("header") ? request.getBoolean("header") : null,
-            request.getInt("skip_lines", 0, -1),
-            request.findString("null_value"),
-            request.getEnum("quote", Quote.AUTO),
-            request.getEnum("escape", Escape.NONE),
-            request.getInt("skip_footer", 0, 0),
-            request.findString("encoding"),
-            request.getEnum("layout_rows", LayoutRows.AUTO),
-            new TableOptions(
-                request.hasValue("partition_columns")
-                    ? request.getStrings("partition_columns")
-                    : null,
-                request.hasValue("union_by_name") && request.getBoolean("union_by_name"),
-                decodeVersion(request),
-                request.findString("where"),
-                request.findString("s3_endpoint"))));
+        inputOptions);
+  }
+
+  /** Refuses a field that is neither an input option nor one of {@code otherFields}. */
+  public static InputOptions decodeInputOptions(JsonObject request, String... otherFields) {
+    request.allowOnly(
+        Stream.concat(
+                Stream.of(otherFields), encodeInputOptions(InputOptions.DEFAULT).keySet().stream())
+            .toArray(String[]::new));
+    return new InputOptions(
+        request.findString("delimiter"),
+        request.hasValue("header") ? request.getBoolean("header") : null,
+        request.getInt("skip_lines", 0, -1),
+        request.findString("null_value"),
+        request.getEnum("quote", Quote.AUTO),
+        request.getEnum("escape", Escape.NONE),
+        request.getInt("skip_footer", 0, 0),
+        request.findString("encoding"),
+        request.getEnum("layout_rows", LayoutRows.AUTO),
+        new TableOptions(
+            request.hasValue("partition_columns") ? request.getStrings("partition_columns") : null,
+            request.hasValue("union_by_name") && request.getBoolean("union_by_name"),
+            decodeVersion(request),
+            request.findString("where"),
+            request.findString("s3_endpoint")));
   }
 
   /** Accepts a string too, since JavaScript and jq round an Iceberg snapshot id as a number. */
@@ -177,6 +177,12 @@ public final class SnapshotJson {
               Objects.requireNonNullElse(shard.findString("id"), defaultId), locations));
     }
     return shards;
+  }
+
+  private static JsonObject encodeUpload(Upload upload) {
+    return new JsonObject()
+        .set("file_name", upload.fileName())
+        .set("expires_at", JobJson.formatTime(upload.expireTimeMillis()));
   }
 
   private static JsonObject encodeShard(Shard shard) {

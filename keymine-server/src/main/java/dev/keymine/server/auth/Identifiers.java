@@ -32,8 +32,12 @@ public final class Identifiers {
   }
 
   public static String computeDigest(byte[] bytes) {
+    return HexFormat.of().formatHex(createDigest().digest(bytes));
+  }
+
+  public static MessageDigest createDigest() {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw KeymineException.from(e);
     }

@@ -1,6 +1,7 @@
 package dev.keymine.server.auth;
 
 import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.Upload;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -63,13 +64,14 @@ public final class PathGrants {
 
   /** Throws {@code PERMISSION_DENIED} if any of {@code paths} is outside the grants. */
   public static void checkPaths(User caller, Stream<String> paths) {
-    if (caller.admin()) {
-      return;
-    }
     List<String> grants =
         Stream.concat(Stream.of("users/" + caller.name()), caller.paths().stream()).toList();
     paths.forEach(path -> {
-      if (grants.stream().noneMatch(grant -> coversPath(grant, path))) {
+      if (path.startsWith(Upload.PATH_PREFIX)) {
+        throw new KeymineException(
+            ErrorCode.PERMISSION_DENIED, "An uploaded file belongs to its own snapshot alone");
+      }
+      if (!caller.admin() && grants.stream().noneMatch(grant -> coversPath(grant, path))) {
         throw new KeymineException(
             ErrorCode.PERMISSION_DENIED,
             "User '%s' may read only %s, not '%s'; an admin grants more with 'user add --paths'"

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The settings of a coordinator process. Its id is that of {@code transport}.
  *
  * @param members every coordinator of the cluster, this one included
+ * @param uploadQuotaBytes the limit on the sum of one user's uploaded files
  */
 public record CoordinatorConfig(
     TransportConfig transport,
     Path stateDirectory,
     InetSocketAddress apiBindAddress,
-    List<Member> members) {
+    List<Member> members,
+    long uploadQuotaBytes) {
+  public static final long DEFAULT_UPLOAD_QUOTA_BYTES = 10L << 30;
+
   /**
    * The addresses of one coordinator.
    *

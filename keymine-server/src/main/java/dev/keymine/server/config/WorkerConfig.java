@@ -42,4 +42,10 @@ public record WorkerConfig(
   public static long computeDriverMemoryBytes(long heapBytes, long poolBytes) {
     return (heapBytes - poolBytes) / 2;
   }
+
+  /** Returns a sibling of the cache directory: unlike the cache, uploads cannot be recomputed. */
+  public Path getUploadDirectory() {
+    Path cacheDirectory = engine.cacheDirectory().toAbsolutePath();
+    return cacheDirectory.resolveSibling(cacheDirectory.getFileName() + "-uploads");
+  }
 }

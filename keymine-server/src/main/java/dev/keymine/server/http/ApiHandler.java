@@ -1,6 +1,7 @@
 package dev.keymine.server.http;
 
 import dev.keymine.api.User;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.ClusterService;
@@ -41,6 +42,7 @@ final class ApiHandler extends Handler.Abstract {
 
   private final ClusterService service;
   private final ApiMetrics metrics;
+  private final DownloadLinks downloadLinks = new DownloadLinks();
   private final List<Route> routes = new ArrayList<>();
   private final RequestLimiter limiter = new RequestLimiter(MAX_REQUESTS_PER_USER, "requests");
 
@@ -56,6 +58,7 @@ final class ApiHandler extends Handler.Abstract {
     routes.addAll(new SnapshotRoutes(service).listRoutes());
     routes.addAll(new JobRoutes(service).listRoutes());
     routes.addAll(new ResultRoutes(service).listRoutes());
+    routes.add(Route.create("POST", "/download-links", this::createDownloadLink));
     routes.addAll(new AdministrationRoutes(service).listRoutes());
   }
 
@@ -129,13 +132,22 @@ final class ApiHandler extends Handler.Abstract {
 
   private void executeRoute(Route route, String pathVariable, Request request, Response response)
       throws IOException {
+    String target = request.getHttpURI().getPathQuery();
+    boolean isLink =
+        route.method().equals("GET")
+            && target.matches(".*[?&]" + DownloadLinks.TICKET_PARAMETER + "=\\w+");
     User user =
         switch (route.access()) {
           case PUBLIC -> null;
           case LOCAL_TOKEN -> service.authenticateLocally(getToken(request));
-          case TOKEN -> service.authenticate(getToken(request));
+          case TOKEN ->
+              service.authenticate(isLink ? downloadLinks.redeemLink(target) : getToken(request));
         };
-    QueryParameters query = QueryParameters.parse(request, route.queryParameters());
+    List<String> parameterNames = new ArrayList<>(route.queryParameters());
+    if (isLink) {
+      parameterNames.add(DownloadLinks.TICKET_PARAMETER);
+    }
+    QueryParameters query = QueryParameters.parse(request, parameterNames);
     Exchange exchange = new Exchange(request, response, user, pathVariable, query);
     if (user == null) {
       route.action().execute(exchange);
@@ -144,6 +156,13 @@ final class ApiHandler extends Handler.Abstract {
     } else {
       limiter.execute(route.action(), exchange);
     }
+  }
+
+  private void createDownloadLink(Exchange exchange) throws IOException {
+    String target = exchange.readBody().allowOnly("target").getString("target");
+    exchange.sendJson(
+        new JsonObject()
+            .set("url", downloadLinks.createLink(getToken(exchange.request()), target)));
   }
 
   private static String getToken(Request request) {

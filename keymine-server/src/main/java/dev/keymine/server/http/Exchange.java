@@ -5,6 +5,7 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -53,10 +54,15 @@ record Exchange(
         || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
   }
 
+  /** Returns a body of any size. */
+  InputStream openBody() {
+    return Content.Source.asInputStream(request);
+  }
+
   JsonObject readBody() {
     if (request.getLength() <= MAX_BODY_BYTES) {
       try {
-        byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_BODY_BYTES + 1);
+        byte[] body = openBody().readNBytes(MAX_BODY_BYTES + 1);
         if (body.length <= MAX_SMALL_BODY_BYTES) {
           return JsonObject.parse(body);
         }

@@ -1,5 +1,7 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.JobCursor;
+import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.client.json.JobJson;
@@ -8,6 +10,7 @@ import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** Submits, reads, cancels and deletes jobs. */
 record JobRoutes(ClusterService service) {
@@ -17,7 +20,17 @@ record JobRoutes(ClusterService service) {
 
   List<Route> listRoutes() {
     return List.of(
-        Route.create("GET", "/jobs", this::listJobs, "owner", "state", "limit"),
+        Route.create(
+            "GET",
+            "/jobs",
+            this::listJobs,
+            "snapshot",
+            "owner",
+            "state",
+            "since",
+            "until",
+            "limit",
+            "page_token"),
         Route.create("POST", "/jobs", this::submitJob),
         Route.create("GET", "/jobs/{id}", this::getJob, "wait_millis"),
         Route.create("DELETE", "/jobs/{id}", this::deleteJob),
@@ -26,13 +39,30 @@ record JobRoutes(ClusterService service) {
 
   private void listJobs(Exchange exchange) throws IOException {
     QueryParameters query = exchange.query();
-    List<JobView> jobs =
-        service.listJobs(
-            exchange.getCaller(),
+    List<JobState> states =
+        query.getStrings("state").stream()
+            .map(text -> JsonObject.parseEnum("state", text, JobState.class))
+            .toList();
+    String pageToken = query.findString("page_token");
+    JobFilter filter =
+        new JobFilter(
+            query.findString("snapshot"),
             query.findString("owner"),
-            query.findEnum("state", JobState.class),
-            (int) query.getLong("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT));
-    exchange.sendList("jobs", jobs, JobJson::encodeListedJob);
+            states.isEmpty() ? JobFilter.ALL.states() : Set.copyOf(states),
+            query.getTimeMillis("since", 0),
+            query.getTimeMillis("until", Long.MAX_VALUE),
+            pageToken == null ? JobCursor.START : JobCursor.parseToken(pageToken));
+    int limit = (int) query.getLong("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT);
+    List<JobView> jobs = service.listJobs(exchange.getCaller(), filter, limit + 1);
+    JobView last = jobs.size() > limit ? jobs.get(limit - 1) : null;
+    exchange.sendJson(
+        new JsonObject()
+            .set("jobs", jobs.stream().limit(limit).map(JobJson::encodeListedJob).toList())
+            .set(
+                "next_page_token",
+                last == null
+                    ? null
+                    : new JobCursor(last.submitTimeMillis(), last.id()).formatToken()));
   }
 
   private void submitJob(Exchange exchange) throws IOException {

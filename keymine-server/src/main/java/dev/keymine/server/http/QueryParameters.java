@@ -3,7 +3,10 @@ package dev.keymine.server.http;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Objects;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,34 @@ record QueryParameters(Fields fields) {
       throw createError("Parameter '" + name + "' is given more than once");
     }
     return values.isEmpty() ? null : values.getFirst();
+  }
+
+  String getString(String name) {
+    String text = findString(name);
+    if (text == null) {
+      throw createError("Parameter '" + name + "' is required");
+    }
+    return text;
+  }
+
+  /** Returns false for an absent parameter. */
+  boolean getBoolean(String name) {
+    return switch (Objects.requireNonNullElse(findString(name), "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw createError("'" + name + "' must be true or false");
+    };
+  }
+
+  /** Returns an RFC 3339 time as milliseconds since the epoch. */
+  long getTimeMillis(String name, long defaultValue) {
+    String text = findString(name);
+    try {
+      return text == null ? defaultValue : Instant.parse(text).toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException failure) {
+      throw createError(
+          "'" + name + "' must be a time such as 2027-01-31T00:00:00Z, not '" + text + "'");
+    }
   }
 
   <E extends Enum<E>> @Nullable E findEnum(String name, Class<E> type) {

@@ -3,8 +3,6 @@ package dev.keymine.server.http;
 import dev.keymine.api.JobView;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.ReportJson;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.report.diff.ResultDiff;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.format.FormatOptions;
@@ -120,10 +118,7 @@ final class ResultRoutes {
   }
 
   private void sendDiff(Exchange exchange, ResultReader after) throws IOException {
-    String beforeId = exchange.query().findString("before");
-    if (beforeId == null) {
-      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "Parameter 'before' is required");
-    }
+    String beforeId = exchange.query().getString("before");
     int limit = parseLimit(exchange.query(), DEFAULT_DIFF_LIMIT);
     JsonObject diff;
     try (ResultReader before =

@@ -2,6 +2,7 @@ package dev.keymine.server.http;
 
 import dev.keymine.api.Explanation;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.api.UploadRequest;
 import dev.keymine.client.json.ExplanationJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.NullSemantics;
@@ -10,7 +11,9 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 
 /** Creates, reads and deletes snapshots, and explains a key or a dependency on one. */
 record SnapshotRoutes(ClusterService service) {
@@ -18,6 +21,17 @@ record SnapshotRoutes(ClusterService service) {
     return List.of(
         Route.create("GET", "/snapshots", this::listSnapshots),
         Route.create("POST", "/snapshots", this::createSnapshot),
+        Route.create(
+            "POST",
+            "/uploads",
+            this::uploadFile,
+            "snapshot",
+            "file_name",
+            "size_bytes",
+            "expires_millis",
+            "options",
+            "request_id",
+            "dry_run"),
         Route.create("GET", "/snapshots/{name}", this::getSnapshot),
         Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
         Route.create("POST", "/snapshots/{name}/readers", this::changeReaders),
@@ -42,6 +56,36 @@ record SnapshotRoutes(ClusterService service) {
     exchange.sendJson(SnapshotJson.encodeSnapshot(snapshot));
   }
 
+  private void uploadFile(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.query();
+    JsonObject options =
+        JsonObject.parse(
+            Objects.requireNonNullElse(query.findString("options"), "{}")
+                .getBytes(StandardCharsets.UTF_8));
+    var _ = query.getString("size_bytes");
+    UploadRequest request =
+        new UploadRequest(
+            query.getString("snapshot"),
+            query.getString("file_name"),
+            query.getLong("size_bytes", 0, Long.MAX_VALUE, 0),
+            query.getLong(
+                "expires_millis",
+                1,
+                UploadRequest.MAX_LIFETIME.toMillis(),
+                UploadRequest.DEFAULT_LIFETIME.toMillis()),
+            SnapshotJson.decodeInputOptions(options, "readers"),
+            options.getStrings("readers"),
+            query.findString("request_id"));
+    if (query.getBoolean("dry_run")) {
+      service.checkUpload(exchange.getCaller(), request);
+      exchange.sendNoContent();
+    } else {
+      exchange.sendJson(
+          SnapshotJson.encodeSnapshot(
+              service.uploadFile(exchange.getCaller(), request, exchange.openBody())));
+    }
+  }
+
   private void getSnapshot(Exchange exchange) throws IOException {
     exchange.sendJson(
         SnapshotJson.encodeSnapshot(
@@ -49,14 +93,8 @@ record SnapshotRoutes(ClusterService service) {
   }
 
   private void deleteSnapshot(Exchange exchange) {
-    String name = exchange.pathVariable();
-    String expectedId = exchange.query().findString("id");
-    if (expectedId != null
-        && !service.getSnapshot(exchange.getCaller(), name).snapshot().id().equals(expectedId)) {
-      throw new KeymineException(
-          ErrorCode.NOT_FOUND, "Snapshot '" + name + "' does not have the id " + expectedId);
-    }
-    service.deleteSnapshot(exchange.getCaller(), name);
+    service.deleteSnapshot(
+        exchange.getCaller(), exchange.pathVariable(), exchange.query().findString("id"));
     exchange.sendNoContent();
   }
 

@@ -3,6 +3,7 @@ package dev.keymine.server.membership;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
+import dev.keymine.api.WorkerReport;
 import dev.keymine.common.Signal;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.Heartbeat;
@@ -259,6 +260,12 @@ public final class WorkerDirectory {
   public synchronized long getReservedMemoryBytes(String workerId) {
     Heartbeat heartbeat = findLastHeartbeat(workerId);
     return heartbeat == null ? 0 : heartbeat.reservedMemoryBytes();
+  }
+
+  /** Returns null until the worker has reached this leader. */
+  public synchronized @Nullable WorkerReport findReport(String workerId) {
+    Heartbeat heartbeat = findLastHeartbeat(workerId);
+    return heartbeat == null ? null : heartbeat.report();
   }
 
   /** Returns what the driver of a running job last reported. */

@@ -25,6 +25,7 @@ import dev.keymine.server.worker.JobRunner;
 import dev.keymine.server.worker.LeaderClient;
 import dev.keymine.server.worker.MembershipCache;
 import dev.keymine.server.worker.PeerConnector;
+import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WorkerAgent;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import java.net.InetSocketAddress;
@@ -32,6 +33,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A worker: the engine's operators, the drivers that it hosts, and its link to the leader. */
 public final class WorkerNode implements AutoCloseable {
@@ -92,10 +95,11 @@ public final class WorkerNode implements AutoCloseable {
     DeferredTransport transport = new DeferredTransport();
     LeaderClient leader = new LeaderClient(transport, config.coordinators().keySet());
     MembershipCache membership = new MembershipCache(leader::call);
+    UploadStore uploads =
+        new UploadStore(
+            config.getUploadDirectory(), DirectoryDataRoot.createConfined(config.dataRoot()));
     WorkerEngine engine =
-        lifetime.addResource(
-            new WorkerEngine(
-                config.engine(), transport, DirectoryDataRoot.createConfined(config.dataRoot())));
+        lifetime.addResource(new WorkerEngine(config.engine(), transport, uploads));
     WorkerContext context = engine.getContext();
     computePool.complete(context.computePool());
     DriverHost driverHost =
@@ -105,6 +109,7 @@ public final class WorkerNode implements AutoCloseable {
             membership);
     RequestRouter router = new RequestRouter();
     engine.registerHandlers(router);
+    uploads.registerHandlers(router);
     router.register(IdentifyWorker.class, _ -> registration.join());
     router.register(ReadResultChunk.class, driverHost::readResultChunk);
     router.register(ExplainItem.class, request -> explainItem(context, membership, request));
@@ -139,8 +144,14 @@ public final class WorkerNode implements AutoCloseable {
     CacheReconciler reconciler =
         new CacheReconciler(
             leader,
-            engine::listCachedSnapshotIds,
-            snapshotId -> sockets.call(config.transport().nodeId(), new DropSnapshot(snapshotId)));
+            () ->
+                Stream.concat(
+                        engine.listCachedSnapshotIds().stream(), uploads.listUploadIds().stream())
+                    .collect(Collectors.toSet()),
+            id -> {
+              uploads.deleteUpload(id);
+              sockets.call(config.transport().nodeId(), new DropSnapshot(id));
+            });
     lifetime.addResource(Thread.startVirtualThread(reconciler::runRounds)::interrupt);
     startAgent(
         new WorkerAgent(
@@ -150,7 +161,8 @@ public final class WorkerNode implements AutoCloseable {
             driverHost,
             reconciler,
             engine.getCheckpoints(),
-            context.memory()::getReservedBytes));
+            context.memory()::getReservedBytes,
+            config.engine().cacheDirectory()));
   }
 
   /** A platform thread, so that busy virtual threads cannot delay the heartbeats. */

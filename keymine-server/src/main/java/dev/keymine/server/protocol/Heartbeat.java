@@ -1,6 +1,7 @@
 package dev.keymine.server.protocol;
 
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.WorkerReport;
 import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ public record Heartbeat(
     @Nullable MembershipVersion membershipVersion,
     long reservedMemoryBytes,
     List<Driver> drivers,
-    List<String> checkpointJobIds)
+    List<String> checkpointJobIds,
+    WorkerReport report)
     implements Request<Heartbeat.Reply> {
   /** A driver that the worker has started. */
   public record Driver(DriverId id, @Nullable JobProgress progress) {}

@@ -12,12 +12,16 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.storage.spi.Snapshot;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a job with what only the leader knows of it. */
 public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler scheduler) {
+  private static final int MAX_LISTED_CAUSE_COUNT = 5;
+
   public JobView createView(JobRecord job) {
     JobSubmission submission = job.submission();
     JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
@@ -45,7 +49,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setReason(job.reason())
         .setMessage(
             reusedJobId == null
-                ? job.message()
+                ? describeState(job, shownState, summary.unreachableShards())
                 : "Answered from the stored result of job %s, without a search; the statistics are that job's"
                     .formatted(reusedJobId))
         .setQueuePosition(
@@ -71,6 +75,30 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
   /** Returns the statistics of a job that has done no work. */
   public static JobStatistics createEmptyStatistics(long rowCount) {
     return new JobStatistics(rowCount, 0, 0, 0, Map.of(), List.of(), Map.of());
+  }
+
+  /** Returns why the job failed, or for which workers and files it is held. */
+  private @Nullable String describeState(
+      JobRecord job, JobState shownState, List<String> shardIds) {
+    Snapshot snapshot = shownState == JobState.HELD ? state.findSnapshot(job.submission()) : null;
+    if (snapshot == null) {
+      return job.message();
+    }
+    Set<String> heldIds = new HashSet<>(shardIds);
+    List<String> causes =
+        snapshot.shards().stream()
+            .filter(shard -> heldIds.contains(shard.id()))
+            .flatMap(shard -> shard.locations().stream())
+            .map(location ->
+                directory.isAlive(location.workerId())
+                    ? "%s on %s has changed, is missing or cannot be reached"
+                        .formatted(location.path(), location.workerId())
+                    : location.workerId() + " is down")
+            .distinct()
+            .limit(MAX_LISTED_CAUSE_COUNT + 1)
+            .toList();
+    return String.join("; ", causes.stream().limit(MAX_LISTED_CAUSE_COUNT).toList())
+        + (causes.size() > MAX_LISTED_CAUSE_COUNT ? "; ..." : "");
   }
 
   private ResultSummary summarizeProgress(JobRecord job, @Nullable JobProgress progress) {

@@ -1,6 +1,7 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobSpecification;
@@ -27,6 +28,7 @@ import java.lang.System.Logger.Level;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -86,6 +88,10 @@ public final class WorkerRequests {
   private List<String> listUnknownIds(List<String> snapshotIds) {
     Set<String> unknownIds = new HashSet<>(snapshotIds);
     state.listSnapshots().forEach(view -> unknownIds.remove(view.snapshot().id()));
+    state.listSnapshots().stream()
+        .map(SnapshotView::upload)
+        .filter(Objects::nonNull)
+        .forEach(upload -> unknownIds.remove(upload.id()));
     return List.copyOf(unknownIds);
   }
 

@@ -2,13 +2,15 @@ package dev.keymine.server.service;
 
 import dev.keymine.api.CoordinatorView;
 import dev.keymine.api.Explanation;
+import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.api.UploadRequest;
 import dev.keymine.api.User;
 import dev.keymine.api.WorkerView;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,8 +62,21 @@ public interface ClusterService {
   /** For the owner and admins. Adds and then removes readers, and returns the snapshot. */
   SnapshotView changeReaders(User caller, String name, List<String> added, List<String> removed);
 
-  /** For the owner and admins. Throws {@code CONFLICT} while a job that is not final uses it. */
-  void deleteSnapshot(User caller, String name);
+  /**
+   * For the owner and admins. Throws {@code CONFLICT} while a job that is not final uses it.
+   *
+   * @param snapshotId if given, any other snapshot of that name is {@code NOT_FOUND}
+   */
+  void deleteSnapshot(User caller, String name, @Nullable String snapshotId);
+
+  /** Throws what {@link #uploadFile} would throw before it reads the content. */
+  void checkUpload(User caller, UploadRequest request);
+
+  /**
+   * Stores {@code content} on up to two workers, as a snapshot that expires. A repeated request id
+   * returns the stored snapshot if the content is the same.
+   */
+  SnapshotView uploadFile(User caller, UploadRequest request, InputStream content);
 
   /**
    * Queues a job. A {@code requestId} that the caller has used before returns the same job, or
@@ -88,8 +103,8 @@ public interface ClusterService {
   /** Returns the job as soon as its state is final, or as it is after {@code timeout}. */
   JobView waitForJob(User caller, String jobId, Duration timeout);
 
-  /** Returns up to {@code limit} jobs, newest first. A null filter matches every job. */
-  List<JobView> listJobs(User caller, @Nullable String owner, @Nullable JobState state, int limit);
+  /** Returns up to {@code limit} jobs, in {@link JobCursor#NEWEST_FIRST} order. */
+  List<JobView> listJobs(User caller, JobFilter filter, int limit);
 
   /** For the owner and admins. Returns the job, which is unchanged if it was already final. */
   JobView cancelJob(User caller, String jobId);

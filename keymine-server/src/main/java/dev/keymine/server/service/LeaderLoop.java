@@ -3,6 +3,7 @@ package dev.keymine.server.service;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Signal;
+import dev.keymine.common.Version;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.rpc.Acknowledgement;
@@ -10,6 +11,7 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
+import dev.keymine.server.protocol.DescribeCoordinator;
 import dev.keymine.server.protocol.FetchMembership;
 import dev.keymine.server.protocol.FetchSpecification;
 import dev.keymine.server.protocol.FindDeletedSnapshots;
@@ -20,6 +22,7 @@ import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that follows the Raft leadership and, on the leader, runs the scheduler. */
@@ -55,14 +58,16 @@ public final class LeaderLoop implements AutoCloseable {
           var _ = getTerm();
           return Acknowledgement.INSTANCE;
         });
+    router.register(
+        DescribeCoordinator.class,
+        _ -> new DescribeCoordinator.Reply(Version.CURRENT, store.isJoined()));
     router.register(Heartbeat.class, request -> getRequests().handleHeartbeat(request));
     router.register(
         FetchMembership.class, request -> getTerm().directory().getChanges(request.knownVersion()));
     router.register(FetchSpecification.class, request -> getRequests().fetchSpecification(request));
     router.register(DeliverResult.class, request -> getRequests().deliverResult(request));
     router.register(ReportFailure.class, request -> getRequests().reportFailure(request));
-    router.register(
-        FindDeletedSnapshots.class, request -> getRequests().findDeletedSnapshots(request));
+    router.register(FindDeletedSnapshots.class, this::findDeletedSnapshots);
     thread.start();
   }
 
@@ -91,6 +96,14 @@ public final class LeaderLoop implements AutoCloseable {
 
   private WorkerRequests getRequests() {
     return getTerm().workerRequests();
+  }
+
+  /** Pending uploads are excluded first, because an upload is stored before it stops pending. */
+  private FindDeletedSnapshots.Reply findDeletedSnapshots(FindDeletedSnapshots request) {
+    LeaderTerm current = getTerm();
+    List<String> ids =
+        request.snapshotIds().stream().filter(id -> !current.uploads().isPending(id)).toList();
+    return current.workerRequests().findDeletedSnapshots(new FindDeletedSnapshots(ids));
   }
 
   private void runRounds() {
@@ -138,6 +151,7 @@ public final class LeaderLoop implements AutoCloseable {
     term = null;
     if (ended != null) {
       ended.snapshots().cancelCreations();
+      ended.uploads().stopExpiry();
     }
   }
 }

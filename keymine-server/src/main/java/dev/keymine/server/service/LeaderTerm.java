@@ -16,6 +16,8 @@ record LeaderTerm(
     WorkerRequests workerRequests,
     Scheduler scheduler,
     SnapshotOperations snapshots,
+    UploadOperations uploads,
+    CoordinatorProbe coordinators,
     JobViews jobViews) {
   /** Starts from the replicated state, once that has every command of the earlier terms. */
   static LeaderTerm start(
@@ -29,12 +31,15 @@ record LeaderTerm(
     directory.publishAssignments(state.getActiveJobs());
     Scheduler scheduler =
         new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
+    SnapshotOperations snapshots = new SnapshotOperations(state, log, transport, directory);
     return new LeaderTerm(
         log,
         directory,
         new WorkerRequests(state, log, transport, directory),
         scheduler,
-        new SnapshotOperations(state, log, transport, directory),
+        snapshots,
+        UploadOperations.start(state, log, transport, directory, snapshots),
+        new CoordinatorProbe(transport),
         new JobViews(state, directory, scheduler));
   }
 }

@@ -2,11 +2,14 @@ package dev.keymine.server.service;
 
 import dev.keymine.api.CoordinatorView;
 import dev.keymine.api.Explanation;
+import dev.keymine.api.JobCursor;
+import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.api.UploadRequest;
 import dev.keymine.api.User;
 import dev.keymine.api.WorkerView;
 import dev.keymine.common.ErrorCode;
@@ -29,6 +32,7 @@ import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.UserRecord;
 import dev.keymine.server.state.WorkerRecord;
+import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -159,8 +163,20 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public void deleteSnapshot(User caller, String name) {
-    getTerm().snapshots().deleteSnapshot(caller, name);
+  public void deleteSnapshot(User caller, String name, @Nullable String snapshotId) {
+    getTerm().snapshots().deleteSnapshot(caller, name, snapshotId);
+  }
+
+  @Override
+  public void checkUpload(User caller, UploadRequest request) {
+    awaitCurrentState().uploads().checkUpload(caller, request, config.uploadQuotaBytes());
+  }
+
+  @Override
+  public SnapshotView uploadFile(User caller, UploadRequest request, InputStream content) {
+    return awaitCurrentState()
+        .uploads()
+        .uploadFile(caller, request, config.uploadQuotaBytes(), content);
   }
 
   @Override
@@ -221,14 +237,18 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public List<JobView> listJobs(
-      User caller, @Nullable String owner, @Nullable JobState jobState, int limit) {
+  public List<JobView> listJobs(User caller, JobFilter filter, int limit) {
     JobViews views = awaitCurrentState().jobViews();
     return state.readJobs(JobTable::listJobs).reversed().stream()
-        .filter(job -> owner == null || job.submission().owner().equals(owner))
-        .filter(job -> isVisible(caller, job.submission()))
+        .filter(job -> {
+          JobSubmission submission = job.submission();
+          return filter.accepts(submission.snapshotName(), submission.owner(), getCursor(job))
+              && filter.mayAcceptStoredState(job.state())
+              && isVisible(caller, submission);
+        })
+        .sorted(Comparator.comparing(ReplicatedClusterService::getCursor, JobCursor.NEWEST_FIRST))
         .map(views::createView)
-        .filter(view -> jobState == null || view.state() == jobState)
+        .filter(view -> filter.states().contains(view.state()))
         .limit(Math.max(0, limit))
         .toList();
   }
@@ -296,7 +316,8 @@ public final class ReplicatedClusterService implements ClusterService {
               process.capacity().threadCount(),
               process.capacity().memoryBytes(),
               directory.getReservedMemoryBytes(workerId),
-              driverCounts.getOrDefault(workerId, 0)));
+              driverCounts.getOrDefault(workerId, 0),
+              directory.findReport(workerId)));
     }
     return views;
   }
@@ -329,11 +350,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public List<CoordinatorView> listCoordinators() {
-    awaitCurrentState();
-    return config.members().stream()
-        .map(member ->
-            new CoordinatorView(member.id(), member.apiUrl(), member.id().equals(config.getId())))
-        .toList();
+    return awaitCurrentState().coordinators().describeMembers(config);
   }
 
   @Override
@@ -408,6 +425,10 @@ public final class ReplicatedClusterService implements ClusterService {
       }
     }
     return fileIds;
+  }
+
+  private static JobCursor getCursor(JobRecord job) {
+    return new JobCursor(job.submission().submitTimeMillis(), job.getId());
   }
 
   private boolean isAdminToken(String token) {

@@ -5,6 +5,7 @@ import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
+import dev.keymine.api.Upload;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -20,6 +21,7 @@ import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.UserConcurrencyLimit;
 import dev.keymine.server.membership.HostLimitedTransport;
 import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.DeleteUpload;
 import dev.keymine.server.protocol.ExplainItem;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.state.ClusterState;
@@ -28,6 +30,7 @@ import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
@@ -105,8 +108,16 @@ final class SnapshotOperations {
   }
 
   /** A worker that misses the request deletes its files when it reconciles its cache. */
-  void deleteSnapshot(User caller, String name) {
-    String snapshotId = log.submitCommand(new Command.DeleteSnapshot(caller, name));
+  void deleteSnapshot(User caller, String name, @Nullable String expectedId) {
+    log.awaitReadBarrier();
+    SnapshotView view = state.getSnapshot(name, expectedId);
+    String snapshotId =
+        log.submitCommand(new Command.DeleteSnapshot(caller, name, view.snapshot().id()));
+    if (view.upload() != null) {
+      for (ShardLocation location : view.snapshot().shards().getFirst().locations()) {
+        deleteUpload(location.workerId(), view.upload());
+      }
+    }
     for (WorkerRecord worker : state.listWorkers()) {
       var _ = transport.send(worker.registration().getWorkerId(), new DropSnapshot(snapshotId));
     }
@@ -196,8 +207,8 @@ final class SnapshotOperations {
     return state.listWorkers().stream().map(WorkerRecord::registration).toList();
   }
 
-  private SnapshotView buildSnapshot(
-      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+  /** Reads the files of {@code definition}, whose paths the caller is known to be allowed. */
+  Snapshot scanShards(User caller, SnapshotDefinition definition) {
     // The scan is the first part of the nightly job, so it has the highest priority of its user.
     JobTag tag =
         new JobTag(
@@ -212,15 +223,24 @@ final class SnapshotOperations {
     if (table != null) {
       PathGrants.checkPaths(caller, table.listPaths());
     }
-    Snapshot snapshot =
-        table != null
-            ? table.createSnapshot(tag)
-            : SnapshotBuilder.buildOnCluster(
-                new HostLimitedTransport(transport, workers),
-                workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-                state.getDeclaredWorkerCount(),
-                tag,
-                definition);
+    return table != null
+        ? table.createSnapshot(tag)
+        : SnapshotBuilder.buildOnCluster(
+            new HostLimitedTransport(transport, workers),
+            workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+            state.getDeclaredWorkerCount(),
+            tag,
+            definition);
+  }
+
+  /** Does not wait. A worker that misses the request deletes the file when it reconciles. */
+  void deleteUpload(String workerId, Upload upload) {
+    var _ = transport.send(workerId, new DeleteUpload(upload.id()));
+  }
+
+  private SnapshotView buildSnapshot(
+      User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    Snapshot snapshot = scanShards(caller, definition);
     SnapshotView view =
         new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
     log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));

@@ -260,8 +260,8 @@ public final class ClusterState implements ReplicatedState {
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
           changeReaders(caller, name, added, removed);
-      case Command.DeleteSnapshot(var caller, var name) -> {
-        return deleteSnapshot(caller, name);
+      case Command.DeleteSnapshot(var caller, var name, var expectedId) -> {
+        return deleteSnapshot(caller, name, expectedId);
       }
       case Command.SubmitJob(var submission, var unreadableFileIds) -> {
         return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
@@ -334,8 +334,8 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
-  private String deleteSnapshot(User caller, String name) {
-    SnapshotView view = getSnapshot(name);
+  private String deleteSnapshot(User caller, String name, @Nullable String expectedId) {
+    SnapshotView view = getSnapshot(name, expectedId);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
     for (JobRecord job : jobs.listActiveJobs()) {
       if (job.submission().snapshotName().equals(name)) {

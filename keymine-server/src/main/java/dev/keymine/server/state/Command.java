@@ -32,8 +32,16 @@ public sealed interface Command {
   record ChangeReaders(User caller, String name, List<String> added, List<String> removed)
       implements Command {}
 
-  /** Returns the snapshot's id. */
-  record DeleteSnapshot(User caller, String name) implements Command {}
+  /**
+   * Returns the snapshot's id.
+   *
+   * @param expectedId if given, any other snapshot of that name is {@code NOT_FOUND}
+   */
+  record DeleteSnapshot(User caller, String name, @Nullable String expectedId) implements Command {
+    public DeleteSnapshot(User caller, String name) {
+      this(caller, name, null);
+    }
+  }
 
   /**
    * Returns the job's id.

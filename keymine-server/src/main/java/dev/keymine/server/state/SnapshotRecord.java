@@ -11,7 +11,8 @@ import java.util.List;
 public record SnapshotRecord(SnapshotView view, String requestDigest) {
   SnapshotRecord withReaders(List<String> readers) {
     return new SnapshotRecord(
-        new SnapshotView(view.snapshot(), view.owner(), readers, view.createTimeMillis()),
+        new SnapshotView(
+            view.snapshot(), view.owner(), readers, view.createTimeMillis(), view.upload()),
         requestDigest);
   }
 }

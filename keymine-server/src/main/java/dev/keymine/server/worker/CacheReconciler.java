@@ -11,7 +11,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Deletes the cached values of snapshots whose deletion this worker has missed. */
+/**
+ * Deletes the cached values and the uploaded files of snapshots whose deletion this worker has
+ * missed.
+ */
 public final class CacheReconciler {
   /** Covers a deletion request that was lost while the heartbeats continued. */
   private static final Duration INTERVAL = Duration.ofMinutes(1);

@@ -1,11 +1,14 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.api.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.Version;
 import dev.keymine.engine.discovery.CheckpointStore;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
 /** Registers a worker with the leader, and keeps one heartbeat outstanding at all times. */
@@ -16,7 +19,8 @@ public record WorkerAgent(
     DriverHost driverHost,
     CacheReconciler reconciler,
     CheckpointStore checkpoints,
-    LongSupplier reservedMemoryBytes) {
+    LongSupplier reservedMemoryBytes,
+    Path cacheDirectory) {
   private static final System.Logger LOGGER = System.getLogger(WorkerAgent.class.getName());
 
   /** Runs until the thread is interrupted, or throws {@code CONFLICT} if the id is in use. */
@@ -33,7 +37,11 @@ public record WorkerAgent(
                     membership.getVersion(),
                     reservedMemoryBytes.getAsLong(),
                     driverHost.listDrivers(),
-                    checkpoints.listJobIds()));
+                    checkpoints.listJobIds(),
+                    new WorkerReport(
+                        Version.CURRENT,
+                        cacheDirectory.toFile().getUsableSpace(),
+                        cacheDirectory.toFile().getTotalSpace())));
         if (reply.membership() != null) {
           membership.applyChanges(reply.membership());
         }

@@ -13,12 +13,14 @@ security:
 paths:
   /health:
     get:
+      operationId: getHealth
       summary: Whether the process is running
       security: []
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
   /ready:
     get:
+      operationId: getReadiness
       summary: Whether this coordinator knows a leader
       security: []
       responses:
@@ -26,18 +28,21 @@ paths:
         "503": {$ref: "#/components/responses/NodeStatus"}
   /openapi.yaml:
     get:
+      operationId: getDescription
       summary: This description
       security: []
       responses:
-        "200": {description: The description, content: {application/yaml: {}}}
+        "200": {description: The description, content: {application/yaml: {schema: {type: string}}}}
   /metrics:
     get:
+      operationId: getMetrics
       summary: The Prometheus metrics of this coordinator, leader or not
       responses:
-        "200": {description: Text exposition format, content: {text/plain: {}}}
+        "200": {description: Text exposition format, content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/snapshots:
     get:
+      operationId: listSnapshots
       summary: List the snapshots in name order, without their shards
       responses:
         "200":
@@ -51,6 +56,7 @@ paths:
                   snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: createSnapshot
       summary: Scan the shards and store the manifest; answers when that is done
       requestBody:
         required: true
@@ -58,14 +64,40 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/uploads:
+    post:
+      operationId: uploadFile
+      summary: Store one file as a snapshot that expires; answers when it is scanned
+      description: |
+        A repeated request_id returns the stored snapshot if the content is the same. Send the request
+        with dry_run and no body first: many clients miss a refusal while they are still sending.
+      parameters:
+        - {name: snapshot, in: query, required: true, schema: {type: string}}
+        - {name: file_name, in: query, required: true, schema: {type: string, maxLength: 255}}
+        - {name: size_bytes, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: expires_millis, in: query, description: "Default: 7 days; at most 365", schema: {type: integer, format: int64, minimum: 1}}
+        - name: options
+          in: query
+          description: A JSON object with readers and the input options of SnapshotRequest
+          schema: {type: string}
+        - {name: request_id, in: query, schema: {type: string, maxLength: 200}}
+        - {name: dry_run, in: query, description: Only check the name and the quota, schema: {type: boolean}}
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Snapshot"}
+        "204": {description: The dry run found no cause for a refusal}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/snapshots/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     get:
+      operationId: getSnapshot
       summary: Get a snapshot with its shards
       responses:
         "200": {$ref: "#/components/responses/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: deleteSnapshot
       summary: Delete a snapshot (owner or admin); 409 while a job uses it
       parameters:
         - name: id
@@ -78,6 +110,7 @@ paths:
   /api/v1/snapshots/{name}/readers:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
+      operationId: changeReaders
       summary: Add and then remove readers (owner or admin); * is every user
       requestBody:
         required: true
@@ -95,6 +128,7 @@ paths:
   /api/v1/snapshots/{name}/explain:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
+      operationId: explainItem
       summary: Check one key (no rhs) or dependency on all rows
       requestBody:
         required: true
@@ -116,11 +150,16 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs:
     get:
+      operationId: listJobs
       summary: List jobs, newest first
       parameters:
         - {name: owner, in: query, schema: {type: string}}
-        - {name: state, in: query, schema: {$ref: "#/components/schemas/JobState"}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}}
+        - {name: snapshot, in: query, schema: {type: string}}
+        - {name: state, in: query, description: Repeatable; any of them, schema: {type: array, items: {$ref: "#/components/schemas/JobState"}}}
+        - {name: since, in: query, description: Submitted at or after this time, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Submitted before this time, schema: {type: string, format: date-time}}
+        - {name: page_token, in: query, description: The next_page_token of the previous page, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1, maximum: 100000, default: 100}}
       responses:
         "200":
           description: The jobs
@@ -131,8 +170,10 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next_page_token: {type: [string, "null"], description: Null on the last page}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: submitJob
       summary: Queue a job
       requestBody:
         required: true
@@ -153,16 +194,18 @@ paths:
   /api/v1/jobs/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: getJob
       summary: Get the status and progress of a job
       parameters:
         - name: wait_millis
           in: query
           description: Answer as soon as the state is final, or after this time
-          schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+          schema: {type: integer, format: int64, minimum: 0, maximum: 60000, default: 0}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: deleteJob
       summary: Delete a final job with its result (owner or admin)
       responses:
         "204": {description: Deleted}
@@ -170,6 +213,7 @@ paths:
   /api/v1/jobs/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/Id"}]
     post:
+      operationId: cancelJob
       summary: Cancel a job (owner or admin); a final job is returned unchanged
       responses:
         "200": {$ref: "#/components/responses/Job"}
@@ -177,6 +221,7 @@ paths:
   /api/v1/jobs/{id}/result:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: downloadResult
       summary: Stream the result of a complete or partial job; 409 in any other state
       parameters:
         - name: format
@@ -197,28 +242,30 @@ paths:
           headers:
             Keymine-Job-State: {schema: {enum: [complete, partial]}}
           content:
-            text/plain: {}
-            text/csv: {}
-            application/x-ndjson: {}
-            application/sql: {}
-            application/yaml: {}
+            text/plain: {schema: {type: string}}
+            text/csv: {schema: {type: string}}
+            application/x-ndjson: {schema: {type: string}}
+            application/sql: {schema: {type: string}}
+            application/yaml: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/file:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: downloadResultFile
       summary: Download the whole result in the binary form that `keymine result` reads
       responses:
         "200":
           description: Chunked, as the result is
-          content: {application/octet-stream: {}}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/items:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: listItems
       summary: Get a page of the items, by level and with keys first within a level
       parameters:
-        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+        - {name: offset, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0, maximum: 10000, default: 100}}
         - {$ref: "#/components/parameters/Kind"}
         - {$ref: "#/components/parameters/MinLevel"}
         - {$ref: "#/components/parameters/MaxLevel"}
@@ -233,6 +280,7 @@ paths:
   /api/v1/jobs/{id}/summary:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: getSummary
       summary: Get the top-ranked keys and dependencies
       parameters:
         - {$ref: "#/components/parameters/Top"}
@@ -244,17 +292,38 @@ paths:
   /api/v1/jobs/{id}/diff:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
+      operationId: compareResults
       summary: Compare an earlier job's result with this job's
       parameters:
         - {name: before, in: query, required: true, description: The id of the earlier job, schema: {type: string}}
-        - {name: limit, in: query, description: Items per category, schema: {type: integer, minimum: 0, maximum: 10000, default: 20}}
+        - {name: limit, in: query, description: Items per category, schema: {type: integer, format: int64, minimum: 0, maximum: 10000, default: 20}}
       responses:
         "200":
           description: The difference
           content: {application/json: {schema: {$ref: "#/components/schemas/Diff"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/download-links:
+    post:
+      operationId: createDownloadLink
+      summary: Create a URL that replaces the token for one GET within 30 s, for a browser's download manager
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [target]
+              properties:
+                target: {type: string, description: The encoded path and query under /api/v1/}
+      responses:
+        "200":
+          description: The path and query of the link, on this coordinator
+          content: {application/json: {schema: {type: object, required: [url], properties: {url: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/workers:
     get:
+      operationId: listWorkers
       summary: List the registered workers
       responses:
         "200":
@@ -270,6 +339,7 @@ paths:
   /api/v1/workers/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
     delete:
+      operationId: removeWorker
       summary: Unregister a stopped worker (admin); 409 while it is alive
       responses:
         "204": {description: Removed}
@@ -277,17 +347,20 @@ paths:
   /api/v1/workers/{id}/drain:
     parameters: [{$ref: "#/components/parameters/Id"}]
     put:
+      operationId: drainWorker
       summary: Stop assigning drivers to a worker (admin)
       responses:
         "204": {description: Draining}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: undrainWorker
       summary: Resume assigning drivers to a worker (admin)
       responses:
         "204": {description: Not draining}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster/size:
     get:
+      operationId: getClusterSize
       summary: The declared number of workers, or null
       responses:
         "200":
@@ -295,6 +368,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterSize"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: setClusterSize
       summary: Declare how many workers a snapshot without expect_shards requires (admin)
       requestBody:
         required: true
@@ -304,6 +378,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/coordinators:
     get:
+      operationId: listCoordinators
       summary: List the coordinators
       responses:
         "200":
@@ -318,6 +393,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/coordinators/force-rejoin:
     post:
+      operationId: forceRejoin
       summary: End the wait of rejoining coordinators (built-in admin); needs no leader, and can lose acknowledged changes
       requestBody:
         required: true
@@ -344,6 +420,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/user:
     get:
+      operationId: getCaller
       summary: Get the user who holds the token
       responses:
         "200":
@@ -352,6 +429,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/users:
     get:
+      operationId: listUsers
       summary: List the users (admin)
       responses:
         "200":
@@ -365,6 +443,7 @@ paths:
                   users: {type: array, items: {$ref: "#/components/schemas/User"}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: addUser
       summary: Add a user (admin); the token is shown only in this response
       requestBody:
         required: true
@@ -384,6 +463,7 @@ paths:
   /api/v1/users/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
     delete:
+      operationId: revokeUser
       summary: Revoke a user's token (admin); the user's jobs and snapshots stay
       responses:
         "204": {description: Revoked}
@@ -394,10 +474,10 @@ components:
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
-    Top: {name: top, in: query, description: Top-ranked items; 0 is the format's default, schema: {type: integer, minimum: 0, maximum: 1000}}
+    Top: {name: top, in: query, description: Top-ranked items; 0 is the format's default, schema: {type: integer, format: int64, minimum: 0, maximum: 1000}}
     Kind: {name: kind, in: query, schema: {enum: [key, fd]}}
-    MinLevel: {name: min_level, in: query, description: The smallest LHS size, schema: {type: integer, minimum: 0}}
-    MaxLevel: {name: max_level, in: query, description: The largest LHS size, schema: {type: integer, minimum: 0}}
+    MinLevel: {name: min_level, in: query, description: The smallest LHS size, schema: {type: integer, format: int64, minimum: 0}}
+    MaxLevel: {name: max_level, in: query, description: The largest LHS size, schema: {type: integer, format: int64, minimum: 0}}
     Column: {name: column, in: query, description: Repeatable; each must occur on either side, schema: {$ref: "#/components/schemas/Names"}}
     Lhs: {name: lhs, in: query, description: Repeatable; each must occur in the LHS, schema: {$ref: "#/components/schemas/Names"}}
     Rhs: {name: rhs, in: query, schema: {type: string}}
@@ -452,7 +532,7 @@ components:
       additionalProperties: false
       required: [worker_count]
       properties:
-        worker_count: {type: [integer, "null"], minimum: 1}
+        worker_count: {type: [integer, "null"], format: int64, minimum: 1}
     ExpectedSnapshotId:
       type: [string, "null"]
       description: Answer 404 if the snapshot of that name has another id, because it was re-created
@@ -481,15 +561,15 @@ components:
             properties:
               id: {type: [string, "null"]}
               locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
-        expect_shards: {type: [integer, "null"], minimum: 1}
+        expect_shards: {type: [integer, "null"], format: int64, minimum: 1}
         equal_files: {enum: [refuse, replicas, distinct, null], default: refuse}
         delimiter: {type: [string, "null"]}
         header: {type: [boolean, "null"]}
-        skip_lines: {type: [integer, "null"], minimum: 0}
+        skip_lines: {type: [integer, "null"], format: int64, minimum: 0}
         null_value: {type: [string, "null"]}
         quote: {enum: [auto, double, none, null], default: auto}
         escape: {enum: [none, backslash, null], default: none}
-        skip_footer: {type: [integer, "null"], minimum: 0, default: 0}
+        skip_footer: {type: [integer, "null"], format: int64, minimum: 0, default: 0}
         encoding: {type: [string, "null"], description: "A character set, such as windows-1252"}
         layout_rows:
           enum: [auto, skip, keep, null]
@@ -522,9 +602,15 @@ components:
         owner: {type: string}
         readers: {$ref: "#/components/schemas/Names"}
         created_at: {type: string, format: date-time}
-        row_count: {type: integer}
-        size_bytes: {type: integer}
-        shard_count: {type: integer}
+        upload:
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            file_name: {type: string}
+            expires_at: {type: string, format: date-time}
+        row_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64}
+        shard_count: {type: integer, format: int64}
         columns:
           type: array
           items:
@@ -551,11 +637,11 @@ components:
           properties:
             delimiter: {type: string}
             header: {type: boolean}
-            skip_lines: {type: integer}
+            skip_lines: {type: integer, format: int64}
             null_value: {type: string}
             quote: {enum: [auto, double, none]}
             escape: {enum: [none, backslash]}
-            skip_footer: {type: integer}
+            skip_footer: {type: integer, format: int64}
             encoding: {type: [string, "null"]}
             layout_rows: {enum: [auto, skip, keep]}
         shards:
@@ -568,22 +654,22 @@ components:
             properties:
               id: {type: string}
               locations: {type: array, items: {$ref: "#/components/schemas/ShardLocation"}}
-              size_bytes: {type: integer}
+              size_bytes: {type: integer, format: int64}
               checksum: {type: string}
-              row_count: {type: integer}
+              row_count: {type: integer, format: int64}
     JobState: {enum: [queued, running, held, complete, partial, failed, cancelled]}
     JobOptions:
       type: object
       additionalProperties: false
       properties:
-        max_lhs: {type: [integer, "null"], minimum: 0}
-        timeout_millis: {type: [integer, "null"], minimum: 1, description: From submit}
+        max_lhs: {type: [integer, "null"], format: int64, minimum: 0}
+        timeout_millis: {type: [integer, "null"], format: int64, minimum: 1, description: From submit}
         columns: {$ref: "#/components/schemas/Names"}
         exclude_columns: {$ref: "#/components/schemas/Names"}
         keys_only: {type: boolean, default: false}
         nulls: {enum: [equal, distinct], default: equal}
         priority: {enum: [low, normal, high], default: normal}
-        reducers: {type: [integer, "null"], minimum: 1}
+        reducers: {type: [integer, "null"], format: int64, minimum: 1}
     Job:
       type: object
       additionalProperties: false
@@ -599,15 +685,15 @@ components:
           description: |
             Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
             Of a failed job, an error code or driver_lost.
-        message: {type: [string, "null"], description: Why the job failed or that it was answered from a stored result}
-        levels_checked: {type: array, items: {type: integer}}
+        message: {type: [string, "null"], description: Why the job failed or is held; or that it was answered from a stored result}
+        levels_checked: {type: array, items: {type: integer, format: int64}}
         unreachable_shards: {$ref: "#/components/schemas/Names"}
-        key_count: {type: integer}
-        dependency_count: {type: integer}
+        key_count: {type: integer, format: int64}
+        dependency_count: {type: integer, format: int64}
         result_checksum: {type: [string, "null"]}
         owner: {type: string}
         options: {$ref: "#/components/schemas/JobOptions"}
-        queue_position: {type: [integer, "null"], minimum: 1}
+        queue_position: {type: [integer, "null"], format: int64, minimum: 1}
         driver_worker: {type: [string, "null"]}
         reused_job: {type: [string, "null"], description: The job whose stored result answered this one}
         submitted_at: {type: [string, "null"], format: date-time}
@@ -619,11 +705,11 @@ components:
           additionalProperties: false
           properties:
             phase: {type: string, description: "encode, seed, search or rank"}
-            finished_pivot_count: {type: integer}
-            pivot_count: {type: integer}
-            levels_checked: {type: array, items: {type: integer}}
-            key_count: {type: integer}
-            dependency_count: {type: integer}
+            finished_pivot_count: {type: integer, format: int64}
+            pivot_count: {type: integer, format: int64}
+            levels_checked: {type: array, items: {type: integer, format: int64}}
+            key_count: {type: integer, format: int64}
+            dependency_count: {type: integer, format: int64}
             remaining_seconds: {type: [number, "null"], description: An estimate}
         stats:
           type: object
@@ -631,19 +717,19 @@ components:
           required: [row_count, elapsed_seconds, shuffle_count, shuffled_bytes,
                      validated_candidate_count, received_bytes_by_worker]
           properties:
-            row_count: {type: integer}
+            row_count: {type: integer, format: int64}
             elapsed_seconds: {type: number}
-            shuffle_count: {type: integer}
-            shuffled_bytes: {type: integer}
-            validated_candidate_count: {type: integer}
+            shuffle_count: {type: integer, format: int64}
+            shuffled_bytes: {type: integer, format: int64}
+            validated_candidate_count: {type: integer, format: int64}
             received_bytes_by_worker:
               type: object
               description: Empty in lists
-              additionalProperties: {type: integer}
+              additionalProperties: {type: integer, format: int64}
             counters:
               type: object
               description: How often each mechanism of the search ran; for diagnosis only
-              additionalProperties: {type: integer}
+              additionalProperties: {type: integer, format: int64}
             phases:
               type: array
               items:
@@ -653,8 +739,8 @@ components:
                   name: {type: string}
                   elapsed_seconds: {type: number}
                   cpu_seconds: {type: number}
-                  peak_memory_bytes: {type: integer}
-                  shuffled_bytes: {type: integer}
+                  peak_memory_bytes: {type: integer, format: int64}
+                  shuffled_bytes: {type: integer, format: int64}
     Item:
       type: object
       additionalProperties: false
@@ -666,22 +752,22 @@ components:
       type: object
       additionalProperties: false
       properties:
-        total_count: {type: integer}
-        offset: {type: integer}
+        total_count: {type: integer, format: int64}
+        offset: {type: integer, format: int64}
         columns: {$ref: "#/components/schemas/Names", description: The names that a filter can use}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
     Summary:
       type: object
       additionalProperties: false
       properties:
-        row_count: {type: integer}
-        column_count: {type: integer}
+        row_count: {type: integer, format: int64}
+        column_count: {type: integer, format: int64}
         complete: {type: boolean}
-        checked_level: {type: integer}
+        checked_level: {type: integer, format: int64}
         keys_only: {type: boolean}
         nulls_distinct: {type: boolean}
-        key_count: {type: integer}
-        dependency_count: {type: integer}
+        key_count: {type: integer, format: int64}
+        dependency_count: {type: integer, format: int64}
         keys: {type: array, items: {$ref: "#/components/schemas/RankedKey"}}
         constant_columns: {$ref: "#/components/schemas/Names"}
         equivalent_columns: {type: array, items: {$ref: "#/components/schemas/Names"}}
@@ -701,15 +787,15 @@ components:
         lhs: {$ref: "#/components/schemas/Names"}
         rhs: {$ref: "#/components/schemas/Names"}
         other_rhs: {$ref: "#/components/schemas/Names"}
-        distinct_count: {type: integer}
-        redundancy: {type: integer}
+        distinct_count: {type: integer, format: int64}
+        redundancy: {type: integer, format: int64}
         exact: {type: boolean}
     Change:
       type: object
       additionalProperties: false
       properties:
-        key_count: {type: integer}
-        dependency_count: {type: integer}
+        key_count: {type: integer, format: int64}
+        dependency_count: {type: integer, format: int64}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
     Diff:
       type: object
@@ -717,7 +803,7 @@ components:
       properties:
         removed_columns: {$ref: "#/components/schemas/Names"}
         added_columns: {$ref: "#/components/schemas/Names"}
-        unchanged_count: {type: integer}
+        unchanged_count: {type: integer, format: int64}
         lost: {$ref: "#/components/schemas/Change"}
         gained: {$ref: "#/components/schemas/Change"}
         no_longer_minimal: {$ref: "#/components/schemas/Change"}
@@ -727,7 +813,7 @@ components:
         inconclusive_reason:
           type: [string, "null"]
           description: Set if a result has no checked level or fewer than two rows; no change then proves nothing
-        level_limit: {type: [integer, "null"], description: The highest level that both checked; null if both are complete}
+        level_limit: {type: [integer, "null"], format: int64, description: The highest level that both checked; null if both are complete}
         has_changes: {type: boolean}
         has_lost_items: {type: boolean}
         text: {type: string, description: What `job diff` prints}
@@ -737,9 +823,9 @@ components:
       required: [holds, witness, row_count, violating_group_count, removal_row_count]
       properties:
         holds: {type: boolean}
-        row_count: {type: integer}
-        violating_group_count: {type: integer}
-        removal_row_count: {type: integer, description: The fewest rows whose removal makes it hold}
+        row_count: {type: integer, format: int64}
+        violating_group_count: {type: integer, format: int64}
+        removal_row_count: {type: integer, format: int64, description: The fewest rows whose removal makes it hold}
         witness:
           type: array
           description: Two rows that break it, or none
@@ -749,7 +835,7 @@ components:
             required: [shard, row, values]
             properties:
               shard: {type: string}
-              row: {type: integer, description: "From 1, not counting the header"}
+              row: {type: integer, format: int64, description: "From 1, not counting the header"}
               values:
                 type: object
                 description: By column name
@@ -763,10 +849,13 @@ components:
         address: {type: string}
         alive: {type: boolean}
         draining: {type: boolean}
-        thread_count: {type: integer}
-        memory_bytes: {type: integer}
-        reserved_memory_bytes: {type: integer}
-        driver_count: {type: integer}
+        thread_count: {type: integer, format: int64}
+        memory_bytes: {type: integer, format: int64}
+        reserved_memory_bytes: {type: integer, format: int64}
+        driver_count: {type: integer, format: int64}
+        version: {type: [string, "null"], description: Null until the worker has reached this leader}
+        disk_free_bytes: {type: [integer, "null"], format: int64, description: Of the state directory}
+        disk_total_bytes: {type: [integer, "null"], format: int64}
     Coordinator:
       type: object
       additionalProperties: false
@@ -775,6 +864,8 @@ components:
         id: {type: string}
         url: {type: string}
         leader: {type: boolean}
+        state: {enum: [leader, follower, unready, down]}
+        version: {type: [string, "null"]}
     User:
       type: object
       additionalProperties: false

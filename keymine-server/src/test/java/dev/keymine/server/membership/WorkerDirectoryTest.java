@@ -54,7 +54,8 @@ class WorkerDirectoryTest {
     waitUntil(() -> {
       // Heartbeats that arrive while the replies are lost, as in a one-way cut, do not count.
       directory.answerHeartbeat(
-          new Heartbeat(createWorker(0), false, null, 0, List.of(), List.of()));
+          new Heartbeat(
+              createWorker(0), false, null, 0, List.of(), List.of(), Fixtures.WORKER_REPORT));
       directory.checkWorkers();
       return directory.getLiveness("worker-0") == Liveness.DEAD && slowProbeCount.get() > 0;
     });
@@ -68,7 +69,8 @@ class WorkerDirectoryTest {
   private static Heartbeat.Reply sendHeartbeat(
       WorkerDirectory directory, int workerIndex, @Nullable MembershipVersion version) {
     WorkerRegistration worker = createWorker(workerIndex);
-    directory.answerHeartbeat(new Heartbeat(worker, false, null, 0, List.of(), List.of()));
+    directory.answerHeartbeat(
+        new Heartbeat(worker, false, null, 0, List.of(), List.of(), Fixtures.WORKER_REPORT));
     JobSubmission submission =
         JobSubmission.create(
             "j", "ana", null, Fixtures.createSnapshot("t", 1), JobOptions.DEFAULT, 0);
@@ -77,7 +79,8 @@ class WorkerDirectoryTest {
     directory.publishAssignments(NO_JOBS);
     directory.publishAssignments(new ClusterState.ActiveJobs(1, List.of(job)));
     Heartbeat.Reply reply =
-        directory.answerHeartbeat(new Heartbeat(worker, true, version, 0, List.of(), List.of()));
+        directory.answerHeartbeat(
+            new Heartbeat(worker, true, version, 0, List.of(), List.of(), Fixtures.WORKER_REPORT));
     assertThat(reply.assignments()).containsExactly(job.getDriverId());
     return reply;
   }

@@ -93,7 +93,13 @@ class SchedulerTest {
     assertThat(
             directory.answerHeartbeat(
                 new Heartbeat(
-                    Fixtures.createWorker(0), false, null, 0, List.of(), List.of(JOB_ID))))
+                    Fixtures.createWorker(0),
+                    false,
+                    null,
+                    0,
+                    List.of(),
+                    List.of(JOB_ID),
+                    Fixtures.WORKER_REPORT)))
         .returns(List.of(), Heartbeat.Reply::assignments)
         .returns(List.of(JOB_ID), Heartbeat.Reply::finishedJobIds);
   }
@@ -160,7 +166,8 @@ class SchedulerTest {
         new WorkerRegistration(
             first.capacity(), incarnation, first.host(), first.port(), first.driverMemoryBytes());
     log.submitCommand(new Command.RegisterWorker(next));
-    directory.answerHeartbeat(new Heartbeat(next, true, null, 0, List.of(), List.of()));
+    directory.answerHeartbeat(
+        new Heartbeat(next, true, null, 0, List.of(), List.of(), Fixtures.WORKER_REPORT));
     scheduler.runRound(0);
     scheduler.runRound(0);
   }
@@ -203,6 +210,13 @@ class SchedulerTest {
 
   private void sendHeartbeat(int workerIndex, List<Heartbeat.Driver> drivers) {
     directory.answerHeartbeat(
-        new Heartbeat(Fixtures.createWorker(workerIndex), true, null, 0, drivers, List.of()));
+        new Heartbeat(
+            Fixtures.createWorker(workerIndex),
+            true,
+            null,
+            0,
+            drivers,
+            List.of(),
+            Fixtures.WORKER_REPORT));
   }
 }

@@ -100,7 +100,7 @@ class ClusterServiceTest {
     assertThat(repeated.reusedJobId()).isEqualTo(job.id());
     assertThat(repeated.message()).contains("stored result of job " + job.id());
     service.deleteJob(ADMIN, job.id());
-    service.deleteSnapshot(ADMIN, "addresses");
+    service.deleteSnapshot(ADMIN, "addresses", null);
     assertThat(service.submitJob(ANA, "addresses", JobOptions.DEFAULT, "request").id())
         .isEqualTo(repeated.id());
     assertThat(assertCompletes(repeated.id()).resultChecksum()).isEqualTo(job.resultChecksum());
@@ -316,11 +316,11 @@ class ClusterServiceTest {
       driverThreads.add(Thread.currentThread());
       return DiscoveryJob.runJob(context, specification, listener);
     });
-    service.deleteSnapshot(ADMIN, "addresses");
+    service.deleteSnapshot(ADMIN, "addresses", null);
     for (int i = 0; i < 30; i++) {
       service.createSnapshot(ADMIN, defineSnapshot("addresses", 2), List.of(), null);
       service.deleteJob(ADMIN, assertCompletes(submitJob(JobOptions.DEFAULT)).id());
-      service.deleteSnapshot(ADMIN, "addresses");
+      service.deleteSnapshot(ADMIN, "addresses", null);
     }
     assertThat(driverThreads).hasSize(30);
     waitUntil(() -> driverThreads.stream().noneMatch(Thread::isAlive));
@@ -388,7 +388,7 @@ class ClusterServiceTest {
     driversReleased.complete(true);
     assertThat(assertCompletes(jobId).statistics().counters())
         .containsEntry("checkpoints_restored", 1L);
-    service.deleteSnapshot(ADMIN, "addresses");
+    service.deleteSnapshot(ADMIN, "addresses", null);
     waitUntil(() -> countReservedBytes(service) == 0);
   }
 
@@ -414,7 +414,7 @@ class ClusterServiceTest {
       });
     }
     blockedThreads.await();
-    oldLeader.deleteSnapshot(ADMIN, "addresses");
+    oldLeader.deleteSnapshot(ADMIN, "addresses", null);
     waitUntil(() -> countReservedBytes(oldLeader) == 0);
     SnapshotDefinition definition = defineSnapshot("second", 2);
     CompletableFuture<SnapshotView> firstAttempt =
@@ -480,7 +480,7 @@ class ClusterServiceTest {
     List<Path> retainedFiles = listStateFiles("worker-1");
     assertCompletes(submitJob(JobOptions.DEFAULT));
     cluster.stopWorker("worker-1");
-    service.deleteSnapshot(ADMIN, "addresses");
+    service.deleteSnapshot(ADMIN, "addresses", null);
     List<Path> obsoleteFiles =
         listStateFiles("worker-1").stream().filter(file -> !retainedFiles.contains(file)).toList();
     assertThat(obsoleteFiles).isNotEmpty();

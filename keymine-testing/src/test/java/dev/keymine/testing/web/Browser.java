@@ -68,6 +68,22 @@ final class Browser implements AutoCloseable {
     return Objects.requireNonNull(driver.getCurrentUrl());
   }
 
+  /** Emulates a screen, which may be narrower than the smallest window. */
+  void setViewportWidth(int width) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 1200, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  int getRightEdge(String cssSelector) {
+    return waitUntil(
+        cssSelector,
+        page -> {
+          WebElement element = page.findElement(By.cssSelector(cssSelector));
+          return element.getRect().getX() + element.getRect().getWidth();
+        });
+  }
+
   void navigateBack() {
     driver.navigate().back();
   }

@@ -9,6 +9,7 @@ import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.openqa.selenium.By;
 
 /** Drives the web page while the leader of three coordinator processes fails. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -52,9 +54,7 @@ class WebFailoverTest {
     // Unlike "/", this path is not redirected to the leader.
     String formerPage = formerLeader.getString("url") + "/index.html";
     signIn(formerPage);
-    ProcessHandle process = cluster.findProcess(formerLeader.getString("id")).orElseThrow();
-    process.destroyForcibly();
-    process.onExit().join();
+    killNode(formerLeader.getString("id"));
     browser.waitForText("Continue on");
 
     signIn(getLeader().getString("url"));
@@ -65,6 +65,65 @@ class WebFailoverTest {
     assertThat(browser.waitForText("Sign in")).doesNotContain("Sign out");
     browser.reloadPage();
     assertThat(browser.waitForText("Sign in")).doesNotContain("Sign out");
+  }
+
+  @Test
+  void linksToAnotherCoordinatorSoonAfterTheLeaderIsPaused()
+      throws IOException, InterruptedException {
+    JsonObject leader = getLeader();
+    signIn(leader.getString("url"));
+    sendSignal("STOP", leader.getString("id"));
+    try {
+      long startNanos = System.nanoTime();
+      browser.waitForText("Continue on");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(15));
+      assertThat(browser.listTexts("main.stale")).hasSize(1);
+      assertThat(getLeader().getString("id")).isNotEqualTo(leader.getString("id"));
+      browser.click(By.cssSelector("#alert a"));
+      browser.typeText("token", config.token() + "\n");
+      browser.clickLabel("Workers");
+      browser.waitForText(leader.getString("id") + " down");
+      browser.saveScreenshot("coordinator-down");
+      browser.clickLabel("Sign out");
+    } finally {
+      sendSignal("CONT", leader.getString("id"));
+    }
+  }
+
+  @Test
+  void completesASignInOnceALeaderExists() throws IOException {
+    JsonObject leader = getLeader();
+    browser.openUrl(leader.getString("url"));
+    for (LocalCluster.Node node : cluster.listNodes()) {
+      if (node.role().equals("coordinator") && !node.id().equals(leader.getString("id"))) {
+        killNode(node.id());
+      }
+    }
+    browser.typeText("token", config.token() + "\n");
+    browser.waitUntil("an error", page -> page.findElement(By.id("alert")).isDisplayed());
+    browser.waitForText("retries until a leader answers");
+    cluster.startNodes();
+    // The page either continues, or links to the new leader.
+    String leaderUrl = getLeader().getString("url");
+    browser.waitForText(
+        leaderUrl.equals(leader.getString("url"))
+            ? "Queue"
+            : "Continue on " + URI.create(leaderUrl).getAuthority());
+    browser.openUrl("about:blank");
+  }
+
+  private static void killNode(String nodeId) {
+    ProcessHandle process = cluster.findProcess(nodeId).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  private static void sendSignal(String signal, String nodeId)
+      throws IOException, InterruptedException {
+    long pid = cluster.findProcess(nodeId).orElseThrow().pid();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().waitFor())
+        .isZero();
   }
 
   private static void signIn(String url) {

@@ -9,6 +9,7 @@ import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,8 @@ class WebPageTest {
   private static final String MARKUP_NAME = "<img src=x onerror=alert(1)>";
   private static final String SYNTAX_NAME = "\"a\" & b=c#d/%20,";
   private static final String MARKUP_VALUE = "<script>alert(2)</script>";
+  private static final String LONG_NAME =
+      "measure_with_a_name_that_is_longer_than_a_line_of_the_diagram";
   private static final int ROWS_PER_SHARD = 600;
 
   private static Path downloadDirectory;
@@ -145,8 +148,10 @@ class WebPageTest {
     browser.selectValue("lhs", MARKUP_NAME);
     browser.selectValue("rhs", "city");
     browser.clickLabel("Check");
+    browser.waitForText("does not hold");
+    browser.reloadPage();
     assertThat(browser.waitForText("does not hold"))
-        .contains("Removing 1 of 1,200 rows", "row 600");
+        .contains("Removing 1 of 1,200 rows", "part-1.csv on worker-1, row 600");
     assertThat(browser.listTexts("mark")).contains(MARKUP_VALUE);
     browser.saveScreenshot("explain");
     browser.selectValue("rhs", "__proto__");
@@ -175,15 +180,20 @@ class WebPageTest {
       browser.clickLabel("New job");
       browser.selectValue("nulls", "distinct");
       browser.clickLabel("Submit");
-      browser.waitForText("1 shard unreachable");
+      assertThat(browser.waitForText("worker-1 is down")).contains("1 shard unreachable");
       browser.saveScreenshot("held");
       browser.clickLabel("Jobs");
       browser.waitForText("Finished");
       browser.saveScreenshot("jobs");
+      browser.setViewportWidth(375);
+      assertThat(browser.getRightEdge("tbody .badge.held")).isLessThan(375);
+      assertThat(browser.getRightEdge("tbody button.danger")).isLessThan(375);
+      browser.saveScreenshot("jobs-phone");
       browser.clickLabel("Cancel");
       browser.acceptDialog();
       assertThat(browser.waitForText("No job is queued or running")).contains("cancelled");
     } finally {
+      browser.setViewportWidth(1280);
       cluster.startNodes();
     }
   }
@@ -241,14 +251,109 @@ class WebPageTest {
     sendRequest(ApiRequest.create("DELETE", "snapshots", "replaced"));
     createSnapshot("replaced", "*.csv");
     browser.clickLabel("Check");
-    browser.waitUntil("an error", driver -> driver.findElement(By.id("alert")).isDisplayed());
-    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("404");
-    browser.reloadPage();
     assertThat(browser.waitForText("now names another one")).doesNotContain("Checks one key");
     browser.openUrl(formUrl);
     assertThat(browser.waitForText("'replaced' was deleted or replaced")).doesNotContain("Submit");
     browser.openUrl(page + "/submit?snapshot=absent");
     assertThat(browser.waitForText("'absent' was deleted or replaced")).doesNotContain("Submit");
+  }
+
+  @Test
+  void uploadsAFileAndShowsInvisibleDifferences() throws IOException {
+    String persianName = "\u0645\u06cc\u200c\u062e\u0648\u0627\u0647\u0645";
+    String emojiName = "\ud83d\udc69\u200d\ud83d\udcbb";
+    String content =
+        "id,%s,%s,a\u200bb\n1,caf\u00e9,x,p\n1,cafe\u0301,x ,p\n".formatted(persianName, emojiName);
+    Path file = Files.writeString(downloadDirectory.resolveSibling("people.csv"), content);
+    browser.clickLabel("Upload");
+    browser.typeText("file", file.toString());
+    browser.saveScreenshot("upload");
+    browser.click(By.cssSelector("button[type=submit]"));
+    assertThat(browser.waitForText("No job has used"))
+        .contains("expires", persianName, emojiName, "a\\u200bb");
+    browser.selectValue("lhs", "id");
+    browser.clickLabel("Check");
+    assertThat(browser.waitForText("does not hold"))
+        .contains(
+            "people.csv, row 2",
+            "Character 4: U+00E9",
+            "Character 4: U+0065 U+0301",
+            "Character 2: space");
+    browser.saveScreenshot("invisible");
+    sendRequest(ApiRequest.create("DELETE", "snapshots", "people"));
+  }
+
+  @Test
+  void namesTheFieldThatSettlesARefusedUpload() throws IOException {
+    Path file =
+        Files.writeString(
+            downloadDirectory.resolveSibling("latin.csv"),
+            "id,stra\u00dfe\n1,a\n2,a\n",
+            StandardCharsets.ISO_8859_1);
+    browser.clickLabel("Upload");
+    browser.typeText("file", file.toString());
+    browser.click(By.cssSelector("button[type=submit]"));
+    assertThat(browser.waitForText("\u201cEncoding\u201d")).doesNotContain("--encoding");
+    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("422");
+    browser.typeText("encoding", "windows-1252\n");
+    assertThat(browser.waitForText("No job has used")).contains("stra\u00dfe");
+    sendRequest(ApiRequest.create("DELETE", "snapshots", "latin"));
+  }
+
+  @Test
+  void findsAJobBehindManyNewerOnes() {
+    createSnapshot("rare", "*.csv");
+    createSnapshot("repeated", "*.csv");
+    String jobId = runJob("rare");
+    for (int i = 0; i < 100; i++) {
+      runJob("repeated");
+    }
+    browser.reloadPage();
+    browser.clickLabel("Older");
+    browser.waitUntil(
+        "the second page", page -> page.findElements(By.xpath("//h2[. = 'Queue']")).isEmpty());
+    browser.clickLabel("Older");
+    browser.waitForText(jobId);
+
+    browser.clickLabel("Jobs");
+    browser.waitForText("Queue");
+    browser.typeText("owner", "admin");
+    browser.selectValue("state", "complete");
+    browser.typeText("snapshot", "rare\n");
+    assertThat(browser.waitForText(jobId)).doesNotContain("repeated");
+    browser.openUrl(browser.getUrl() + "&to=2020-01-01");
+    browser.waitForText("No finished job matches");
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("rare");
+    browser.waitForText(jobId);
+  }
+
+  @Test
+  void keepsTheFormOfAnInvalidFilter() {
+    submitJob();
+    browser.clickLabel("All items");
+    browser.waitForText("1 to 50 of ");
+    browser.openUrl(browser.getUrl() + "?rhs=absent&kind=fd");
+    browser.waitForText("absent");
+    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("400");
+    browser.clickLabel("Filter");
+    browser.waitForText("1 to 50 of ");
+    browser.clickLabel("Export");
+    browser.waitForText("iB as CSV");
+  }
+
+  @Test
+  void showsALongNameWholeInTheDiagram() {
+    submitJob();
+    browser.waitForText("Top dependencies");
+    assertThat(String.join("", browser.listTexts(".diagram text"))).contains(LONG_NAME);
+  }
+
+  private static String runJob(String snapshotName) {
+    JsonObject body = new JsonObject().set("snapshot", snapshotName);
+    String jobId = sendRequest(ApiRequest.create("POST", "jobs").withBody(body)).getString("id");
+    sendRequest(ApiRequest.create("GET", "jobs", jobId).withParameter("wait_millis", 60_000));
+    return jobId;
   }
 
   private static Path waitForDownload(String fileName) {
@@ -280,7 +385,8 @@ class WebPageTest {
             + MARKUP_NAME
             + ",\""
             + SYNTAX_NAME.replace("\"", "\"\"")
-            + "\",__proto__,city,m1,m2,m3,m4,m5");
+            + "\",__proto__,city,m1,m2,m3,m4,m5,"
+            + LONG_NAME);
     Random random = new Random(shardIndex);
     for (int row = shardIndex * ROWS_PER_SHARD; row < (shardIndex + 1) * ROWS_PER_SHARD; row++) {
       int customer = row / 4 % 60;
@@ -288,8 +394,16 @@ class WebPageTest {
       String measures =
           random.ints(5, 0, 200).mapToObj(Integer::toString).collect(Collectors.joining(","));
       lines.add(
-          "%d,%d,%d,%d,%d,%s,%s"
-              .formatted(row / 4, row % 4, customer, customer % 12, customer % 3, city, measures));
+          "%d,%d,%d,%d,%d,%s,%s,%d"
+              .formatted(
+                  row / 4,
+                  row % 4,
+                  customer,
+                  customer % 12,
+                  customer % 3,
+                  city,
+                  measures,
+                  row / 4 % 7));
     }
     Files.write(
         Files.createDirectories(dataRoot.resolve("worker-" + shardIndex))

@@ -1,0 +1,36 @@
+package dev.keymine.api;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects jobs. A null name matches every job.
+ *
+ * @param sinceMillis the earliest submit time
+ * @param untilMillis the submit time is less than this
+ * @param after the last job of the previous page
+ */
+public record JobFilter(
+    @Nullable String snapshotName,
+    @Nullable String owner,
+    Set<JobState> states,
+    long sinceMillis,
+    long untilMillis,
+    JobCursor after) {
+  public static final JobFilter ALL =
+      new JobFilter(null, null, Set.of(JobState.values()), 0, Long.MAX_VALUE, JobCursor.START);
+
+  /** Tests everything but the state. */
+  public boolean accepts(String jobSnapshotName, String jobOwner, JobCursor job) {
+    return (snapshotName == null || snapshotName.equals(jobSnapshotName))
+        && (owner == null || owner.equals(jobOwner))
+        && job.submitTimeMillis() >= sinceMillis
+        && job.submitTimeMillis() < untilMillis
+        && JobCursor.NEWEST_FIRST.compare(job, after) > 0;
+  }
+
+  /** A job that is not final may be shown as {@link JobState#HELD}, which is not stored. */
+  public boolean mayAcceptStoredState(JobState state) {
+    return !state.isFinal() || states.contains(state);
+  }
+}

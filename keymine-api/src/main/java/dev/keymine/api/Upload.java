@@ -1,0 +1,20 @@
+package dev.keymine.api;
+
+/**
+ * The uploaded file of a snapshot, which workers store outside their data roots.
+ *
+ * @param fileName as the user gave it
+ * @param expireTimeMillis when the leader deletes the snapshot, unless a job is using it
+ */
+public record Upload(String id, String fileName, long sizeBytes, long expireTimeMillis) {
+  /** The first element of the shard path of every upload. */
+  public static final String PATH_PREFIX = ".keymine-uploads/";
+
+  private static final int MAX_STORED_NAME_LENGTH = 100;
+
+  /** Returns the shard path. It keeps the name's extension, and is valid in every locale. */
+  public String getPath() {
+    String name = fileName.substring(Math.max(0, fileName.length() - MAX_STORED_NAME_LENGTH));
+    return PATH_PREFIX + id + "/" + name.replaceAll("^\\.|[^\\w.-]", "_");
+  }
+}

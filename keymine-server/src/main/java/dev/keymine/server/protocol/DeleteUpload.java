@@ -1,0 +1,7 @@
+package dev.keymine.server.protocol;
+
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.Request;
+
+/** Deletes an uploaded file, if the worker has it. */
+public record DeleteUpload(String uploadId) implements Request<Acknowledgement> {}

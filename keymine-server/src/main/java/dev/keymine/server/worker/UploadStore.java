@@ -1,0 +1,109 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.api.Upload;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.server.protocol.DeleteUpload;
+import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+
+/** The uploaded files of a worker, as {@code directory/ID/NAME}, in front of its data root. */
+public final class UploadStore implements DataRoot {
+  private final Path directory;
+  private final DataRoot uploadedFiles;
+  private final DataRoot dataRoot;
+
+  public UploadStore(Path directory, DataRoot dataRoot) {
+    this.directory = directory;
+    this.uploadedFiles = DirectoryDataRoot.createConfined(directory);
+    this.dataRoot = dataRoot;
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(WriteUploadChunk.class, this::writeChunk);
+    router.register(
+        DeleteUpload.class,
+        request -> {
+          deleteUpload(request.uploadId());
+          return Acknowledgement.INSTANCE;
+        });
+  }
+
+  @Override
+  public Path resolveFile(String path) {
+    return path.startsWith(Upload.PATH_PREFIX)
+        ? uploadedFiles.resolveFile(path.substring(Upload.PATH_PREFIX.length()))
+        : dataRoot.resolveFile(path);
+  }
+
+  @Override
+  public Path resolvePath(String path) {
+    return dataRoot.resolvePath(path);
+  }
+
+  @Override
+  public String normalizePath(String path) {
+    return dataRoot.normalizePath(path);
+  }
+
+  @Override
+  public DataRoot.Expansion expandPattern(String pattern) {
+    return dataRoot.expandPattern(pattern);
+  }
+
+  public Set<String> listUploadIds() {
+    try {
+      return Files.isDirectory(directory) ? DurableFiles.listNames(directory) : Set.of();
+    } catch (IOException failure) {
+      throw DurableFiles.classifyFailure(directory, failure);
+    }
+  }
+
+  /** Does nothing for an unknown {@code uploadId}. */
+  public synchronized void deleteUpload(String uploadId) {
+    if (listUploadIds().contains(uploadId)) {
+      Path uploadDirectory = directory.resolve(uploadId);
+      try {
+        for (String name : DurableFiles.listNames(uploadDirectory)) {
+          Files.delete(uploadDirectory.resolve(name));
+        }
+        Files.delete(uploadDirectory);
+      } catch (IOException failure) {
+        throw DurableFiles.classifyFailure(directory, failure);
+      }
+    }
+  }
+
+  private Acknowledgement writeChunk(WriteUploadChunk chunk) {
+    Upload upload = chunk.upload();
+    Path uploadDirectory = directory.resolve(upload.id());
+    Path file = directory.resolve(upload.getPath().substring(Upload.PATH_PREFIX.length()));
+    try {
+      if (chunk.offset() == 0) {
+        DurableFiles.createDirectories(uploadDirectory);
+        Files.createFile(file);
+      }
+      if (file.toFile().length() != chunk.offset()) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "Upload %s does not end at offset=%d".formatted(upload.id(), chunk.offset()));
+      }
+      Files.write(file, chunk.data(), StandardOpenOption.APPEND);
+      if (chunk.offset() + chunk.data().length == upload.sizeBytes()) {
+        DurableFiles.syncRecursively(uploadDirectory);
+      }
+      return Acknowledgement.INSTANCE;
+    } catch (IOException failure) {
+      throw DurableFiles.classifyFailure(directory, failure);
+    }
+  }
+}
