@@ -1,5 +1,8 @@
 package dev.keymine.cli;
 
+import dev.keymine.cli.admin.AuditCommand;
+import dev.keymine.cli.admin.BackupCommand;
+import dev.keymine.cli.admin.PruneCommand;
 import dev.keymine.cli.admin.UserCommand;
 import dev.keymine.cli.cluster.ClusterCommand;
 import dev.keymine.cli.cluster.CoordinatorCommand;
@@ -123,6 +126,9 @@ public final class Main implements RootCommand {
     subcommands.put("job", () -> new JobCommand());
     subcommands.put("result", () -> new ResultCommand());
     subcommands.put("user", () -> new UserCommand());
+    subcommands.put("audit", () -> new AuditCommand());
+    subcommands.put("prune", () -> new PruneCommand());
+    subcommands.put("backup", () -> new BackupCommand());
     subcommands.put("cluster", () -> new ClusterCommand());
     subcommands.put("coordinator", () -> new CoordinatorCommand());
     subcommands.put("worker", () -> new WorkerCommand());

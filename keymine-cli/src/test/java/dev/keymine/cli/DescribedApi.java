@@ -13,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,7 +88,19 @@ final class DescribedApi implements AutoCloseable {
   /** Sends a request, in whose {@code body} single quotes stand for double quotes. */
   HttpResponse<String> send(@Nullable String token, String method, String target, String body) {
     String json = body.replace('\'', '"');
-    HttpResponse<String> response = sendUnchecked(baseUrl, token, method, target, json);
+    return checkResponse(method, target, json, sendUnchecked(baseUrl, token, method, target, json));
+  }
+
+  HttpResponse<String> sendFile(String token, String target, Path file) throws IOException {
+    return checkResponse(
+        "POST",
+        target,
+        "",
+        sendBody(baseUrl, token, "POST", target, HttpRequest.BodyPublishers.ofFile(file)));
+  }
+
+  private HttpResponse<String> checkResponse(
+      String method, String target, String json, HttpResponse<String> response) {
     String path = target.split("\\?")[0];
     Operation operation =
         listOperations().stream()
@@ -128,10 +141,19 @@ final class DescribedApi implements AutoCloseable {
 
   HttpResponse<String> sendUnchecked(
       String url, @Nullable String token, String method, String target, String body) {
+    return sendBody(url, token, method, target, HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  private HttpResponse<String> sendBody(
+      String url,
+      @Nullable String token,
+      String method,
+      String target,
+      HttpRequest.BodyPublisher body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + target))
             .timeout(Duration.ofSeconds(30))
-            .method(method, HttpRequest.BodyPublishers.ofString(body));
+            .method(method, body);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

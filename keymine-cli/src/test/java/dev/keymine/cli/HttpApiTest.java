@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.cli.DescribedApi.Operation;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.Futures;
+import dev.keymine.common.Version;
 import dev.keymine.report.format.ResultFormat;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -81,6 +82,11 @@ class HttpApiTest {
     fixture = ClusterFixture.start(directory);
     api = new DescribedApi(fixture.listCoordinators(true).getFirst().getString("url"));
     admin = fixture.config().token();
+    // Only an empty cluster accepts a restore.
+    Path backup = directory.resolve("empty.zip");
+    fixture.runCommand("backup", "create", backup).assertSuccess();
+    sendExpecting(200, admin, "GET", "/api/v1/restore", "");
+    assertThat(api.sendFile(admin, "/api/v1/restore", backup).statusCode()).isEqualTo(204);
     ana = addUser("ana", "['before', 'after']");
     ben = addUser("ben", "[]");
     sendExpecting(200, ana, "POST", SNAPSHOTS, "{'name': 'after', 'path': 'after/*.csv'}");
@@ -122,6 +128,12 @@ class HttpApiTest {
     sendExpecting(403, ben, "POST", JOBS, "{'snapshot': 'after', 'options': {'priority': 'high'}}");
     sendExpecting(403, ben, "POST", "/api/v1/users", "{'name': 'dora', 'admin': true}");
     sendExpecting(403, ben, "GET", "/api/v1/users", "");
+    sendExpecting(403, ben, "GET", "/api/v1/audit", "");
+    sendExpecting(403, ben, "GET", "/api/v1/backup", "");
+    sendExpecting(403, ben, "GET", "/api/v1/restore", "");
+    sendExpecting(403, ben, "POST", "/api/v1/restore", "");
+    sendExpecting(409, admin, "GET", "/api/v1/restore", "");
+    sendExpecting(422, admin, "POST", "/api/v1/restore", "not a backup");
     sendExpecting(403, ben, "POST", FORCE_REJOIN, "{'accept_data_loss': true}");
     sendExpecting(403, ben, "DELETE", "/api/v1/users/ana", "");
     sendExpecting(403, ben, "PUT", "/api/v1/workers/worker-0/drain", "");
@@ -302,7 +314,7 @@ class HttpApiTest {
   @Order(Integer.MAX_VALUE)
   void implementsEveryDescribedOperation() {
     for (Operation operation : api.listOperations()) {
-      if (operation.method().equals("GET")) {
+      if (operation.method().equals("GET") && !operation.pathTemplate().endsWith("/restore")) {
         String query = operation.pathTemplate().endsWith("/diff") ? "?before=" + jobId : "";
         sendExpecting(200, admin, "GET", getPath(operation) + query, "");
       }
@@ -313,7 +325,14 @@ class HttpApiTest {
           .isNotEmpty();
     }
     assertThat(sendExpecting(200, ana, "GET", "/metrics", ""))
-        .contains("keymine_live_workers 2.0", "keymine_jobs{state=\"complete\"}");
+        .contains(
+            "keymine_live_workers 2.0",
+            "keymine_jobs{state=\"complete\"}",
+            "keymine_workers_by_version{version=\"" + Version.CURRENT + "\"} 2.0")
+        .containsPattern("keymine_worker_disk_free_bytes\\{worker=\"worker-1\"} [1-9]")
+        .containsPattern("keymine_last_success_timestamp_seconds\\{owner=\"ana\"} \\d\\.\\d+E9")
+        .containsPattern("keymine_job_duration_seconds\\{quantile=\"1.0\"} \\d{1,2}\\.\\d*[1-9]?\n")
+        .contains("keymine_job_queue_wait_seconds{quantile=\"0.5\"}");
     sendExpecting(200, ana, "POST", SNAPSHOTS + "/after/explain", "{'lhs': ['id']}");
     sendExpecting(200, ana, "POST", "/api/v1/download-links", "{'target': '/api/v1/user'}");
     sendExpecting(

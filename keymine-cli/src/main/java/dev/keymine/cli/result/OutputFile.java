@@ -11,6 +11,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes the files that options name. */
@@ -33,7 +36,8 @@ public final class OutputFile {
   }
 
   /** Replaces a regular {@code file} atomically, and writes through a link, a pipe or a device. */
-  public static void writeFile(Path file, ContentWriter writer) throws IOException {
+  public static void writeFile(Path file, ContentWriter writer, FileAttribute<?>... attributes)
+      throws IOException {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
         && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
@@ -46,7 +50,10 @@ public final class OutputFile {
             ".keymine-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".tmp");
     temporaryFile.toFile().deleteOnExit();
     try (FileChannel channel =
-        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            temporaryFile,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            attributes)) {
       OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
       writer.writeContent(output);
       output.flush();
@@ -55,5 +62,13 @@ public final class OutputFile {
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+  }
+
+  /** Like {@link #writeFile}, with mode 0600 for a new file. */
+  public static void writePrivateFile(Path file, ContentWriter writer) throws IOException {
+    writeFile(
+        file,
+        writer,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 }

@@ -1,6 +1,7 @@
 package dev.keymine.client.json;
 
 import dev.keymine.api.CoordinatorView;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.User;
 import dev.keymine.api.WorkerReport;
 import dev.keymine.api.WorkerView;
@@ -49,5 +50,14 @@ public final class ClusterJson {
         user.getBoolean("admin"),
         user.getBoolean("high_priority"),
         user.getStrings("paths"));
+  }
+
+  public static JsonObject encodeRowAccess(RowAccess access) {
+    return new JsonObject()
+        .set("time", JobJson.formatTime(access.timeMillis()))
+        .set("user", access.userName())
+        .set("snapshot", access.snapshotName())
+        .set("snapshot_id", access.snapshotId())
+        .set("operation", access.operation());
   }
 }

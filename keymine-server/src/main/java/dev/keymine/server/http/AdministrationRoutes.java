@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.User;
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
@@ -8,8 +9,9 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
-/** Manages workers, coordinators and users. */
+/** Manages workers, coordinators, users and backups, and serves the audit log. */
 record AdministrationRoutes(ClusterService service) {
   List<Route> listRoutes() {
     return List.of(
@@ -26,6 +28,10 @@ record AdministrationRoutes(ClusterService service) {
             Route.Access.LOCAL_TOKEN,
             List.of(),
             this::forceRejoin),
+        Route.create("GET", "/audit", this::listRowAccesses, "user", "snapshot", "since"),
+        Route.create("GET", "/backup", this::sendBackup),
+        Route.create("GET", "/restore", this::checkRestore, "backup_id"),
+        Route.create("POST", "/restore", this::restoreBackup),
         Route.create("GET", "/user", this::getCaller),
         Route.create("GET", "/users", this::listUsers),
         Route.create("POST", "/users", this::addUser),
@@ -76,6 +82,35 @@ record AdministrationRoutes(ClusterService service) {
             .set(
                 "rejoining",
                 service.forceRejoin(exchange.getCaller(), body.getStrings("without"))));
+  }
+
+  private void listRowAccesses(Exchange exchange) throws IOException {
+    String userName = exchange.query().findString("user");
+    String snapshotName = exchange.query().findString("snapshot");
+    long sinceMillis = exchange.query().getTimeMillis("since", 0);
+    List<RowAccess> accesses =
+        service.listRowAccesses(exchange.getCaller()).reversed().stream()
+            .filter(access -> userName == null || access.userName().equals(userName))
+            .filter(access -> snapshotName == null || access.snapshotName().equals(snapshotName))
+            .filter(access -> access.timeMillis() >= sinceMillis)
+            .toList();
+    exchange.sendList("audit", accesses, ClusterJson::encodeRowAccess);
+  }
+
+  private void sendBackup(Exchange exchange) throws IOException {
+    exchange.sendStream(
+        "application/zip", service.prepareBackup(exchange.getCaller())::writeContent);
+  }
+
+  private void checkRestore(Exchange exchange) throws IOException {
+    String backupId = Objects.requireNonNullElse(exchange.query().findString("backup_id"), "");
+    exchange.sendJson(
+        new JsonObject().set("restored", service.checkRestore(exchange.getCaller(), backupId)));
+  }
+
+  private void restoreBackup(Exchange exchange) {
+    service.restoreBackup(exchange.getCaller(), exchange.openBody());
+    exchange.sendNoContent();
   }
 
   private void getCaller(Exchange exchange) throws IOException {

@@ -1,7 +1,19 @@
 package dev.keymine.server.service;
 
 import dev.keymine.api.JobState;
+import dev.keymine.api.WorkerReport;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.WorkerRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Figures for monitoring. Only the leader knows live workers and held jobs.
@@ -16,4 +28,60 @@ public record ClusterMetrics(
     Map<JobState, Integer> jobCountByState,
     long driverRestartCount,
     long resultBytes,
-    long shuffledBytes) {}
+    long shuffledBytes,
+    List<JobTiming> jobTimings,
+    Map<String, WorkerReport> reportsByWorkerId) {
+  /** The times of one stored job, in milliseconds since the epoch, or 0 if not reached. */
+  public record JobTiming(
+      String owner,
+      JobState state,
+      long submitTimeMillis,
+      long startTimeMillis,
+      long finishTimeMillis) {}
+
+  /** Reads the local replica. {@code term} is null unless this coordinator is the leader. */
+  static ClusterMetrics collect(ClusterState state, @Nullable LeaderTerm term) {
+    Map<JobState, Integer> jobCounts = new EnumMap<>(JobState.class);
+    Arrays.stream(JobState.values()).forEach(jobState -> jobCounts.put(jobState, 0));
+    long restartCount = 0;
+    long shuffledBytes = 0;
+    List<JobTiming> timings = new ArrayList<>();
+    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
+      JobState jobState =
+          term == null || job.state().isFinal()
+              ? job.state()
+              : term.jobViews().createView(job).state();
+      timings.add(
+          new JobTiming(
+              job.submission().owner(),
+              jobState,
+              job.submission().submitTimeMillis(),
+              job.execution().firstStartTimeMillis(),
+              job.finishTimeMillis()));
+      jobCounts.merge(jobState, 1, Integer::sum);
+      restartCount += Math.max(0, job.execution().startCount() - 1);
+      if (job.result() != null && job.result().producerJobId().equals(job.getId())) {
+        shuffledBytes += job.result().summary().statistics().shuffledBytes();
+      }
+    }
+    Map<String, WorkerReport> reports = new HashMap<>();
+    for (WorkerRecord worker : state.listWorkers()) {
+      String workerId = worker.registration().getWorkerId();
+      WorkerReport report = term == null ? null : term.directory().findReport(workerId);
+      if (report != null) {
+        reports.put(workerId, report);
+      }
+    }
+    return new ClusterMetrics(
+        term != null,
+        state.listWorkers().size(),
+        term == null ? 0 : term.directory().countLiveWorkers(),
+        state.listSnapshots().size(),
+        jobCounts,
+        restartCount,
+        state.getReferencedFiles().stream().mapToLong(FileReference::sizeBytes).sum(),
+        shuffledBytes,
+        timings,
+        reports);
+  }
+}

@@ -5,11 +5,13 @@ import dev.keymine.api.Explanation;
 import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobView;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
 import dev.keymine.api.UploadRequest;
 import dev.keymine.api.User;
 import dev.keymine.api.WorkerView;
+import dev.keymine.raft.model.ContentWriter;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,6 +159,21 @@ public interface ClusterService {
   int getClusterSize();
 
   List<CoordinatorView> listCoordinators();
+
+  /** Returns the audit log, oldest first. Admins only. */
+  List<RowAccess> listRowAccesses(User caller);
+
+  /** Returns the writer of a backup of the current state. Admins only. */
+  ContentWriter prepareBackup(User caller);
+
+  /**
+   * Returns whether {@code backupId} is already restored, or throws {@code CONFLICT} if the cluster
+   * has other content. Admins only.
+   */
+  boolean checkRestore(User caller, String backupId);
+
+  /** Restores a backup into an empty cluster, or continues an interrupted restore. Admins only. */
+  void restoreBackup(User caller, InputStream content);
 
   /** Returns this coordinator's own state, without contacting another node. */
   NodeStatus getNodeStatus();

@@ -7,6 +7,7 @@ import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.api.SnapshotView;
 import dev.keymine.api.UploadRequest;
@@ -15,6 +16,7 @@ import dev.keymine.api.WorkerView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.ReplicatedStore;
+import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.PathGrants;
@@ -39,10 +41,8 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -290,8 +290,12 @@ public final class ReplicatedClusterService implements ClusterService {
       @Nullable String rhs,
       boolean nullsDistinct) {
     SnapshotOperations snapshots = awaitCurrentState().snapshots();
-    return snapshots.explain(
-        caller, getReadableSnapshot(caller, snapshotName, snapshotId), lhs, rhs, nullsDistinct);
+    SnapshotView view = getReadableSnapshot(caller, snapshotName, snapshotId);
+    Explanation explanation = snapshots.explain(caller, view, lhs, rhs, nullsDistinct);
+    if (!explanation.witness().isEmpty()) {
+      recordRowAccess(caller, snapshotName, view.snapshot().id(), "explain");
+    }
+    return explanation;
   }
 
   @Override
@@ -354,6 +358,33 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
+  public List<RowAccess> listRowAccesses(User caller) {
+    Permissions.checkAdmin(caller);
+    awaitCurrentState();
+    return state.listRowAccesses();
+  }
+
+  @Override
+  public ContentWriter prepareBackup(User caller) {
+    Permissions.checkAdmin(caller);
+    return new BackupOperations(state, awaitCurrentState().log()).prepareBackup();
+  }
+
+  @Override
+  public boolean checkRestore(User caller, String backupId) {
+    Permissions.checkAdmin(caller);
+    awaitCurrentState();
+    return state.checkRestore(backupId);
+  }
+
+  @Override
+  public void restoreBackup(User caller, InputStream content) {
+    Permissions.checkAdmin(caller);
+    new BackupOperations(state, awaitCurrentState().log()).restoreBackup(content);
+    LOGGER.log(Level.INFO, "backup restored by " + caller.name());
+  }
+
+  @Override
   public NodeStatus getNodeStatus() {
     boolean leader = leaderLoop.findTerm() != null;
     String leaderId = store.getLeadership().leaderId();
@@ -384,31 +415,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public ClusterMetrics getMetrics() {
-    LeaderTerm term = leaderLoop.findTerm();
-    Map<JobState, Integer> jobCounts = new EnumMap<>(JobState.class);
-    Arrays.stream(JobState.values()).forEach(jobState -> jobCounts.put(jobState, 0));
-    long restartCount = 0;
-    long shuffledBytes = 0;
-    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
-      JobState jobState =
-          term == null || job.state().isFinal()
-              ? job.state()
-              : term.jobViews().createView(job).state();
-      jobCounts.merge(jobState, 1, Integer::sum);
-      restartCount += Math.max(0, job.execution().startCount() - 1);
-      if (job.result() != null && job.result().producerJobId().equals(job.getId())) {
-        shuffledBytes += job.result().summary().statistics().shuffledBytes();
-      }
-    }
-    return new ClusterMetrics(
-        term != null,
-        state.listWorkers().size(),
-        term == null ? 0 : term.directory().countLiveWorkers(),
-        state.listSnapshots().size(),
-        jobCounts,
-        restartCount,
-        state.getReferencedFiles().stream().mapToLong(FileReference::sizeBytes).sum(),
-        shuffledBytes);
+    return ClusterMetrics.collect(state, leaderLoop.findTerm());
   }
 
   /** Returns the ids of the equal jobs' result files of which no intact copy is reachable. */
@@ -429,6 +436,16 @@ public final class ReplicatedClusterService implements ClusterService {
 
   private static JobCursor getCursor(JobRecord job) {
     return new JobCursor(job.submission().submitTimeMillis(), job.getId());
+  }
+
+  /** Commits an entry of the audit log. Row values must not be sent before this returns. */
+  private void recordRowAccess(
+      User caller, String snapshotName, String snapshotId, String operation) {
+    RowAccess access =
+        new RowAccess(
+            System.currentTimeMillis(), caller.name(), snapshotName, snapshotId, operation);
+    getTerm().log().submitCommand(new Command.RecordRowAccess(access));
+    LOGGER.log(Level.INFO, access.toString());
   }
 
   private boolean isAdminToken(String token) {

@@ -256,6 +256,9 @@ final class UploadOperations {
           "The file does not have size_bytes=%d: %s"
               .formatted(request.sizeBytes(), failure.getMessage()),
           failure);
+    } finally {
+      // A write that overtook the deletion of a failed upload would create its file again.
+      writes.forEach(write -> write.exceptionally(_ -> Acknowledgement.INSTANCE).join());
     }
     writes.forEach(Futures::await);
     return HexFormat.of().formatHex(digest.digest());

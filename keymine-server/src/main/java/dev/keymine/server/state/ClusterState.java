@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.SnapshotView;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
@@ -15,6 +16,8 @@ import dev.keymine.storage.spi.Snapshot;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine: a deterministic function of the sequence of {@link Command}s. */
 public final class ClusterState implements ReplicatedState {
+  private static final int MAX_AUDIT_ENTRY_COUNT = 100_000;
+
   private record Image(
       long version,
       List<WorkerRecord> workers,
@@ -35,7 +40,9 @@ public final class ClusterState implements ReplicatedState {
       List<SnapshotRecord> snapshots,
       List<JobRecord> jobs,
       int declaredWorkerCount,
-      @Nullable Map<String, SnapshotAccess> deletedSnapshots) {}
+      @Nullable Map<String, SnapshotAccess> deletedSnapshots,
+      @Nullable List<RowAccess> auditLog,
+      Backup.@Nullable Restore restore) {}
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -56,6 +63,10 @@ public final class ClusterState implements ReplicatedState {
 
   private JobTable jobs = new JobTable();
   private long version;
+
+  private final Deque<RowAccess> auditLog = new ArrayDeque<>();
+
+  private Backup.@Nullable Restore restore;
   private int declaredWorkerCount;
 
   /** Creates the empty state. {@code changeListener} runs after each command and must not block. */
@@ -82,7 +93,9 @@ public final class ClusterState implements ReplicatedState {
               List.copyOf(snapshots.values()),
               jobs.listJobs(),
               declaredWorkerCount,
-              new TreeMap<>(deletedSnapshots));
+              new TreeMap<>(deletedSnapshots),
+              listRowAccesses(),
+              restore);
     }
     StateCodec.writeValue(image, output);
   }
@@ -99,6 +112,9 @@ public final class ClusterState implements ReplicatedState {
       image.users().forEach(this::addUser);
       snapshots.clear();
       image.snapshots().forEach(this::addSnapshot);
+      restore = image.restore();
+      auditLog.clear();
+      auditLog.addAll(Objects.requireNonNullElse(image.auditLog(), List.of()));
       deletedSnapshots.clear();
       deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
       jobs = new JobTable();
@@ -231,6 +247,45 @@ public final class ClusterState implements ReplicatedState {
     return snapshot == null ? null : snapshot.view();
   }
 
+  /** Returns the audit log, oldest first. */
+  public synchronized List<RowAccess> listRowAccesses() {
+    return List.copyOf(auditLog);
+  }
+
+  /** Treats uploaded snapshots as deleted, because their files are not in a backup. */
+  public synchronized Backup createBackup(String backupId) {
+    Map<String, SnapshotAccess> accessById = new TreeMap<>(deletedSnapshots);
+    listSnapshots().stream()
+        .filter(view -> view.upload() != null)
+        .forEach(view -> accessById.put(view.snapshot().id(), SnapshotAccess.of(view)));
+    return new Backup(
+        backupId,
+        snapshots.values().stream().filter(stored -> stored.view().upload() == null).toList(),
+        jobs.listJobs().stream().filter(job -> job.state().isFinal()).toList(),
+        new Backup.Settings(
+            List.copyOf(usersByTokenHash.values()),
+            accessById,
+            declaredWorkerCount,
+            listRowAccesses()));
+  }
+
+  /**
+   * Returns whether the restore of {@code backupId} is finished. Throws {@code CONFLICT} unless the
+   * state is empty or comes from that backup.
+   */
+  public synchronized boolean checkRestore(String backupId) {
+    if (restore != null && restore.backupId().equals(backupId)) {
+      return restore.finished();
+    }
+    if (!usersByTokenHash.isEmpty() || !snapshots.isEmpty() || !jobs.listJobs().isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "A backup restores only into an empty cluster; this one has %d users, %d snapshots and %d jobs"
+              .formatted(usersByTokenHash.size(), snapshots.size(), jobs.listJobs().size()));
+    }
+    return false;
+  }
+
   private synchronized Command.Reply executeCommand(Command command) {
     version++;
     notifyAll();
@@ -258,6 +313,11 @@ public final class ClusterState implements ReplicatedState {
       case Command.AddUser(var user) -> addUser(user);
       case Command.RevokeUser(var userName) -> revokeUser(userName);
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
+      case Command.RecordRowAccess(var access) -> recordRowAccess(access);
+      case Command.BeginRestore(var backupId) ->
+          restore = new Backup.Restore(backupId, checkRestore(backupId));
+      case Command.RestoreJob(var job) -> jobs.putJob(job);
+      case Command.FinishRestore(var settings) -> finishRestore(settings);
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
           changeReaders(caller, name, added, removed);
       case Command.DeleteSnapshot(var caller, var name, var expectedId) -> {
@@ -319,6 +379,29 @@ public final class ClusterState implements ReplicatedState {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
       snapshots.put(name, snapshot);
+    }
+  }
+
+  @GuardedBy("this")
+  private void recordRowAccess(RowAccess access) {
+    auditLog.addLast(access);
+    if (auditLog.size() > MAX_AUDIT_ENTRY_COUNT) {
+      auditLog.removeFirst();
+    }
+  }
+
+  @GuardedBy("this")
+  private void finishRestore(Backup.Settings settings) {
+    Backup.Restore current = Objects.requireNonNull(restore);
+    if (!current.finished()) {
+      Set<String> userNames = listUsers().stream().map(User::name).collect(Collectors.toSet());
+      settings.users().stream()
+          .filter(stored -> !userNames.contains(stored.user().name()))
+          .forEach(this::addUser);
+      deletedSnapshots.putAll(settings.deletedSnapshots());
+      declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
+      settings.auditLog().forEach(this::recordRowAccess);
+      restore = new Backup.Restore(current.backupId(), true);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -67,6 +68,14 @@ public sealed interface Command {
   record CancelJob(User caller, String jobId, long timeMillis) implements Command {}
 
   record DeleteJob(User caller, String jobId) implements Command {}
+
+  record RecordRowAccess(RowAccess access) implements Command {}
+
+  record BeginRestore(String backupId) implements Command {}
+
+  record RestoreJob(JobRecord job) implements Command {}
+
+  record FinishRestore(Backup.Settings settings) implements Command {}
 
   /** Returns a running job to the queue. */
   record Withdrawal(DriverId driver, JobExecution.WithdrawalCause cause, String description) {}

@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.JobState;
 import dev.keymine.api.PartialReason;
+import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.DriverId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,5 +74,18 @@ public record JobRecord(
 
   JobRecord cancel(long timeMillis) {
     return new JobRecord(submission, JobState.CANCELLED, execution, null, null, null, timeMillis);
+  }
+
+  /** Returns the job with a copy of its result in {@code file}. */
+  public JobRecord withResultFile(FileReference file) {
+    StoredResult stored = Objects.requireNonNull(result);
+    return new JobRecord(
+        submission,
+        state,
+        execution,
+        new StoredResult(stored.producerJobId(), file, stored.summary()),
+        reason,
+        message,
+        finishTimeMillis);
   }
 }

@@ -52,7 +52,7 @@ public final class StateCodec {
     }
   }
 
-  static void writeValue(Object value, OutputStream output) {
+  public static void writeValue(Object value, OutputStream output) {
     try {
       output.write(FORMAT_VERSION);
       MAPPER.writeValue(output, value);
@@ -103,7 +103,7 @@ public final class StateCodec {
     return output.toByteArray();
   }
 
-  static <T> T decodeValue(byte[] bytes, Class<T> type) {
+  public static <T> T decodeValue(byte[] bytes, Class<T> type) {
     return readValue(new ByteArrayInputStream(bytes), type);
   }
 }

@@ -13,16 +13,23 @@ public record TermLog(ReplicatedStore store, long term) {
     return decodeReply(store.submit(term, StateCodec.encodeCommand(command)));
   }
 
-  /** Syncs a result file on a majority of the coordinators, and then commits it for a driver. */
+  /** Commits a result file for a driver. */
   public void commitResult(DriverId driver, ResultSummary summary, ContentWriter writer) {
-    Function<FileReference, byte[]> createCommand =
+    commitFile(
+        writer,
         file ->
-            StateCodec.encodeValue(
-                new Command.CommitResult(
-                    driver,
-                    new StoredResult(driver.jobId(), file, summary),
-                    System.currentTimeMillis()));
-    decodeReply(store.getFiles().commitFile(writer, createCommand));
+            new Command.CommitResult(
+                driver,
+                new StoredResult(driver.jobId(), file, summary),
+                System.currentTimeMillis()));
+  }
+
+  /**
+   * Syncs a file on a majority of the coordinators, and then submits the command that refers to it.
+   */
+  public void commitFile(ContentWriter writer, Function<FileReference, Command> createCommand) {
+    decodeReply(
+        store.getFiles().commitFile(writer, createCommand.andThen(StateCodec::encodeValue)));
   }
 
   /** Returns once the local state has every command that was committed before the call. */

@@ -418,6 +418,64 @@ paths:
                 properties:
                   rejoining: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/audit:
+    get:
+      operationId: listRowAccesses
+      summary: List who was sent row values, newest first (admin)
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: snapshot, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The matches among the last 100,000 entries
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [audit]
+                properties:
+                  audit:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      properties:
+                        time: {type: string, format: date-time}
+                        user: {type: string}
+                        snapshot: {type: string}
+                        snapshot_id: {type: string}
+                        operation: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/backup:
+    get:
+      operationId: downloadBackup
+      summary: Download the users, snapshots, final jobs and results (admin)
+      responses:
+        "200":
+          description: Chunked. The entry manifest.json says what it holds.
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/restore:
+    get:
+      operationId: checkRestore
+      summary: Check that a backup can be restored (admin); 409 if the cluster has other content
+      parameters:
+        - {name: backup_id, in: query, description: The id in the manifest, schema: {type: string}}
+      responses:
+        "200":
+          description: Whether that backup is already restored
+          content: {application/json: {schema: {type: object, required: [restored], properties: {restored: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restoreBackup
+      summary: Restore a backup into an empty cluster, or continue an interrupted restore (admin)
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "204": {description: Restored}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/user:
     get:
       operationId: getCaller

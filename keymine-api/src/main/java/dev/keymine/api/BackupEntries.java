@@ -1,0 +1,15 @@
+package dev.keymine.api;
+
+/** The entries of a backup, which is a ZIP file, in their order. */
+public final class BackupEntries {
+  /** JSON that says what the backup holds, for the command line and for operators. */
+  public static final String MANIFEST = "manifest.json";
+
+  /** The users, snapshots and jobs, in the format of the coordinators' state. */
+  public static final String STATE = "state";
+
+  /** Followed by the id of a result file. */
+  public static final String RESULT_PREFIX = "results/";
+
+  private BackupEntries() {}
+}

@@ -1,0 +1,146 @@
+package dev.keymine.cli.admin;
+
+import dev.keymine.api.BackupEntries;
+import dev.keymine.cli.client.ClientCommand;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.cli.result.OutputFile;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code backup} commands. */
+@Command(
+    name = "backup",
+    description = "Save and restore the users, snapshots, finished jobs and results. For admins.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {BackupCommand.Create.class, BackupCommand.Restore.class},
+    footerHeading = "%nExample:%n",
+    footer = "  keymine backup create keymine.zip")
+public final class BackupCommand {
+  @Command(
+      name = "create",
+      description =
+          "Write a consistent backup of a running cluster. It holds no shard or uploaded file.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine backup create keymine.zip")
+  static final class Create extends ClientCommand {
+    @Parameters(
+        paramLabel = "FILE",
+        description = "Is replaced once the backup is whole, with mode 0600.")
+    Path file = Path.of("");
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      OutputFile.checkWritable("FILE", file);
+      OutputFile.writePrivateFile(
+          file, output -> client.downloadResponse(ApiRequest.create("GET", "backup"), output));
+      if (Files.isRegularFile(file)) {
+        getEnvironment().printLine(describeBackup(readManifest(file)));
+      }
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Restore a backup into a cluster without users, snapshots or jobs. Repeat it after a failure.",
+      footerHeading = "%nExample:%n",
+      footer = "  keymine backup restore keymine.zip --dry-run")
+  static final class Restore extends ClientCommand {
+    @Parameters(paramLabel = "FILE", description = "A file of 'backup create'.")
+    Path file = Path.of("");
+
+    @Option(
+        names = "--dry-run",
+        description = "Verify the file and the cluster, and print what would be revived.")
+    boolean dryRun;
+
+    @Override
+    protected int execute(ApiClient client) throws IOException {
+      JsonObject manifest = readManifest(file);
+      getEnvironment().printLine(describeBackup(manifest));
+      ApiRequest check =
+          ApiRequest.create("GET", "restore").withParameter("backup_id", manifest.getString("id"));
+      if (client.send(check).getBoolean("restored")) {
+        getEnvironment().printMessage("This backup was restored before; nothing changes");
+        return ExitStatus.SUCCESS;
+      }
+      if (!dryRun) {
+        client.send(ApiRequest.create("POST", "restore").withFile(file));
+      }
+      getEnvironment()
+          .printMessage(
+              (dryRun ? "A restore would revive" : "The restore revived")
+                  + " all of this, including tokens and readers that were revoked, and results that were deleted, after "
+                  + manifest.getString("created_at"));
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  /** Verifies the CRC of every entry, and returns the manifest. */
+  private static JsonObject readManifest(Path file) throws IOException {
+    // ZipFile detects a truncation between two entries, and ZipInputStream a wrong CRC.
+    try (ZipFile archive = new ZipFile(file.toFile());
+        ZipInputStream entries =
+            new ZipInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      int entryCount = 0;
+      while (entries.getNextEntry() != null) {
+        entryCount++;
+      }
+      ZipEntry manifest = archive.getEntry(BackupEntries.MANIFEST);
+      if (manifest == null || entryCount != archive.size()) {
+        throw new ZipException("an entry is missing");
+      }
+      return JsonObject.parse(archive.getInputStream(manifest).readAllBytes());
+    } catch (ZipException | EOFException failure) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT,
+          file + " is not an intact backup: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private static String describeBackup(JsonObject manifest) {
+    List<String> users =
+        manifest.getObjects("users").stream()
+            .map(user -> user.getString("name") + (user.getBoolean("admin") ? " (admin)" : ""))
+            .toList();
+    return """
+    Backup of %s, by version %s
+    Users, with their tokens: %s
+    Snapshots, with their readers: %s
+    Finished jobs: %,d, with %,d bytes of results
+    Not included: %d unfinished job(s), %d uploaded snapshot(s); jobs whose result was lost: %s\
+    """
+        .formatted(
+            manifest.getString("created_at"),
+            manifest.getString("version"),
+            formatNames(users),
+            formatNames(manifest.getStrings("snapshots")),
+            manifest.getLong("job_count"),
+            manifest.getLong("result_bytes"),
+            manifest.getLong("omitted_unfinished_job_count"),
+            manifest.getLong("omitted_upload_count"),
+            formatNames(manifest.getStrings("omitted_lost_jobs")));
+  }
+
+  private static String formatNames(List<String> names) {
+    return names.isEmpty() ? "none" : String.join(", ", names);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.keymine.cli.admin;
+
+import dev.keymine.cli.client.ClientCommand;
+import dev.keymine.cli.option.DurationConverter;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.ApiRequest;
+import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.json.JsonObject;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keymine prune}. */
+@Command(
+    name = "prune",
+    description = {
+      "Delete old finished jobs with their results, and old snapshots that no remaining job used.",
+      "An admin prunes those of every user; anyone else their own."
+    },
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  keymine prune --older-than 30d --keep-last 7 --dry-run")
+public final class PruneCommand extends ClientCommand {
+  private static final int PAGE_SIZE = 1_000;
+
+  @Option(
+      names = "--older-than",
+      required = true,
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Only jobs that finished, and snapshots that were created, longer ago.")
+  Duration minimumAge = Duration.ZERO;
+
+  @Option(
+      names = "--keep-last",
+      paramLabel = "N",
+      description =
+          "Keep each owner's N newest snapshots, and N newest jobs with a result. Default: 0.")
+  int keptCount;
+
+  @Option(
+      names = "--owner",
+      paramLabel = "USER",
+      description = "Only this user's jobs and snapshots.")
+  @Nullable String owner;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description =
+          "Only snapshots whose name starts with TEXT, and their jobs. --keep-last counts among these.")
+  String namePrefix = "";
+
+  @Option(names = "--dry-run", description = "Print what would be deleted, and delete nothing.")
+  boolean dryRun;
+
+  @Override
+  protected int execute(ApiClient client) throws IOException {
+    OptionChecks.require(keptCount >= 0, "--keep-last must not be negative: " + keptCount);
+    JsonObject caller = client.send(ApiRequest.create("GET", "user"));
+    if (!caller.getBoolean("admin")) {
+      OptionChecks.require(
+          owner == null || owner.equals(caller.getString("name")),
+          "Only an admin may prune for another --owner");
+      owner = caller.getString("name");
+    }
+    Instant cutoff = Instant.now().minus(minimumAge);
+    List<JsonObject> snapshots =
+        new ArrayList<>(client.send(ApiRequest.create("GET", "snapshots")).getObjects("snapshots"));
+    snapshots.sort(
+        Comparator.comparing(
+                (JsonObject snapshot) -> Instant.parse(snapshot.getString("created_at")))
+            .reversed());
+
+    Set<String> usedSnapshotIds = new HashSet<>();
+    Map<String, Integer> countsByOwner = new HashMap<>();
+    int jobCount = 0;
+    for (JsonObject job : listJobs(client)) {
+      boolean isCandidate = isSelected(job, "snapshot") && job.hasValue("finished_at");
+      // Failed jobs do not count, so that a week of failures cannot displace the last results.
+      boolean isKept =
+          isCandidate
+              && hasUsableResult(job)
+              && countsByOwner.merge(job.getString("owner"), 1, Integer::sum) <= keptCount;
+      if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {
+        if (!dryRun) {
+          client.send(ApiRequest.create("DELETE", "jobs", job.getString("id")));
+        }
+        printDeletion("job", job.getString("id"), job, "finished_at");
+        jobCount++;
+      } else {
+        usedSnapshotIds.add(job.getString("snapshot_id"));
+      }
+    }
+
+    countsByOwner.clear();
+    int snapshotCount = 0;
+    for (JsonObject snapshot : snapshots) {
+      if (isSelected(snapshot, "name")
+          && countsByOwner.merge(snapshot.getString("owner"), 1, Integer::sum) > keptCount
+          && Instant.parse(snapshot.getString("created_at")).isBefore(cutoff)
+          && !usedSnapshotIds.contains(snapshot.getString("id"))) {
+        if (!dryRun) {
+          new RemoteSnapshots(client).deleteSnapshot(snapshot);
+        }
+        printDeletion("snapshot", snapshot.getString("name"), snapshot, "created_at");
+        snapshotCount++;
+      }
+    }
+    getEnvironment()
+        .printMessage(
+            "%s %d job(s) and %d snapshot(s)"
+                .formatted(dryRun ? "Would delete" : "Deleted", jobCount, snapshotCount));
+    return ExitStatus.SUCCESS;
+  }
+
+  /** A job that stopped at {@code --max-lhs} did all that was asked; one that timed out did not. */
+  private static boolean hasUsableResult(JsonObject job) {
+    return job.getString("state").equals("complete") || "max_lhs".equals(job.findString("reason"));
+  }
+
+  private boolean isSelected(JsonObject object, String nameField) {
+    return (owner == null || owner.equals(object.getString("owner")))
+        && object.getString(nameField).startsWith(namePrefix);
+  }
+
+  private void printDeletion(String kind, String name, JsonObject object, String timeField)
+      throws IOException {
+    getEnvironment()
+        .printLine(
+            String.join(" ", kind, name, object.getString("owner"), object.getString(timeField)));
+  }
+
+  /** Returns every visible job, newest first. */
+  private static List<JsonObject> listJobs(ApiClient client) {
+    List<JsonObject> jobs = new ArrayList<>();
+    String pageToken = null;
+    do {
+      JsonObject page =
+          client.send(
+              ApiRequest.create("GET", "jobs")
+                  .withParameter("limit", PAGE_SIZE)
+                  .withParameter("page_token", pageToken));
+      jobs.addAll(page.getObjects("jobs"));
+      pageToken = page.findString("next_page_token");
+    } while (pageToken != null);
+    return jobs;
+  }
+}

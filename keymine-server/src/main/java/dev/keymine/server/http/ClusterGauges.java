@@ -1,0 +1,177 @@
+package dev.keymine.server.http;
+
+import dev.keymine.api.JobState;
+import dev.keymine.api.WorkerReport;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.Version;
+import dev.keymine.server.service.ClusterMetrics;
+import dev.keymine.server.service.ClusterMetrics.JobTiming;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** The Prometheus gauges that are derived from the cluster's state at each scrape. */
+final class ClusterGauges {
+  private static final Duration QUANTILE_WINDOW = Duration.ofHours(1);
+  private static final List<Double> QUANTILES = List.of(0.5, 0.95, 1.0);
+
+  private final MetricSnapshots.Builder gauges = MetricSnapshots.builder();
+
+  private ClusterGauges() {}
+
+  static MetricSnapshots collectGauges(ClusterMetrics metrics) {
+    ClusterGauges collector = new ClusterGauges();
+    collector.addCounts(metrics);
+    collector.addJobTimes(metrics.jobTimings(), System.currentTimeMillis());
+    collector.addNodeReports(metrics.reportsByWorkerId());
+    return collector.gauges.build();
+  }
+
+  private void addCounts(ClusterMetrics metrics) {
+    Map<String, Integer> jobCounts = new HashMap<>();
+    metrics
+        .jobCountByState()
+        .forEach((state, count) -> jobCounts.put(JsonObject.formatEnum(state), count));
+    addGauge("jobs", "Jobs by state", "state", jobCounts, count -> count);
+    addGauge("leader", "1 on the leader", metrics.leader() ? 1 : 0);
+    addGauge("registered_workers", "Registered workers", metrics.registeredWorkerCount());
+    addGauge("live_workers", "Workers that the leader hears", metrics.liveWorkerCount());
+    addGauge("snapshots", "Stored snapshots", metrics.snapshotCount());
+    addGauge("driver_restarts", "Replaced drivers of stored jobs", metrics.driverRestartCount());
+    addGauge("result_bytes", "Size of the stored results", metrics.resultBytes());
+    addGauge("shuffled_bytes", "Bytes shuffled by stored jobs", metrics.shuffledBytes());
+  }
+
+  private void addJobTimes(List<JobTiming> jobs, long nowMillis) {
+    // A job that a stored result answered has never started.
+    List<JobTiming> recentJobs =
+        jobs.stream()
+            .filter(job ->
+                job.startTimeMillis() > 0
+                    && job.finishTimeMillis() > nowMillis - QUANTILE_WINDOW.toMillis())
+            .toList();
+    addQuantiles(
+        "job_duration_seconds", "From submit to finish", recentJobs, JobTiming::finishTimeMillis);
+    addQuantiles(
+        "job_queue_wait_seconds", "From submit to start", recentJobs, JobTiming::startTimeMillis);
+    long oldestSubmitMillis =
+        jobs.stream()
+            .filter(job -> job.state() == JobState.QUEUED)
+            .mapToLong(JobTiming::submitTimeMillis)
+            .min()
+            .orElse(nowMillis);
+    addGauge(
+        "oldest_queued_job_seconds",
+        "Age of the oldest queued job",
+        (nowMillis - oldestSubmitMillis) / 1000);
+    Map<String, JobTiming> lastSuccesses =
+        jobs.stream()
+            .filter(job -> job.state() == JobState.COMPLETE)
+            .collect(
+                Collectors.toMap(
+                    JobTiming::owner,
+                    job -> job,
+                    BinaryOperator.maxBy(Comparator.comparingLong(JobTiming::finishTimeMillis))));
+    addGauge(
+        "last_success_timestamp_seconds",
+        "When the user's last complete job finished",
+        "owner",
+        lastSuccesses,
+        job -> job.finishTimeMillis() / 1e3);
+    addGauge(
+        "last_success_duration_seconds",
+        "From submit to finish of the user's last complete job",
+        "owner",
+        lastSuccesses,
+        job -> (job.finishTimeMillis() - job.submitTimeMillis()) / 1e3);
+  }
+
+  private void addNodeReports(Map<String, WorkerReport> reports) {
+    addGauge(
+        "worker_disk_free_bytes",
+        "Free space of the state directory",
+        "worker",
+        reports,
+        report -> (double) report.diskFreeBytes());
+    addGauge(
+        "worker_disk_size_bytes",
+        "Size of the state directory's disk",
+        "worker",
+        reports,
+        report -> (double) report.diskTotalBytes());
+    Map<String, Long> workerCounts =
+        reports.values().stream()
+            .collect(Collectors.groupingBy(WorkerReport::version, Collectors.counting()));
+    addGauge(
+        "workers_by_version",
+        "Workers that reported the version",
+        "version",
+        workerCounts,
+        Long::doubleValue);
+    addGauge(
+        "version",
+        "The version of this coordinator",
+        "version",
+        Map.of(Version.CURRENT, 1),
+        one -> one);
+  }
+
+  /** Adds nearest-rank quantiles of the time from submit to {@code endTimeMillis}. */
+  private void addQuantiles(
+      String name, String help, List<JobTiming> jobs, ToLongFunction<JobTiming> endTimeMillis) {
+    long[] millis =
+        jobs.stream()
+            .mapToLong(job -> endTimeMillis.applyAsLong(job) - job.submitTimeMillis())
+            .sorted()
+            .toArray();
+    Map<String, Long> millisByQuantile = new HashMap<>();
+    if (millis.length > 0) {
+      QUANTILES.forEach(quantile ->
+          millisByQuantile.put(
+              quantile.toString(), millis[(int) Math.ceil(quantile * millis.length) - 1]));
+    }
+    addGauge(
+        name,
+        help + ", over the jobs that finished in the last hour",
+        "quantile",
+        millisByQuantile,
+        value -> value / 1e3);
+  }
+
+  private void addGauge(String name, String help, long value) {
+    gauges.metricSnapshot(
+        startGauge(name, help)
+            .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
+            .build());
+  }
+
+  private <T> void addGauge(
+      String name,
+      String help,
+      String labelName,
+      Map<String, T> sourcesByLabel,
+      ToDoubleFunction<T> getValue) {
+    GaugeSnapshot.Builder gauge = startGauge(name, help);
+    sourcesByLabel.forEach((label, source) ->
+        gauge.dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(labelName, label))
+                .value(getValue.applyAsDouble(source))
+                .build()));
+    gauges.metricSnapshot(gauge.build());
+  }
+
+  private static GaugeSnapshot.Builder startGauge(String name, String help) {
+    return GaugeSnapshot.builder().name("keymine_" + name).help(help);
+  }
+}

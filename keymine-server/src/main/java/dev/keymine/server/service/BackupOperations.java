@@ -1,0 +1,171 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.BackupEntries;
+import dev.keymine.client.json.ClusterJson;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.common.Version;
+import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileReference;
+import dev.keymine.server.auth.Identifiers;
+import dev.keymine.server.state.Backup;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.Command;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.StateCodec;
+import dev.keymine.server.state.StoredResult;
+import dev.keymine.server.state.TermLog;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+
+/** Writes and restores backups on the leader. A restore that was interrupted can be repeated. */
+record BackupOperations(ClusterState state, TermLog log) {
+  /** Verifies the result files, and returns the writer of the current state with them. */
+  ContentWriter prepareBackup() {
+    Backup all = state.createBackup(Identifiers.generateId());
+    Map<FileReference, Path> files = new LinkedHashMap<>();
+    List<JobRecord> jobs = new ArrayList<>();
+    List<String> lostJobIds = new ArrayList<>();
+    for (JobRecord job : all.jobs()) {
+      try {
+        if (job.result() != null) {
+          files.computeIfAbsent(job.result().file(), log.store().getFiles()::getVerifiedPath);
+        }
+        jobs.add(job);
+      } catch (KeymineException failure) {
+        if (failure.getCode() != ErrorCode.STATE_LOST) {
+          throw failure;
+        }
+        lostJobIds.add(job.getId());
+      }
+    }
+    Backup backup = new Backup(all.id(), all.snapshots(), jobs, all.settings());
+    JsonObject manifest =
+        new JsonObject()
+            .set("id", backup.id())
+            .set("version", Version.CURRENT)
+            .set("created_at", Instant.now().toString())
+            .set(
+                "users",
+                backup.settings().users().stream()
+                    .map(stored -> ClusterJson.encodeUser(stored.user()))
+                    .toList())
+            .set(
+                "snapshots",
+                backup.snapshots().stream().map(stored -> stored.view().snapshot().name()).toList())
+            .set("job_count", jobs.size())
+            .set("result_bytes", files.keySet().stream().mapToLong(FileReference::sizeBytes).sum())
+            .set("omitted_unfinished_job_count", state.getActiveJobs().jobs().size())
+            .set(
+                "omitted_upload_count",
+                state.listSnapshots().stream().filter(view -> view.upload() != null).count())
+            .set("omitted_lost_jobs", lostJobIds);
+    return output -> {
+      // Closing it after a failure would end the response as if it were whole.
+      ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(output, 1 << 16));
+      archive.setLevel(Deflater.BEST_SPEED);
+      archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
+      archive.write(manifest.format().getBytes(StandardCharsets.UTF_8));
+      archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
+      StateCodec.writeValue(backup, archive);
+      for (Map.Entry<FileReference, Path> file : files.entrySet()) {
+        archive.putNextEntry(new ZipEntry(BackupEntries.RESULT_PREFIX + file.getKey().id()));
+        Files.copy(file.getValue(), archive);
+      }
+      archive.finish();
+      archive.flush();
+    };
+  }
+
+  /** Reads {@code content} to its end, and does nothing if that backup is already restored. */
+  void restoreBackup(InputStream content) {
+    ZipInputStream archive = new ZipInputStream(content);
+    try {
+      openEntry(archive, BackupEntries.MANIFEST);
+      openEntry(archive, BackupEntries.STATE);
+      // Reading the whole entry verifies its CRC.
+      Backup backup = StateCodec.decodeValue(archive.readAllBytes(), Backup.class);
+      if (!state.checkRestore(backup.id())) {
+        log.submitCommand(new Command.BeginRestore(backup.id()));
+        backup
+            .snapshots()
+            .forEach(snapshot -> log.submitCommand(new Command.AddSnapshot(snapshot)));
+        restoreJobs(backup.jobs(), archive);
+        log.submitCommand(new Command.FinishRestore(backup.settings()));
+      }
+      content.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException | UncheckedIOException failure) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT,
+          "The file is not an intact backup: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /** The archive has each result file once, in the order of the first job that refers to it. */
+  private void restoreJobs(List<JobRecord> jobs, ZipInputStream archive) throws IOException {
+    Set<String> restoredIds =
+        state.readJobs(JobTable::listJobs).stream()
+            .map(JobRecord::getId)
+            .collect(Collectors.toSet());
+    Map<FileReference, FileReference> copies = new HashMap<>();
+    for (JobRecord job : jobs) {
+      StoredResult result = job.result();
+      boolean isRestored = restoredIds.contains(job.getId());
+      if (result != null && !copies.containsKey(result.file())) {
+        openEntry(archive, BackupEntries.RESULT_PREFIX + result.file().id());
+        if (!isRestored) {
+          restoreResult(job, result.file(), archive);
+        }
+        JobRecord restored = state.readJobs(table -> table.getJob(job.getId()));
+        copies.put(result.file(), Objects.requireNonNull(restored.result()).file());
+      } else if (!isRestored) {
+        log.submitCommand(
+            new Command.RestoreJob(
+                result == null
+                    ? job
+                    : job.withResultFile(Objects.requireNonNull(copies.get(result.file())))));
+      }
+    }
+  }
+
+  private void restoreResult(JobRecord job, FileReference original, InputStream content) {
+    log.commitFile(
+        content::transferTo,
+        copy -> {
+          if (copy.sizeBytes() != original.sizeBytes() || copy.checksum() != original.checksum()) {
+            throw new KeymineException(
+                ErrorCode.INVALID_INPUT, "The backup has a corrupt result of job " + job.getId());
+          }
+          return new Command.RestoreJob(job.withResultFile(copy));
+        });
+  }
+
+  private static void openEntry(ZipInputStream archive, String expectedName) throws IOException {
+    ZipEntry entry = archive.getNextEntry();
+    if (entry == null || !entry.getName().equals(expectedName)) {
+      throw new IOException("it lacks the entry " + expectedName);
+    }
+  }
+}

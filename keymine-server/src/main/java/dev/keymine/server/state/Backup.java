@@ -1,0 +1,24 @@
+package dev.keymine.server.state;
+
+import dev.keymine.api.RowAccess;
+import dev.keymine.server.auth.SnapshotAccess;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The part of the replicated state that a backup holds. Its field names are the backup's format.
+ *
+ * @param jobs final jobs only
+ */
+public record Backup(
+    String id, List<SnapshotRecord> snapshots, List<JobRecord> jobs, Settings settings) {
+  /** What a restore applies last, so that no user has access to an incomplete state. */
+  public record Settings(
+      List<UserRecord> users,
+      Map<String, SnapshotAccess> deletedSnapshots,
+      int declaredWorkerCount,
+      List<RowAccess> auditLog) {}
+
+  /** The restore that a cluster has begun or finished. */
+  record Restore(String backupId, boolean finished) {}
+}
