@@ -643,6 +643,7 @@ components:
           description: Whether a column is NULL in the files that lack it
         table_version:
           type: [string, integer, "null"]
+          format: int64
           description: The Delta version or Iceberg snapshot id. By default, the current one
         where: {type: [string, "null"], description: A SQL condition on partition columns}
         s3_endpoint: {type: [string, "null"], description: "The server of s3:// paths; only for admins"}
