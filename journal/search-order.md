@@ -35,6 +35,8 @@ confinement costs a narrow shuffle, and saves at most one pivot.
 
 ## Near-duplicate probes
 
+[The basis search](basis-search.md) has since replaced these probes and the narrow record.
+
 Planted, 2 million rows, one process, single runs on a loaded machine:
 
 | Blocks | Narrow checks | Bytes a row | Search |

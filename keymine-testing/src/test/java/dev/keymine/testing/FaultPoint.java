@@ -69,7 +69,7 @@ enum FaultPoint {
   VALIDATION(ValidateRows.class, "search/wide"),
   RETAIN_SEND(SendRows.class, "seed"),
   RETAIN_BLOCK(PushBlock.class, "seed"),
-  NARROW_TAILS(FetchFingerprints.class, "seed"),
+  NARROW_TAILS(FetchFingerprints.class, ""),
   NARROW_RELEASE(ReleaseFingerprints.class, "seed");
 
   final Routing routing;
