@@ -395,9 +395,11 @@ public final class ClusterState implements ReplicatedState {
     Backup.Restore current = Objects.requireNonNull(restore);
     if (!current.finished()) {
       Set<String> userNames = listUsers().stream().map(User::name).collect(Collectors.toSet());
-      settings.users().stream()
-          .filter(stored -> !userNames.contains(stored.user().name()))
-          .forEach(this::addUser);
+      for (UserRecord stored : settings.users()) {
+        if (!userNames.contains(stored.user().name())) {
+          addUser(stored);
+        }
+      }
       deletedSnapshots.putAll(settings.deletedSnapshots());
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
