@@ -77,6 +77,11 @@ public final class ApiClient {
     return response.size() == 0 ? new JsonObject() : JsonObject.parse(response.toByteArray());
   }
 
+  /** Returns the {@code /health} of one coordinator, without a retry. */
+  public JsonObject fetchHealth(String coordinatorUrl) throws IOException {
+    return connector.fetchHealth(coordinatorUrl);
+  }
+
   /** Copies the response to {@code output}. If this returns, the copy is whole. */
   public void downloadResponse(ApiRequest request, OutputStream output) {
     ResumableDownload download = new ResumableDownload(output);

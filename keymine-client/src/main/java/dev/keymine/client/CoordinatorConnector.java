@@ -190,13 +190,18 @@ final class CoordinatorConnector {
     return probe;
   }
 
+  /** Returns the coordinator's {@code /health}, without a retry. */
+  JsonObject fetchHealth(String baseUrl) throws IOException {
+    HttpURLConnection connection = createConnection(baseUrl + "/health");
+    connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+    try (InputStream body = connection.getInputStream()) {
+      return JsonObject.parse(body.readAllBytes());
+    }
+  }
+
   private boolean isLeader(String baseUrl) {
     try {
-      HttpURLConnection connection = createConnection(baseUrl + "/health");
-      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
-        return JsonObject.parse(body.readAllBytes()).getBoolean("leader");
-      }
+      return fetchHealth(baseUrl).getBoolean("leader");
     } catch (IOException | KeymineException failure) {
       return false;
     }

@@ -4,8 +4,9 @@ import static dev.keymine.testsupport.Conditions.waitUntil;
 
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.runtime.EngineConfig;
-import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.TransportConfig;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.config.WorkerConfig;
@@ -31,7 +32,7 @@ public final class TestCluster implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final Path directory;
-  private final NodeCredentials credentials;
+  private final Path credentialsDirectory;
   private final List<CoordinatorConfig.Member> members = new ArrayList<>();
   private final Map<String, CoordinatorNode> coordinators = new TreeMap<>();
   private final Map<String, WorkerNode> workers = new TreeMap<>();
@@ -39,8 +40,9 @@ public final class TestCluster implements AutoCloseable {
 
   public TestCluster(Path directory, int coordinatorCount, int workerCount) throws IOException {
     this.directory = directory;
-    CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
-    credentials = NodeCredentials.load(directory.resolve("credentials"));
+    credentialsDirectory = directory.resolve("credentials");
+    CredentialFiles.createSecretIfMissing(credentialsDirectory, CredentialFiles.LOOPBACK_KEY);
+    CredentialFiles.createSecretIfMissing(credentialsDirectory, CredentialFiles.ADMIN_TOKEN);
     for (int i = 0; i < coordinatorCount; i++) {
       try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
         InetSocketAddress address = new InetSocketAddress(LOOPBACK, socket.getLocalPort());
@@ -61,7 +63,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public String getAdminToken() {
-    return credentials.readAdminToken();
+    return CredentialFiles.readAdminToken(credentialsDirectory);
   }
 
   public Path getDataRoot(String workerId) {
@@ -99,7 +101,10 @@ public final class TestCluster implements AutoCloseable {
             new InetSocketAddress(LOOPBACK, 0),
             members,
             CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES);
-    coordinators.put(id, CoordinatorNode.start(config, credentials));
+    coordinators.put(
+        id,
+        CoordinatorNode.start(
+            config, NodeCredentials.load(credentialsDirectory, new NodeIdentity(id, true))));
   }
 
   public void stopCoordinator(String id) {
@@ -126,7 +131,7 @@ public final class TestCluster implements AutoCloseable {
             64 << 20);
     return WorkerNode.start(
         config,
-        credentials,
+        NodeCredentials.load(credentialsDirectory, new NodeIdentity(id, false)),
         (context, specification, listener) -> runner.runJob(context, specification, listener));
   }
 

@@ -85,10 +85,14 @@ public final class ClusterCommand {
         description = "Each worker's compute threads. Default: the workers share the cores.")
     @Nullable Integer workerThreadCount;
 
-    /** {@link NodeCommand#tlsOnLoopback} says why this is off, and when to turn it on. */
+    /**
+     * Off because TLS costs each of many workers memory and handshakes, and protects nothing on one
+     * machine. Turn it on to measure or test what nodes do between machines. See
+     * journal/many-workers.md.
+     */
     @Option(
         names = "--tls-on-loopback",
-        description = "Use TLS between the nodes, as they do between machines.")
+        description = "Use TLS between the nodes and HTTPS for the API, as between machines.")
     boolean tlsOnLoopback;
 
     @Override

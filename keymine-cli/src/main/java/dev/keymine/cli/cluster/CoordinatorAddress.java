@@ -70,7 +70,7 @@ record CoordinatorAddress(String id, String host, int nodePort, int apiPort) {
     return InetSocketAddress.createUnresolved(getHostWithoutBrackets(), nodePort);
   }
 
-  String getApiUrl() {
-    return (isLoopback() ? "http://" : "https://") + host + ":" + apiPort;
+  String getApiUrl(boolean httpsOnLoopback) {
+    return (isLoopback() && !httpsOnLoopback ? "http://" : "https://") + host + ":" + apiPort;
   }
 }

@@ -28,6 +28,15 @@ public final class CoordinatorCommand extends NodeCommand {
           "The limit on each user's uploaded files. Set it on all coordinators. Default: 10g.")
   long uploadQuotaBytes = CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES;
 
+  /** Off because loopback traffic does not leave the machine. Turn it on to test HTTPS clients. */
+  @Option(names = "--https-on-loopback", description = "Serve the API over HTTPS on loopback too.")
+  boolean httpsOnLoopback;
+
+  @Override
+  boolean isCoordinator() {
+    return true;
+  }
+
   @Override
   RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials) {
     CoordinatorAddress own =
@@ -45,7 +54,7 @@ public final class CoordinatorCommand extends NodeCommand {
         coordinators.stream()
             .map(member ->
                 new CoordinatorConfig.Member(
-                    member.id(), member.getNodeAddress(), member.getApiUrl()))
+                    member.id(), member.getNodeAddress(), member.getApiUrl(httpsOnLoopback)))
             .toList();
     CoordinatorNode node =
         CoordinatorNode.start(
@@ -56,6 +65,6 @@ public final class CoordinatorCommand extends NodeCommand {
                 members,
                 uploadQuotaBytes),
             credentials);
-    return new RunningNode(own.getApiUrl(), node::close, node::awaitTermination);
+    return new RunningNode(own.getApiUrl(httpsOnLoopback), node::close, node::awaitTermination);
   }
 }

@@ -9,7 +9,10 @@ import dev.keymine.engine.WorkerEngine;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.DeferredTransport;
 import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.security.CertificateAuthority;
+import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.rpc.socket.TransportConfig;
 import dev.keymine.server.protocol.ResultSummary;
@@ -44,10 +47,10 @@ import org.apache.commons.io.FileUtils;
  * @param directory for the generated table; deleted afterwards
  * @param idleTime how long the worker has had no work
  */
-record EngineWarmUp(
-    Path directory, NodeCredentials credentials, boolean usesTls, Supplier<Duration> idleTime) {
+record EngineWarmUp(Path directory, boolean usesTls, Supplier<Duration> idleTime) {
   static final int JOB_COUNT = 24;
 
+  private static final String ID_PREFIX = "warm-up-";
   private static final int ENGINE_COUNT = 3;
   private static final int THREADS_PER_ENGINE = 2;
   private static final long ENGINE_MEMORY_BYTES = 32L << 20;
@@ -60,6 +63,7 @@ record EngineWarmUp(
   int runJobs() {
     int completedCount = 0;
     try {
+      Map<String, NodeCredentials> credentials = createCredentials();
       for (; completedCount < JOB_COUNT; completedCount++) {
         while (idleTime.get().compareTo(MIN_IDLE_TIME) < 0) {
           Futures.sleep(MIN_IDLE_TIME);
@@ -67,7 +71,7 @@ record EngineWarmUp(
         FileUtils.deleteDirectory(directory.toFile());
         writeTable(completedCount);
         // A reducer count keeps the table from being gathered on the driver, as a large one is not.
-        runJob(completedCount % 3 == 0 ? ENGINE_COUNT : 0);
+        runJob(completedCount % 3 == 0 ? ENGINE_COUNT : 0, credentials);
       }
       LOGGER.log(Level.INFO, "The warm-up has finished");
     } catch (IOException | RuntimeException e) {
@@ -78,11 +82,26 @@ record EngineWarmUp(
     return completedCount;
   }
 
+  /** Returns credentials of the worker's own kind, from a CA or key that no other node trusts. */
+  private Map<String, NodeCredentials> createCredentials() throws IOException {
+    FileUtils.deleteDirectory(directory.toFile());
+    CertificateAuthority authority = usesTls ? CertificateAuthority.create(directory) : null;
+    CredentialFiles.createSecretIfMissing(directory, CredentialFiles.LOOPBACK_KEY);
+    Map<String, NodeCredentials> credentials = new HashMap<>();
+    for (int i = 0; i < ENGINE_COUNT; i++) {
+      NodeIdentity node = new NodeIdentity(ID_PREFIX + i, false);
+      Path nodeDirectory =
+          authority == null ? directory : authority.issueCredentials(node, List.of());
+      credentials.put(node.id(), NodeCredentials.load(nodeDirectory, node));
+    }
+    return credentials;
+  }
+
   /** Starts new engines, so that every job repeats the handshakes. */
-  private void runJob(int reducerCount) {
+  private void runJob(int reducerCount, Map<String, NodeCredentials> credentials) {
     List<EngineConfig> configs = new ArrayList<>();
     for (int i = 0; i < ENGINE_COUNT; i++) {
-      String id = "warm-up-" + i;
+      String id = ID_PREFIX + i;
       configs.add(
           new EngineConfig(
               id,
@@ -103,7 +122,8 @@ record EngineWarmUp(
             (id, _) -> transports.computeIfAbsent(id, _ -> new DeferredTransport()))) {
       for (WorkerEngine engine : engines.getWorkers()) {
         String id = engine.getCapacity().workerId();
-        SocketTransport transport = startTransport(engine, sockets);
+        SocketTransport transport =
+            startTransport(engine, Objects.requireNonNull(credentials.get(id)), sockets);
         sockets.put(id, transport);
         Objects.requireNonNull(transports.get(id)).connect(transport);
       }
@@ -118,14 +138,14 @@ record EngineWarmUp(
     }
   }
 
-  private SocketTransport startTransport(WorkerEngine engine, Map<String, SocketTransport> peers) {
+  private SocketTransport startTransport(
+      WorkerEngine engine, NodeCredentials credentials, Map<String, SocketTransport> peers) {
     RequestRouter router = new RequestRouter();
     engine.registerHandlers(router);
     return SocketTransport.start(
         new TransportConfig(
-                engine.getCapacity().workerId(),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .withTlsOnLoopback(usesTls),
+            engine.getCapacity().workerId(),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
         credentials,
         router,
         id -> Objects.requireNonNull(peers.get(id)).getLocalAddress());

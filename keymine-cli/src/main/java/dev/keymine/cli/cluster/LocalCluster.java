@@ -5,17 +5,13 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.RemoteSnapshots;
-import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.security.CertificateAuthority;
 import dev.keymine.rpc.security.CredentialFiles;
-import dev.keymine.rpc.security.CredentialsGenerator;
-import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +37,6 @@ public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int PROBE_TIMEOUT_MILLIS = 1000;
 
   private final Path directory;
   private final ClusterFile file;
@@ -73,10 +68,7 @@ public final class LocalCluster {
     CredentialFiles.createPrivateDirectories(directory);
     ClusterFile file = ClusterFile.allocatePorts(settings);
     LocalCluster cluster = new LocalCluster(directory, file);
-    NodeCredentials credentials =
-        CredentialsGenerator.createCredentials(cluster.getCredentialsDirectory(), List.of());
-    CredentialsCommand.writeClientConfig(
-        cluster.getClientConfigFile(), file.coordinators(), credentials);
+    cluster.createMissingCredentials();
     return cluster.updateSettings(settings);
   }
 
@@ -144,6 +136,7 @@ public final class LocalCluster {
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       lock.lock();
+      createMissingCredentials();
       // A thousand JVMs starting at once would starve the nodes that are already up.
       int concurrency = file.coordinators().size() + 2 * Runtime.getRuntime().availableProcessors();
       Futures.mapConcurrently(List.copyOf(nodes.keySet()), concurrency, this::startNode);
@@ -203,16 +196,39 @@ public final class LocalCluster {
     return directory.resolve("credentials");
   }
 
+  /** A cluster directory of 0.1.0 lacks the loopback key, or the key of its CA. */
+  private void createMissingCredentials() throws IOException {
+    Path credentials = getCredentialsDirectory();
+    CredentialFiles.createSecretIfMissing(credentials, CredentialFiles.ADMIN_TOKEN);
+    if (!getSettings().tlsOnLoopback()) {
+      CredentialFiles.createSecretIfMissing(credentials, CredentialFiles.LOOPBACK_KEY);
+    } else if (Files.notExists(credentials.resolve(CredentialFiles.CA_KEY))) {
+      Files.deleteIfExists(credentials.resolve(CredentialFiles.CA_CERTIFICATE));
+      Files.deleteIfExists(getClientConfigFile());
+      CertificateAuthority.create(credentials);
+    }
+    if (Files.notExists(getClientConfigFile())) {
+      CredentialsCommand.writeClientConfig(
+          getClientConfigFile(), file.coordinators(), credentials, getSettings().tlsOnLoopback());
+    }
+  }
+
   private ProcessHandle launchNode(NodeProcess node) {
     ClusterSettings settings = getSettings();
     List<String> arguments = new ArrayList<>(extraArguments);
     arguments.addAll(List.of("--coordinators", CoordinatorAddress.formatList(file.coordinators())));
-    arguments.addAll(List.of("--credentials", getCredentialsDirectory().toString()));
     arguments.add("--silence-timeout=" + settings.computeSilenceTimeoutSeconds() + "s");
-    if (settings.tlsOnLoopback()) {
-      arguments.add("--tls-on-loopback");
-    }
     boolean isWorker = node.role().equals(NodeProcess.WORKER);
+    Path credentials = getCredentialsDirectory();
+    if (settings.tlsOnLoopback()) {
+      credentials =
+          CertificateAuthority.open(credentials)
+              .issueCredentials(new NodeIdentity(node.id(), !isWorker), List.of());
+      if (!isWorker) {
+        arguments.add("--https-on-loopback");
+      }
+    }
+    arguments.addAll(List.of("--credentials", credentials.toString()));
     if (isWorker) {
       arguments.addAll(List.of("--data-root", settings.getDataRoot(node.id()).toString()));
       if (settings.workerMemoryBytes() > 0) {
@@ -274,16 +290,11 @@ public final class LocalCluster {
   }
 
   /** Returns a flag of the coordinator's {@code /health}, or false if it does not answer. */
-  private static boolean probeCoordinator(CoordinatorAddress coordinator, String flag) {
+  private boolean probeCoordinator(CoordinatorAddress coordinator, String flag) {
     try {
-      HttpURLConnection connection =
-          (HttpURLConnection)
-              URI.create(coordinator.getApiUrl() + "/health").toURL().openConnection();
-      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
-      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
-        return JsonObject.parse(body.readAllBytes()).getBoolean(flag);
-      }
+      return new ApiClient(ClientConfig.load(getClientConfigFile(), null), Duration.ZERO, _ -> {})
+          .fetchHealth(coordinator.getApiUrl(getSettings().tlsOnLoopback()))
+          .getBoolean(flag);
     } catch (IOException e) {
       return false;
     }

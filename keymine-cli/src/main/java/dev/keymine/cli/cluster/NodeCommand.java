@@ -6,6 +6,7 @@ import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.TransportConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -49,7 +50,7 @@ abstract class NodeCommand extends BaseCommand {
       names = "--credentials",
       required = true,
       paramLabel = "DIR",
-      description = "The files of 'keymine credentials create'.")
+      description = "This node's directory nodes/ID from 'keymine credentials create'.")
   Path credentialsDirectory = Path.of("");
 
   @Option(
@@ -64,17 +65,6 @@ abstract class NodeCommand extends BaseCommand {
       paramLabel = "ADDRESS",
       description = "The interface to listen on, or 0.0.0.0 for all. Default: loopback.")
   InetAddress bindAddress = InetAddress.getLoopbackAddress();
-
-  /**
-   * Off by default: loopback traffic never leaves the machine, peers are authenticated without TLS,
-   * and with it 1,000 workers need heaps of 64 MB instead of 36 MB. Turn it on to test or measure
-   * on one machine what nodes do between machines. See journal/transport.md and
-   * journal/many-workers.md.
-   */
-  @Option(
-      names = "--tls-on-loopback",
-      description = "Use TLS between nodes on loopback too. Set it on all nodes or on none.")
-  boolean tlsOnLoopback;
 
   @Option(
       names = "--silence-timeout",
@@ -93,9 +83,10 @@ abstract class NodeCommand extends BaseCommand {
   abstract RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
       throws IOException;
 
+  abstract boolean isCoordinator();
+
   final TransportConfig createTransportConfig(int port) {
     return new TransportConfig(nodeId, new InetSocketAddress(bindAddress, port))
-        .withTlsOnLoopback(tlsOnLoopback)
         .withSilenceTimeout(silenceTimeout);
   }
 
@@ -111,11 +102,13 @@ abstract class NodeCommand extends BaseCommand {
         "--silence-timeout must be 5s to 25s: " + silenceTimeout.toMillis() + "ms");
     List<CoordinatorAddress> coordinators = CoordinatorAddress.parseList(coordinatorList);
     checkBindAddress(coordinators);
-    NodeCredentials credentials = NodeCredentials.load(credentialsDirectory);
-    if (tlsOnLoopback || !bindAddress.isLoopbackAddress()) {
-      // Reports an unreadable certificate now, and not at the first connection.
-      credentials.getSslContext();
-    }
+    NodeCredentials credentials =
+        NodeCredentials.load(credentialsDirectory, new NodeIdentity(nodeId, isCoordinator()));
+    OptionChecks.require(
+        credentials.usesTls() || bindAddress.isLoopbackAddress(),
+        "--credentials "
+            + credentialsDirectory
+            + " are those of 'cluster start', and valid only on loopback");
     StatePermissions.restrictNewFiles();
     CredentialFiles.createPrivateDirectories(stateDirectory);
     StatePermissions.restrictExistingFiles(stateDirectory);

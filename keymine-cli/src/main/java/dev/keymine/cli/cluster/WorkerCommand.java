@@ -93,6 +93,11 @@ public final class WorkerCommand extends NodeCommand {
   boolean skipWarmUp;
 
   @Override
+  boolean isCoordinator() {
+    return false;
+  }
+
+  @Override
   RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
       throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -136,10 +141,9 @@ public final class WorkerCommand extends NodeCommand {
     // A cluster that ends with its owner runs one job at once, so it has no idle time to use.
     if (poolBytes >= MIN_WARM_UP_POOL_BYTES && ownerPid == null && !skipWarmUp) {
       node.keepPeersConnected();
-      boolean usesTls = tlsOnLoopback || !bindAddress.isLoopbackAddress();
       Thread.startVirtualThread(
           new EngineWarmUp(
-                  stateDirectory.resolve("warm-up"), credentials, usesTls, node::getIdleTime)
+                  stateDirectory.resolve("warm-up"), credentials.usesTls(), node::getIdleTime)
               ::runJobs);
     }
     return new RunningNode(node.getAddress(), node::close, node::awaitTermination);

@@ -12,8 +12,9 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.json.JsonObject;
-import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.CertificateAuthority;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.server.http.ApiServer;
 import dev.keymine.server.service.ClusterService;
 import java.io.ByteArrayOutputStream;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client against scripted coordinators on loopback. */
 class ApiClientTest {
@@ -118,11 +121,17 @@ class ApiClientTest {
     }
   }
 
-  @Test
-  void acceptsOnlyACertificateOfTheConfiguredAuthority(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsOnlyACoordinatorOfTheConfiguredAuthority(
+      boolean isCoordinator, @TempDir Path directory) {
+    NodeIdentity node = new NodeIdentity("node", isCoordinator);
     NodeCredentials credentials =
-        CredentialsGenerator.createCredentials(directory.resolve("own"), List.of());
-    CredentialsGenerator.createCredentials(directory.resolve("other"), List.of());
+        NodeCredentials.load(
+            CertificateAuthority.create(directory.resolve("own"))
+                .issueCredentials(node, List.of("127.0.0.1")),
+            node);
+    CertificateAuthority.create(directory.resolve("other"));
     ClusterService service =
         (ClusterService)
             Proxy.newProxyInstance(
@@ -144,7 +153,11 @@ class ApiClientTest {
                       Duration.ofSeconds(10),
                       _ -> {})
                   .send(ApiRequest.create("GET", "user"));
-      assertThat(getCaller.apply("own")).containsEntry("name", "admin");
+      if (isCoordinator) {
+        assertThat(getCaller.apply("own")).containsEntry("name", "admin");
+      } else {
+        assertThatThrownBy(() -> getCaller.apply("own")).hasMessageContaining("not trusted");
+      }
       assertThatThrownBy(() -> getCaller.apply("other")).hasMessageContaining("not trusted");
     }
   }

@@ -8,12 +8,13 @@ import dev.keymine.client.ClientConfig;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.CredentialFiles;
-import dev.keymine.rpc.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -48,7 +49,7 @@ final class ClusterCommandsTest {
     assertThat(before.get("coordinator-0").getBoolean("leader")).isTrue();
 
     ProcessHandle victim = ProcessHandle.of(before.get("worker-1").getLong("pid")).orElseThrow();
-    String token = NodeCredentials.load(directory.resolve("cluster/credentials")).readAdminToken();
+    String token = CredentialFiles.readAdminToken(directory.resolve("cluster/credentials"));
     assertThat(victim.info().commandLine().orElseThrow()).doesNotContain(token);
     victim.destroyForcibly();
     assertThat(readStatus().get("worker-1").getBoolean("alive")).isFalse();
@@ -96,11 +97,11 @@ final class ClusterCommandsTest {
   @Test
   void createsPrivateCredentialsOnce() throws Exception {
     String command =
-        "credentials create --directory keys --coordinators a.example.com,10.0.0.2:8000 --hosts *.example.org";
+        "credentials create --directory keys --coordinators a.example.com,10.0.0.2:8000 --hosts *.example.org --workers w0 w1";
     assertThat(run(command).requireOutput()).isEmpty();
-    try (Stream<Path> files = Files.list(directory.resolve("keys"))) {
+    try (Stream<Path> files = Files.walk(directory.resolve("keys")).filter(Files::isRegularFile)) {
       assertThat(files)
-          .hasSize(5)
+          .hasSize(18)
           .allSatisfy(file ->
               assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                   .isEqualTo("rw-------"));
@@ -109,12 +110,32 @@ final class ClusterCommandsTest {
     assertThat(config.coordinators())
         .containsExactly("https://a.example.com:7401", "https://10.0.0.2:8001");
     assertThat(config.caCertificate()).isEqualTo(directory.resolve("keys/ca.pem"));
-    assertThat(
-            CredentialFiles.readCertificate(directory.resolve("keys/node.pem"))
-                .getSubjectAlternativeNames())
-        .map(name -> name.get(1).toString())
-        .contains("a.example.com", "10.0.0.2", "*.example.org", "localhost");
     run(command).assertRefused("exists");
+    assertThat(directory.resolve("keys/nodes/w1").toFile().list())
+        .containsExactlyInAnyOrder("ca.pem", "node.pem", "node.key");
+
+    Path certificateFile = directory.resolve("keys/nodes/coordinator-1/node.pem");
+    X509Certificate original = CredentialFiles.readCertificate(certificateFile);
+    run("credentials renew --directory keys").requireOutput();
+    X509Certificate renewed = CredentialFiles.readCertificate(certificateFile);
+    renewed.verify(
+        CredentialFiles.readCertificate(directory.resolve("keys/ca.pem")).getPublicKey());
+    assertThat(renewed.getPublicKey()).isNotEqualTo(original.getPublicKey());
+    assertThat(renewed.getSubjectAlternativeNames())
+        .containsExactlyElementsOf(original.getSubjectAlternativeNames())
+        .map(name -> name.get(1).toString())
+        .contains("10.0.0.2", "*.example.org", "localhost")
+        .doesNotContain("a.example.com");
+    assertThat(
+            Duration.between(renewed.getNotBefore().toInstant(), renewed.getNotAfter().toInstant()))
+        .isBetween(Duration.ofDays(365), Duration.ofDays(825));
+
+    run("credentials issue --directory keys --workers coordinator-0").assertRefused("another role");
+    String coordinator =
+        "coordinator --id coordinator-0 --coordinators 127.0.0.1 --state-directory state --credentials ";
+    run(coordinator + "keys/nodes/w0")
+        .assertRefused("certificate of worker 'w0', not of coordinator");
+    run(coordinator + "keys").assertRefused("nodes/coordinator-0");
   }
 
   @Test

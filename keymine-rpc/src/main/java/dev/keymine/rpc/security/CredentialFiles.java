@@ -14,10 +14,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.SecureRandom;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -27,8 +29,30 @@ public final class CredentialFiles {
   public static final String NODE_CERTIFICATE = "node.pem";
   public static final String NODE_KEY = "node.key";
   public static final String ADMIN_TOKEN = "admin.token";
+  public static final String CA_KEY = "ca.key";
+  public static final String NODES_DIRECTORY = "nodes";
+
+  /**
+   * Replaces the certificates in a cluster on one machine, whose nodes all read the same directory.
+   */
+  public static final String LOOPBACK_KEY = "loopback.key";
 
   private CredentialFiles() {}
+
+  /** Creates the file {@code name} with 256 random bits, unless it exists. */
+  public static void createSecretIfMissing(Path directory, String name) throws IOException {
+    if (Files.notExists(directory.resolve(name))) {
+      byte[] secret = new byte[32];
+      new SecureRandom().nextBytes(secret);
+      createPrivateDirectories(directory);
+      createPrivateFile(directory.resolve(name), HexFormat.of().formatHex(secret) + "\n");
+    }
+  }
+
+  /** Returns the token of the user {@code admin}, which workers do not have. */
+  public static String readAdminToken(Path directory) {
+    return readText(directory.resolve(ADMIN_TOKEN));
+  }
 
   /** Creates {@code file} with mode 0600 and syncs it. It fails if the file exists. */
   public static void createPrivateFile(Path file, String content) throws IOException {
@@ -68,7 +92,7 @@ public final class CredentialFiles {
     }
   }
 
-  static byte[] readPem(Path file) {
+  private static byte[] readPem(Path file) {
     String base64 =
         readText(file).lines().filter(line -> !line.startsWith("-")).collect(Collectors.joining());
     try {

@@ -1,14 +1,16 @@
 package dev.keymine.rpc.security;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.KeyManager;
@@ -21,45 +23,123 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The proof that a process is a node of one cluster. All nodes share one key and certificate. The
- * TLS classes are loaded on first use, because nodes on loopback do not need them.
+ * The proof that a process is a node of one cluster: its own certificate, or on one machine a
+ * shared key, with which nodes save the memory and the time of TLS (journal/many-workers.md).
  */
 public final class NodeCredentials {
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
   private final Path directory;
-  private final SecretKeySpec macKey;
-  private final @Nullable SecretKeySpec coordinatorKey;
+  private final @Nullable SecretKeySpec loopbackKey;
+  private final @Nullable SSLContext sslContext;
+  private final NodeIdentity identity;
 
-  @GuardedBy("this")
-  private @Nullable SSLContext sslContext;
-
-  private NodeCredentials(Path directory, @Nullable SecretKeySpec coordinatorKey) {
+  private NodeCredentials(Path directory, NodeIdentity identity) {
     this.directory = directory;
-    this.coordinatorKey = coordinatorKey;
-    byte[] nodeKey = CredentialFiles.readPem(directory.resolve(CredentialFiles.NODE_KEY));
-    if (nodeKey.length < 32) {
+    this.identity = identity;
+    Path keyFile = directory.resolve(CredentialFiles.LOOPBACK_KEY);
+    if (Files.exists(keyFile)) {
+      loopbackKey =
+          new SecretKeySpec(
+              CredentialFiles.readText(keyFile).getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM);
+      sslContext = null;
+    } else {
+      loopbackKey = null;
+      sslContext = createSslContext(directory, identity);
+    }
+  }
+
+  /**
+   * Loads {@code directory}, and refuses a certificate that has expired or is not that of {@code
+   * identity}.
+   */
+  public static NodeCredentials load(Path directory, NodeIdentity identity) {
+    return new NodeCredentials(directory, identity);
+  }
+
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns false for the shared key, which is valid only on loopback. */
+  public boolean usesTls() {
+    return sslContext != null;
+  }
+
+  /** Returns the context for mutual TLS and for the HTTPS server. */
+  public SSLContext getSslContext() {
+    if (sslContext == null) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          directory.resolve(CredentialFiles.NODE_KEY) + " does not hold a private key");
+          directory + " has a " + CredentialFiles.LOOPBACK_KEY + ", which allows no TLS");
     }
-    this.macKey = new SecretKeySpec(nodeKey, MAC_ALGORITHM);
+    return sslContext;
   }
 
-  /** Loads a directory that {@link CredentialsGenerator} wrote. */
-  public static NodeCredentials load(Path directory) {
-    return new NodeCredentials(directory, null);
+  public String readAdminToken() {
+    return CredentialFiles.readAdminToken(directory);
   }
 
-  /** Returns credentials that also prove the coordinator role, with the admin token as the key. */
-  public NodeCredentials toCoordinator() {
-    return new NodeCredentials(
-        directory,
-        new SecretKeySpec(readAdminToken().getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
+  /** Returns the HMAC of the concatenated {@code parts} under the shared key. */
+  public byte[] computeMac(byte[]... parts) {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(Objects.requireNonNull(loopbackKey));
+      for (byte[] part : parts) {
+        mac.update(part);
+      }
+      return mac.doFinal();
+    } catch (GeneralSecurityException e) {
+      throw KeymineException.from(e);
+    }
+  }
+
+  static NodeIdentity getIdentity(X509Certificate certificate, Path file) {
+    NodeIdentity found = NodeIdentity.findInCertificate(certificate);
+    if (found == null) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          file
+              + " names no node. The shared certificate of 0.1.0 must be replaced: run `keymine credentials create`");
+    }
+    return found;
+  }
+
+  private static SSLContext createSslContext(Path directory, NodeIdentity identity) {
+    Path file = directory.resolve(CredentialFiles.NODE_CERTIFICATE);
+    if (Files.notExists(file) && Files.exists(directory.resolve(CredentialFiles.CA_KEY))) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is the directory of the CA; a node needs only its subdirectory nodes/%s"
+              .formatted(directory, identity.id()));
+    }
+    X509Certificate certificate = CredentialFiles.readCertificate(file);
+    NodeIdentity owner = getIdentity(certificate, file);
+    if (!owner.equals(identity)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is the certificate of %s '%s', not of %s '%s'"
+              .formatted(file, owner.getRole(), owner.id(), identity.getRole(), identity.id()));
+    }
+    try {
+      X509TrustManager trustManager =
+          createTrustManager(directory.resolve(CredentialFiles.CA_CERTIFICATE));
+      trustManager.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(
+          new KeyManager[] {createKeyManager(directory)}, new TrustManager[] {trustManager}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has expired or is not from ca.pem (%s); run `keymine credentials renew`"
+              .formatted(file, e.getMessage()),
+          e);
+    }
   }
 
   /** Returns a key manager that presents the node certificate, as server and as client. */
-  public X509ExtendedKeyManager createKeyManager() {
+  private static X509ExtendedKeyManager createKeyManager(Path directory) {
     try {
       // The store exists only in memory. PKCS12 would spend 10,000 PBKDF2 rounds on each access.
       KeyStore store = KeyStore.getInstance("JKS");
@@ -79,11 +159,6 @@ public final class NodeCredentials {
     }
   }
 
-  /** Returns a trust manager that accepts only certificates of this cluster's CA. */
-  public X509TrustManager createTrustManager() {
-    return createTrustManager(getCaCertificateFile());
-  }
-
   /** Returns a trust manager that accepts only certificates of the CA in a PEM file. */
   public static X509TrustManager createTrustManager(Path caCertificateFile) {
     try {
@@ -94,53 +169,6 @@ public final class NodeCredentials {
       factory.init(store);
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException | IOException e) {
-      throw KeymineException.from(e);
-    }
-  }
-
-  /** Returns the context of both managers, for mutual TLS and for the HTTPS server. */
-  public synchronized SSLContext getSslContext() {
-    if (sslContext == null) {
-      try {
-        SSLContext context = SSLContext.getInstance("TLSv1.3");
-        context.init(
-            new KeyManager[] {createKeyManager()}, new TrustManager[] {createTrustManager()}, null);
-        sslContext = context;
-      } catch (GeneralSecurityException e) {
-        throw KeymineException.from(e);
-      }
-    }
-    return sslContext;
-  }
-
-  public Path getCaCertificateFile() {
-    return directory.resolve(CredentialFiles.CA_CERTIFICATE);
-  }
-
-  /** Returns the token of the user {@code admin}. Only coordinators have this file. */
-  public String readAdminToken() {
-    return CredentialFiles.readText(directory.resolve(CredentialFiles.ADMIN_TOKEN));
-  }
-
-  /** Returns the HMAC of the concatenated {@code parts}, which only this cluster can compute. */
-  public byte[] computeMac(byte[]... parts) {
-    return computeMacWithKey(macKey, parts);
-  }
-
-  /** Returns an HMAC that only coordinators can compute, or null without {@link #toCoordinator}. */
-  public byte @Nullable [] computeCoordinatorMac(byte[]... parts) {
-    return coordinatorKey == null ? null : computeMacWithKey(coordinatorKey, parts);
-  }
-
-  private static byte[] computeMacWithKey(SecretKeySpec key, byte[]... parts) {
-    try {
-      Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(key);
-      for (byte[] part : parts) {
-        mac.update(part);
-      }
-      return mac.doFinal();
-    } catch (GeneralSecurityException e) {
       throw KeymineException.from(e);
     }
   }

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * of them. The header has a checksum of its own so that a corrupt length is never waited for.
  */
 record FrameHeader(Type type, long messageId, int payloadBytes, int payloadChecksum) {
-  static final byte WIRE_VERSION = 2;
+  static final byte WIRE_VERSION = 3;
   static final int BYTES = 22;
   static final int MAX_PAYLOAD_BYTES = 256 << 10;
 

@@ -3,9 +3,8 @@ package dev.keymine.rpc.socket;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
-import java.io.ByteArrayOutputStream;
+import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -16,36 +15,29 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.HexFormat;
-import java.util.Objects;
+import java.security.cert.CertificateException;
 import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates both ends of a new connection, with blocking I/O.
  *
  * <ol>
- *   <li>The server sends a greeting: a magic number, the wire version and a nonce.
- *   <li>The client sends a nonce, the node id that it expects, whether TLS follows, and an HMAC of
- *       all this and the greeting. A coordinator adds a second HMAC under the coordinators' key,
- *       and a worker zeros.
- *   <li>The server sends its verdict and an HMAC of the whole exchange.
- *   <li>Off loopback, a mutual TLS handshake follows. It is bound to the server's HMAC, so that a
- *       relay cannot pass the session on to another node of the cluster.
+ *   <li>The server sends a greeting: a magic number, the wire version, whether TLS follows, and a
+ *       nonce.
+ *   <li>The client sends its role, which selects the server's queue.
+ *   <li>Mutual TLS follows. The server checks the role in the client's certificate, and the client
+ *       the node id in the server's. Nodes with the loopback key exchange HMACs instead.
  * </ol>
  */
 final class Handshake {
   private static final int MAGIC = 0x4b4d494e;
   private static final int NONCE_BYTES = 16;
-  private static final int GREETING_BYTES = Integer.BYTES + 1 + NONCE_BYTES;
+  private static final int GREETING_BYTES = Integer.BYTES + 2 + NONCE_BYTES;
   private static final int MAC_BYTES = 32;
   private static final byte[] CLIENT_LABEL = "client".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] SERVER_LABEL = "server".getBytes(StandardCharsets.US_ASCII);
-
-  private static final int ACCEPTED = 0;
-  private static final int WRONG_CREDENTIALS = 1;
-  private static final int WRONG_NODE = 2;
-  private static final int TLS_REQUIRED = 3;
 
   /** After the greeting the peer is known to run, and may be busy with hundreds of handshakes. */
   private static final int SILENCE_TIMEOUTS_AFTER_GREETING = 4;
@@ -83,6 +75,7 @@ final class Handshake {
         .order(ByteOrder.nativeOrder())
         .putInt(MAGIC)
         .put(FrameHeader.WIRE_VERSION)
+        .put((byte) (credentials.usesTls() ? 1 : 0))
         .put(createNonce())
         .array();
   }
@@ -99,33 +92,25 @@ final class Handshake {
     checkGreeting(greeting);
     socket.setSoTimeout(SILENCE_TIMEOUTS_AFTER_GREETING * timeoutMillis);
 
-    boolean usesTls = requiresTls(socket);
-    byte[] hello = encodeHello(createNonce(), nodeId, usesTls);
-    byte[] proof = credentials.computeMac(CLIENT_LABEL, greeting, hello);
-    byte[] roleProof =
-        Objects.requireNonNullElse(credentials.computeCoordinatorMac(proof), new byte[MAC_BYTES]);
-    socket
-        .getOutputStream()
-        .write(
-            ByteBuffer.allocate(hello.length + 2 * MAC_BYTES)
-                .put(hello)
-                .put(proof)
-                .put(roleProof)
-                .array());
-
-    int verdict = input.readUnsignedByte();
-    byte[] serverProof = readBytes(input, MAC_BYTES);
-    if (verdict == WRONG_CREDENTIALS
-        || !MessageDigest.isEqual(serverProof, computeServerProof(proof, verdict))) {
-      throw new KeymineException(
-          ErrorCode.UNAUTHENTICATED,
-          "Node %s at %s has the credentials of another cluster".formatted(nodeId, address));
+    byte[] role = {(byte) (credentials.getIdentity().isCoordinator() ? 1 : 0)};
+    socket.getOutputStream().write(role);
+    TlsSession session;
+    try {
+      session = credentials.usesTls() ? startTls(socket, input, true, outboundPermits) : null;
+    } catch (SSLHandshakeException e) {
+      if (e.getCause() instanceof CertificateException) {
+        throw createCredentialsFailure(socket, e.getMessage());
+      }
+      throw e;
     }
-    if (verdict != ACCEPTED) {
-      throw new ProtocolException(
-          address + (verdict == WRONG_NODE ? " belongs to another node" : " requires TLS"));
+    String serverId =
+        session == null
+            ? challengeServer(socket, input, greeting, role)
+            : session.getPeerIdentity().id();
+    if (!serverId.equals(nodeId)) {
+      throw new ProtocolException(address + " belongs to another node");
     }
-    return usesTls ? startTls(socket, input, true, serverProof, outboundPermits) : null;
+    return session;
   }
 
   /** Authenticates a client that has been sent {@code greeting}. */
@@ -134,33 +119,59 @@ final class Handshake {
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(SILENCE_TIMEOUTS_AFTER_GREETING * timeoutMillis);
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    byte[] nonce = readBytes(input, NONCE_BYTES);
-    String expectedNodeId = input.readUTF();
-    boolean usesTls = input.readBoolean();
-    byte[] proof = readBytes(input, MAC_BYTES);
-    byte[] roleProof = readBytes(input, MAC_BYTES);
+    byte[] role = readBytes(input, 1);
+    boolean isCoordinator = role[0] == 1;
+    if (!credentials.usesTls()) {
+      challengeClient(socket, input, greeting, role);
+      return new Peer(null, isCoordinator);
+    }
+    TlsSession session =
+        startTls(socket, input, false, isCoordinator ? coordinatorPermits : workerPermits);
+    NodeIdentity client = session.getPeerIdentity();
+    if (client.isCoordinator() != isCoordinator) {
+      throw new ProtocolException(
+          "The certificate of " + client.id() + " has the role " + client.getRole());
+    }
+    return new Peer(session, isCoordinator);
+  }
 
-    byte[] hello = encodeHello(nonce, expectedNodeId, usesTls);
-    if (!MessageDigest.isEqual(proof, credentials.computeMac(CLIENT_LABEL, greeting, hello))) {
-      sendVerdict(socket, WRONG_CREDENTIALS, new byte[MAC_BYTES]);
+  /** Proves the loopback key, and returns the id of the server once it has proved the key too. */
+  private String challengeServer(Socket socket, DataInputStream input, byte[] greeting, byte[] role)
+      throws IOException {
+    checkLoopback(socket);
+    byte[] nonce = createNonce();
+    byte[] proof = credentials.computeMac(CLIENT_LABEL, greeting, role, nonce);
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(NONCE_BYTES + MAC_BYTES).put(nonce).put(proof).array());
+    byte[] serverProof = readBytes(input, MAC_BYTES);
+    byte[] serverId = readBytes(input, input.readUnsignedByte());
+    if (!MessageDigest.isEqual(
+        serverProof, credentials.computeMac(SERVER_LABEL, proof, serverId))) {
+      throw createCredentialsFailure(socket, "its loopback key differs");
+    }
+    return new String(serverId, StandardCharsets.UTF_8);
+  }
+
+  private void challengeClient(Socket socket, DataInputStream input, byte[] greeting, byte[] role)
+      throws IOException {
+    checkLoopback(socket);
+    byte[] nonce = readBytes(input, NONCE_BYTES);
+    byte[] proof = readBytes(input, MAC_BYTES);
+    if (!MessageDigest.isEqual(
+        proof, credentials.computeMac(CLIENT_LABEL, greeting, role, nonce))) {
+      socket.getOutputStream().write(new byte[MAC_BYTES + 1]);
       throw new ProtocolException("The client lacks the credentials of this cluster");
     }
-    int verdict = ACCEPTED;
-    if (!expectedNodeId.equals(config.nodeId())) {
-      verdict = WRONG_NODE;
-    } else if (!usesTls && requiresTls(socket)) {
-      verdict = TLS_REQUIRED;
-    }
-    byte[] serverProof = computeServerProof(proof, verdict);
-    sendVerdict(socket, verdict, serverProof);
-    if (verdict != ACCEPTED) {
-      throw new ProtocolException("The client expects node " + expectedNodeId + ", TLS=" + usesTls);
-    }
-    boolean isCoordinator =
-        MessageDigest.isEqual(roleProof, credentials.computeCoordinatorMac(proof));
-    Semaphore cpuPermits = isCoordinator ? coordinatorPermits : workerPermits;
-    return new Peer(
-        usesTls ? startTls(socket, input, false, serverProof, cpuPermits) : null, isCoordinator);
+    byte[] id = config.nodeId().getBytes(StandardCharsets.UTF_8);
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(MAC_BYTES + 1 + id.length)
+                .put(credentials.computeMac(SERVER_LABEL, proof, id))
+                .put((byte) id.length)
+                .put(id)
+                .array());
   }
 
   /** A node has two carriers for each processor. */
@@ -168,21 +179,25 @@ final class Handshake {
     return new Semaphore(Runtime.getRuntime().availableProcessors(), true);
   }
 
-  private boolean requiresTls(Socket socket) {
-    return config.tlsOnLoopback() || !socket.getInetAddress().isLoopbackAddress();
+  private static KeymineException createCredentialsFailure(Socket socket, @Nullable String cause) {
+    return new KeymineException(
+        ErrorCode.UNAUTHENTICATED,
+        "The node at %s has the credentials of another cluster, or expired ones (%s)"
+            .formatted(socket.getRemoteSocketAddress(), cause));
+  }
+
+  private static void checkLoopback(Socket socket) throws ProtocolException {
+    if (!socket.getInetAddress().isLoopbackAddress()) {
+      throw new ProtocolException("The loopback key is not valid for " + socket.getInetAddress());
+    }
   }
 
   private TlsSession startTls(
-      Socket socket, DataInputStream input, boolean isClient, byte[] binding, Semaphore cpuPermits)
+      Socket socket, DataInputStream input, boolean isClient, Semaphore cpuPermits)
       throws IOException {
-    TlsSession session =
-        new TlsSession(credentials.getSslContext(), isClient, HexFormat.of().formatHex(binding));
+    TlsSession session = new TlsSession(credentials.getSslContext(), isClient);
     session.runHandshake(input, socket.getOutputStream(), cpuPermits);
     return session;
-  }
-
-  private byte[] computeServerProof(byte[] clientProof, int verdict) {
-    return credentials.computeMac(SERVER_LABEL, clientProof, new byte[] {(byte) verdict});
   }
 
   private byte[] createNonce() {
@@ -191,7 +206,7 @@ final class Handshake {
     return nonce;
   }
 
-  private static void checkGreeting(byte[] greeting) throws ProtocolException {
+  private void checkGreeting(byte[] greeting) throws ProtocolException {
     ByteBuffer fields = ByteBuffer.wrap(greeting).order(ByteOrder.nativeOrder());
     if (fields.getInt() != MAGIC) {
       throw new ProtocolException("The port does not belong to a Keymine node");
@@ -201,22 +216,10 @@ final class Handshake {
       throw new ProtocolException(
           "The node has wire version " + version + ", expected " + FrameHeader.WIRE_VERSION);
     }
-  }
-
-  private static byte[] encodeHello(byte[] nonce, String nodeId, boolean usesTls)
-      throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream output = new DataOutputStream(bytes);
-    output.write(nonce);
-    output.writeUTF(nodeId);
-    output.writeBoolean(usesTls);
-    return bytes.toByteArray();
-  }
-
-  private static void sendVerdict(Socket socket, int verdict, byte[] proof) throws IOException {
-    socket
-        .getOutputStream()
-        .write(ByteBuffer.allocate(1 + MAC_BYTES).put((byte) verdict).put(proof).array());
+    if ((fields.get() == 1) != credentials.usesTls()) {
+      throw new ProtocolException(
+          credentials.usesTls() ? "The node has no TLS" : "The node requires TLS");
+    }
   }
 
   private static byte[] readBytes(DataInputStream input, int length) throws IOException {

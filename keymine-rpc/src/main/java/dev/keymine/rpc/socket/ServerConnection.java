@@ -97,7 +97,7 @@ final class ServerConnection extends Connection {
    */
   private KeymineException refuseRequest(Request<?> request) {
     String message =
-        "Node %s accepts %s only from a coordinator with the same admin.token"
+        "Node %s accepts %s only from a coordinator"
             .formatted(config.nodeId(), request.getClass().getSimpleName());
     if (!refusalLogged.getAndSet(true)) {
       TransportLog.logWarning(message);

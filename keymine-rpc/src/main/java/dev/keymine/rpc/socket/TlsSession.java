@@ -1,9 +1,11 @@
 package dev.keymine.rpc.socket;
 
+import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -29,19 +31,13 @@ final class TlsSession {
     SSLEngineResult run() throws SSLException;
   }
 
-  /**
-   * Creates one end of a session.
-   *
-   * @param binding a value that both ends must share; it is checked as the ALPN protocol
-   */
-  TlsSession(SSLContext context, boolean isClient, String binding) {
+  TlsSession(SSLContext context, boolean isClient) {
     engine = context.createSSLEngine();
     engine.setUseClientMode(isClient);
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3"});
     parameters.setCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
     parameters.setNamedGroups(new String[] {"x25519"});
-    parameters.setApplicationProtocols(new String[] {binding});
     parameters.setNeedClientAuth(true);
     engine.setSSLParameters(parameters);
   }
@@ -69,9 +65,17 @@ final class TlsSession {
         runStep(cpuPermits, () -> engine.unwrap(record.limit(RECORD_HEADER_BYTES + length), empty));
       }
     }
-    if (engine.getApplicationProtocol().isEmpty()) {
-      throw new SSLException("The peer did not confirm the connection's binding");
+  }
+
+  /** Returns the node that the peer's verified certificate names. */
+  NodeIdentity getPeerIdentity() throws SSLException {
+    NodeIdentity peer =
+        NodeIdentity.findInCertificate(
+            (X509Certificate) engine.getSession().getPeerCertificates()[0]);
+    if (peer == null) {
+      throw new SSLException("The peer's certificate names no node");
     }
+    return peer;
   }
 
   /** Encrypts all of {@code plaintext} into {@code target}. */

@@ -7,28 +7,19 @@ import java.time.Duration;
  * The settings of a {@link SocketTransport}.
  *
  * @param bindAddress port 0 selects a free port
- * @param tlsOnLoopback whether loopback connections are encrypted too; all others always are
  * @param silenceTimeout after which a silent peer's outstanding requests fail
  * @param idleTimeout after which a connection without requests is closed
  */
 public record TransportConfig(
-    String nodeId,
-    InetSocketAddress bindAddress,
-    boolean tlsOnLoopback,
-    Duration silenceTimeout,
-    Duration idleTimeout) {
+    String nodeId, InetSocketAddress bindAddress, Duration silenceTimeout, Duration idleTimeout) {
   public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   public TransportConfig(String nodeId, InetSocketAddress bindAddress) {
-    this(nodeId, bindAddress, false, DEFAULT_SILENCE_TIMEOUT, Duration.ofSeconds(60));
-  }
-
-  public TransportConfig withTlsOnLoopback(boolean enabled) {
-    return new TransportConfig(nodeId, bindAddress, enabled, silenceTimeout, idleTimeout);
+    this(nodeId, bindAddress, DEFAULT_SILENCE_TIMEOUT, Duration.ofSeconds(60));
   }
 
   public TransportConfig withSilenceTimeout(Duration timeout) {
-    return new TransportConfig(nodeId, bindAddress, tlsOnLoopback, timeout, idleTimeout);
+    return new TransportConfig(nodeId, bindAddress, timeout, idleTimeout);
   }
 
   long getIdleTimeoutTicks() {

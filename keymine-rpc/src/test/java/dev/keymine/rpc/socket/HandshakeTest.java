@@ -2,12 +2,16 @@ package dev.keymine.rpc.socket;
 
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.CertificateAuthority;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -27,18 +31,18 @@ class HandshakeTest {
   private static final int WORKER_COUNT = 200;
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-  private static final TransportConfig CONFIG =
-      new TransportConfig("server", ANY_PORT).withTlsOnLoopback(true);
+  private static final TransportConfig CONFIG = new TransportConfig("server", ANY_PORT);
 
   @TempDir Path directory;
 
   @Test
   void acceptsACoordinatorWhileWorkersWaitForPermits() throws Exception {
-    CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
-    NodeCredentials credentials = NodeCredentials.load(directory.resolve("credentials"));
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    NodeCredentials credentials = issueCredentials(authority, new NodeIdentity("server", true));
     Semaphore workerPermits = new Semaphore(0, true);
-    Handshake server = new Handshake(CONFIG, credentials.toCoordinator(), workerPermits);
-    Handshake worker = new Handshake(CONFIG, credentials);
+    Handshake server = new Handshake(CONFIG, credentials, workerPermits);
+    Handshake worker =
+        new Handshake(CONFIG, issueCredentials(authority, new NodeIdentity("worker", false)));
     List<Future<Handshake.Peer>> peers = new ArrayList<>();
     try (ServerSocketChannel listener = ServerSocketChannel.open().bind(ANY_PORT, WORKER_COUNT);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -47,7 +51,7 @@ class HandshakeTest {
           peers.add(startHandshake(worker, server, listener, executor));
         }
         waitUntil(() -> workerPermits.getQueueLength() == WORKER_COUNT);
-        Handshake coordinator = new Handshake(CONFIG, credentials.toCoordinator());
+        Handshake coordinator = new Handshake(CONFIG, credentials);
         assertThat(startHandshake(coordinator, server, listener, executor).get().isCoordinator())
             .isTrue();
         assertThat(peers).noneMatch(Future::isDone);
@@ -57,6 +61,34 @@ class HandshakeTest {
     }
     assertThat(peers).map(Future::get).allMatch(peer -> peer.session() != null);
     assertThat(workerPermits.availablePermits()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAWorkerThatClaimsTheCoordinatorRole() throws Exception {
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    Handshake server =
+        new Handshake(CONFIG, issueCredentials(authority, new NodeIdentity("server", true)));
+    NodeCredentials worker = issueCredentials(authority, new NodeIdentity("worker", false));
+    try (ServerSocketChannel listener = ServerSocketChannel.open().bind(ANY_PORT);
+        SocketChannel client = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel accepted = listener.accept();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Handshake.Peer> peer =
+          executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
+      Socket socket = client.socket();
+      socket.getOutputStream().write(1);
+      new TlsSession(worker.getSslContext(), true)
+          .runHandshake(
+              new DataInputStream(socket.getInputStream()),
+              socket.getOutputStream(),
+              new Semaphore(1));
+      assertThatThrownBy(peer::get).hasMessageContaining("has the role worker");
+    }
+  }
+
+  private static NodeCredentials issueCredentials(
+      CertificateAuthority authority, NodeIdentity node) {
+    return NodeCredentials.load(authority.issueCredentials(node, List.of()), node);
   }
 
   private static Future<Handshake.Peer> startHandshake(

@@ -12,9 +12,11 @@ import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.codec.RequestCodec;
+import dev.keymine.rpc.security.CertificateAuthority;
 import dev.keymine.rpc.security.CoordinatorOnly;
-import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,8 +56,10 @@ final class SocketTransportTest {
   private static final TestTag LARGE_JOB = new TestTag("large", true);
   private static final TestTag SMALL_JOB = new TestTag("small", false);
 
-  private static NodeCredentials credentials;
-  private static NodeCredentials foreignCredentials;
+  /** Each has a CA and a loopback key. */
+  private static Path credentials;
+
+  private static Path foreignCredentials;
 
   private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -79,10 +83,13 @@ final class SocketTransportTest {
   record Unregistered() implements Request<Acknowledgement> {}
 
   @BeforeAll
-  static void createCredentials(@TempDir Path directory) {
-    credentials = CredentialsGenerator.createCredentials(directory.resolve("own"), List.of());
-    foreignCredentials =
-        CredentialsGenerator.createCredentials(directory.resolve("foreign"), List.of());
+  static void createCredentials(@TempDir Path directory) throws IOException {
+    credentials = directory.resolve("own");
+    foreignCredentials = directory.resolve("foreign");
+    for (Path cluster : List.of(credentials, foreignCredentials)) {
+      CertificateAuthority.create(cluster);
+      CredentialFiles.createSecretIfMissing(cluster, CredentialFiles.LOOPBACK_KEY);
+    }
   }
 
   @BeforeEach
@@ -311,7 +318,10 @@ final class SocketTransportTest {
     TcpProxy proxy = startProxiedServer(false);
     SocketTransport client =
         SocketTransport.start(
-            new TransportConfig("client", ANY_PORT), credentials, router, addresses::get);
+            new TransportConfig("client", ANY_PORT),
+            loadCredentials(new NodeIdentity("client", false), credentials, false),
+            router,
+            addresses::get);
     resources.push(client);
     CompletableFuture<?> blocked = client.send("server", createBlock(LARGE_JOB, 1));
     client.call("server", new Greet(""));
@@ -373,16 +383,25 @@ final class SocketTransportTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesTlsPeerWithOtherCertificateOrBinding(boolean foreignCertificate) throws IOException {
-    NodeCredentials clientCredentials = foreignCertificate ? foreignCredentials : credentials;
+  void refusesAWorkerAtTheAddressOfACoordinator(boolean tls) {
+    addresses.put("coordinator", startNode("worker", credentials, tls).getLocalAddress());
+    assertFailure(
+        startNode("client", credentials, tls).send("coordinator", new Greet("")),
+        ErrorCode.UNAVAILABLE,
+        "another node");
+    assertThat(handledCount).hasValue(0);
+  }
+
+  @Test
+  void refusesTlsPeerWithOtherCertificate() throws IOException {
+    NodeIdentity node = new NodeIdentity("node", false);
     try (ServerSocket listener = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
         Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
         Socket server = listener.accept()) {
       List<Callable<Object>> ends =
           List.of(
-              () ->
-                  runTlsHandshake(client, clientCredentials, true, foreignCertificate ? "a" : "b"),
-              () -> runTlsHandshake(server, credentials, false, "a"));
+              () -> runTlsHandshake(client, loadCredentials(node, foreignCredentials, true), true),
+              () -> runTlsHandshake(server, loadCredentials(node, credentials, true), false));
       List<Object> outcomes = Futures.mapConcurrently(ends, 2, SocketTransportTest::captureOutcome);
       assertThat(outcomes)
           .allMatch(IOException.class::isInstance)
@@ -398,10 +417,10 @@ final class SocketTransportTest {
     }
   }
 
-  private static TlsSession runTlsHandshake(
-      Socket socket, NodeCredentials owner, boolean isClient, String binding) throws IOException {
+  private static TlsSession runTlsHandshake(Socket socket, NodeCredentials owner, boolean isClient)
+      throws IOException {
     try (socket) {
-      TlsSession session = new TlsSession(owner.getSslContext(), isClient, binding);
+      TlsSession session = new TlsSession(owner.getSslContext(), isClient);
       session.runHandshake(
           new DataInputStream(socket.getInputStream()), socket.getOutputStream(), new Semaphore(1));
       return session;
@@ -412,24 +431,37 @@ final class SocketTransportTest {
   @ValueSource(booleans = {false, true})
   void acceptsCoordinatorOnlyRequestsFromCoordinatorsAlone(boolean tls) {
     router.register(Vote.class, _ -> Acknowledgement.INSTANCE);
-    startNode("server", credentials.toCoordinator(), tls);
-    SocketTransport coordinator = startNode("coordinator", credentials.toCoordinator(), tls);
+    startNode("server", credentials, tls);
+    SocketTransport coordinator =
+        startNode(new NodeIdentity("coordinator", true), credentials, tls);
     SocketTransport worker = startNode("worker", credentials, tls);
 
     assertThat(coordinator.call("server", new Vote())).isEqualTo(Acknowledgement.INSTANCE);
     assertThat(worker.call("server", new Greet("a"))).isEqualTo("a1");
-    assertFailure(worker.send("server", new Vote()), ErrorCode.PERMISSION_DENIED, "admin.token");
+    assertFailure(
+        worker.send("server", new Vote()), ErrorCode.PERMISSION_DENIED, "only from a coordinator");
   }
 
   private SocketTransport startNode(String nodeId) {
     return startNode(nodeId, credentials, false);
   }
 
-  private SocketTransport startNode(String nodeId, NodeCredentials nodeCredentials, boolean tls) {
+  private SocketTransport startNode(String nodeId, Path cluster, boolean tls) {
+    return startNode(new NodeIdentity(nodeId, false), cluster, tls);
+  }
+
+  private static synchronized NodeCredentials loadCredentials(
+      NodeIdentity node, Path cluster, boolean tls) {
+    return NodeCredentials.load(
+        tls ? CertificateAuthority.open(cluster).issueCredentials(node, List.of()) : cluster, node);
+  }
+
+  private SocketTransport startNode(NodeIdentity node, Path cluster, boolean tls) {
+    String nodeId = node.id();
     TransportConfig config =
-        new TransportConfig(nodeId, ANY_PORT, tls, SILENCE_TIMEOUT, Duration.ofSeconds(2));
+        new TransportConfig(nodeId, ANY_PORT, SILENCE_TIMEOUT, Duration.ofSeconds(2));
     SocketTransport transport =
-        SocketTransport.start(config, nodeCredentials, router, addresses::get);
+        SocketTransport.start(config, loadCredentials(node, cluster, tls), router, addresses::get);
     resources.push(transport);
     addresses.put(nodeId, transport.getLocalAddress());
     return transport;

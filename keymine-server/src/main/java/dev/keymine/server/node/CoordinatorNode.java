@@ -85,7 +85,7 @@ public final class CoordinatorNode implements AutoCloseable {
         lifetime.addResource(
             SocketTransport.start(
                 config.transport(),
-                credentials.toCoordinator(),
+                credentials,
                 router,
                 nodeId -> resolveAddress(config, state, nodeId))));
     return new ReplicatedClusterService(config, adminToken, state, store, leaderLoop);

@@ -3,6 +3,7 @@ package dev.keymine.server.protocol;
 import dev.keymine.api.Upload;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
+import dev.keymine.rpc.security.CoordinatorOnly;
 
 /**
  * Writes a part of an uploaded file. The chunks of a file are sent in order.
@@ -11,4 +12,4 @@ import dev.keymine.rpc.Request;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record WriteUploadChunk(Upload upload, long offset, byte[] data)
-    implements Request<Acknowledgement> {}
+    implements Request<Acknowledgement>, CoordinatorOnly {}

@@ -6,8 +6,10 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.RequestRouter;
-import dev.keymine.rpc.security.CredentialsGenerator;
+import dev.keymine.rpc.security.CertificateAuthority;
+import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
+import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.rpc.socket.TransportConfig;
 import java.io.IOException;
@@ -68,8 +70,10 @@ public final class TransportBenchmark {
     }
   }
 
-  private static List<SocketTransport> startNodes(int nodeCount, boolean tls, Path directory) {
-    NodeCredentials credentials = CredentialsGenerator.createCredentials(directory, List.of());
+  private static List<SocketTransport> startNodes(int nodeCount, boolean tls, Path directory)
+      throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    CredentialFiles.createSecretIfMissing(directory, CredentialFiles.LOOPBACK_KEY);
     RequestRouter router = new RequestRouter();
     router.register(Block.class, block -> (long) block.data().length());
     Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
@@ -78,9 +82,10 @@ public final class TransportBenchmark {
       TransportConfig config =
           new TransportConfig(
               "node" + i, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      nodes.add(
-          SocketTransport.start(
-              config.withTlsOnLoopback(tls), credentials, router, addresses::get));
+      NodeIdentity node = new NodeIdentity(config.nodeId(), false);
+      NodeCredentials credentials =
+          NodeCredentials.load(tls ? authority.issueCredentials(node, List.of()) : directory, node);
+      nodes.add(SocketTransport.start(config, credentials, router, addresses::get));
       addresses.put(config.nodeId(), nodes.getLast().getLocalAddress());
     }
     return nodes;

@@ -50,6 +50,8 @@ final class Browser implements AutoCloseable {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
+    // The CA of a test cluster is in no trust store.
+    options.setAcceptInsecureCerts(true);
     options.setExperimentalOption(
         "prefs", Map.of("download.default_directory", downloadDirectory.toString()));
     driver =

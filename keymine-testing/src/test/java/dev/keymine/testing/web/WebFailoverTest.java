@@ -21,18 +21,23 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.By;
 
-/** Drives the web page while the leader of three coordinator processes fails. */
+/** Drives the web page over HTTPS while the leader of three coordinator processes fails. */
 @Execution(ExecutionMode.SAME_THREAD)
 class WebFailoverTest {
+  private static Path downloadDirectory;
   private static Browser browser;
   private static LocalCluster cluster;
   private static ClientConfig config;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
+    downloadDirectory = directory;
     browser = new Browser(directory);
     Path dataRoot = Files.createDirectory(directory.resolve("data"));
-    cluster = LocalCluster.create(directory.resolve("cluster"), ClusterSettings.of(1, 3, dataRoot));
+    cluster =
+        LocalCluster.create(
+            directory.resolve("cluster"),
+            new ClusterSettings(1, 3, dataRoot, false, 0, 0, 0, /* tlsOnLoopback= */ true));
     cluster.bindToCurrentProcess();
     cluster.startNodes();
     config = ClientConfig.load(cluster.getClientConfigFile(), null);
@@ -111,6 +116,32 @@ class WebFailoverTest {
             ? "Queue"
             : "Continue on " + URI.create(leaderUrl).getAuthority());
     browser.openUrl("about:blank");
+  }
+
+  @Test
+  void uploadsProfilesAndDownloadsAcrossAFailover() throws IOException {
+    JsonObject formerLeader = getLeader();
+    assertThat(formerLeader.getString("url")).startsWith("https:");
+    signIn(formerLeader.getString("url"));
+    browser.clickLabel("Upload");
+    browser.typeText(
+        "file",
+        Files.writeString(downloadDirectory.resolve("pairs.csv"), "a,b\n1,5\n2,5\n").toString());
+    browser.click(By.cssSelector("button[type=submit]"));
+    browser.clickLabel("Profile");
+    browser.clickLabel("Submit");
+    browser.waitForText("Best keys");
+    killNode(formerLeader.getString("id"));
+    String leaderAddress = URI.create(getLeader().getString("url")).getAuthority();
+    browser.clickLabel("Export");
+    browser.clickLabel("Continue on " + leaderAddress + ".");
+    browser.typeText("token", config.token() + "\n");
+    browser.clickLabel("CSV");
+    Path file = downloadDirectory.resolve("pairs-csv.csv");
+    browser.waitUntil("the download", _ -> file.toFile().length() > 0);
+    assertThat(file).content().contains("key,\"a\",1,");
+    browser.clickLabel("Sign out");
+    cluster.startNodes();
   }
 
   private static void killNode(String nodeId) {

@@ -65,7 +65,9 @@ public final class NamespaceCluster implements AutoCloseable {
         "--directory",
         directory + "/credentials",
         "--coordinators",
-        coordinatorList);
+        coordinatorList,
+        "--workers",
+        String.join(",", catalog.getWorkerIds()));
     endpoints = new ApiEndpoints(directory.resolve("credentials/client.properties"));
     Files.createDirectories(directory.resolve("logs"));
     Path library =
@@ -222,7 +224,7 @@ public final class NamespaceCluster implements AutoCloseable {
                 "--bind",
                 network.getAddress(id),
                 "--credentials",
-                directory + "/credentials",
+                directory + "/credentials/nodes/" + id,
                 "--state-directory",
                 disk.getStateDirectory().toString()));
     command.addAll(arguments);
