@@ -22,8 +22,7 @@ final class NodeJavaOptions {
   static List<String> forWorker(ClusterSettings settings) {
     long heapBytes = settings.computeWorkerHeapBytes();
     List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
-    // Loopback is faster than Zstandard, whose library also takes 5 MB of each worker.
-    options.add("-Dkeymine.encoding.compressionWorkerCount=" + Integer.MAX_VALUE);
+    
     if (heapBytes < SMALL_HEAP_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
     }

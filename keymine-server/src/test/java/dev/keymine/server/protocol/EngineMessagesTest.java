@@ -1,11 +1,12 @@
 package dev.keymine.server.protocol;
 
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
@@ -27,7 +28,7 @@ class EngineMessagesTest {
             new GetTemplateBases(
                 tag, List.of(new TemplateIndexes(new ColumnVersion(3, "run"), indexes))),
             false);
-    OwnerReply reply = new OwnerReply(List.of(indexes));
+    TemplateReply reply = new TemplateReply(List.of(indexes));
     RequestCodec codec = RequestCodec.forType(RelayRequest.class);
 
     assertThat(RequestCodec.decodeRequest(codec.encodeRequest(request), Set.of(RelayRequest.class)))

@@ -10,15 +10,15 @@ import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.LookupReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PartitionLookup;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
-import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
+import dev.keymine.engine.encoding.protocol.PackedIndexes;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.NumberRanges;
 import dev.keymine.engine.encoding.values.ValueBuffer;
@@ -74,18 +74,21 @@ public final class DictionaryOwner {
     templateMemory = new MemoryAccount(pool);
   }
 
-  public OwnerReply handleRequest(OwnerRequest request) {
-    return new OwnerReply(
-        switch (request) {
-          case AddTemplates add ->
-              Futures.mapConcurrently(add.columns(), threadCount, this::addTemplates);
-          case GetTemplateBases get -> get.columns().stream().map(this::getTemplateBases).toList();
-          case AddValues add ->
-              Futures.mapConcurrently(add.lookups(), threadCount, this::addValues);
-        });
+  public TemplateReply addTemplates(AddTemplates request) {
+    return new TemplateReply(
+        Futures.mapConcurrently(request.columns(), threadCount, this::addColumnTemplates));
   }
 
-  private PackedLongs addTemplates(TemplateRanges request) {
+  public TemplateReply getTemplateBases(GetTemplateBases request) {
+    return new TemplateReply(request.columns().stream().map(this::getColumnBases).toList());
+  }
+
+  public LookupReply addValues(AddValues request) {
+    return new LookupReply(
+        Futures.mapConcurrently(request.lookups(), threadCount, this::addPartitionValues));
+  }
+
+  private PackedLongs addColumnTemplates(TemplateRanges request) {
     TemplateTable table = getTemplates(request.version());
     Function<LookupBuffers, PackedLongs> task =
         _ -> {
@@ -104,7 +107,7 @@ public final class DictionaryOwner {
     return MemoryAccount.retryWhileExhausted(() -> buffers.callOnComputeThread(task));
   }
 
-  private PackedLongs getTemplateBases(TemplateIndexes request) {
+  private PackedLongs getColumnBases(TemplateIndexes request) {
     ColumnVersion version = request.version();
     TemplateTable table = getTemplates(version);
     if (table.sealTemplates() == NumberRanges.TOO_WIDE) {
@@ -133,16 +136,13 @@ public final class DictionaryOwner {
         version, _ -> new TemplateTable(hasher, maxBytes, templateMemory::reserve));
   }
 
-  private PackedLongs addValues(PartitionLookup lookup) {
+  private PackedIndexes addPartitionValues(PartitionLookup lookup) {
     return getPartitions(lookup.pass())
         .addValues(
             lookup.partitionIndex(),
             lookup.savedRunId(),
-            scratch -> lookup.values().decompress(scratch.values),
-            (indexes, scratch) ->
-                new PackedLongs(
-                    indexes.length,
-                    BitPacking.pack(indexes, indexes.length, scratch.getLongs(indexes.length))));
+            scratch -> scratch.values.appendAll(lookup.values()),
+            PackedIndexes::packIndexes);
   }
 
   public void closePass(ColumnPlan.PassPlan plan) {

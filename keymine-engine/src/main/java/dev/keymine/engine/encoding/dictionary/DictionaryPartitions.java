@@ -141,7 +141,7 @@ public final class DictionaryPartitions {
         partition.table.copyValues(buffers.values);
       }
     }
-    return new SavedDictionaries.Partition(buffers.values.pack(), new long[0]);
+    return new SavedDictionaries.Partition(buffers.packValues(), new long[0]);
   }
 
   private SavedDictionaries.Partition readSavedPartition(String runId, int partitionIndex) {

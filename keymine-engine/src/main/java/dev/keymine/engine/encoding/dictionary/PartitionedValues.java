@@ -11,9 +11,9 @@ import java.util.BitSet;
 import java.util.Objects;
 
 /**
- * At most 65,536 values, counting-sorted by dictionary partition into one buffer. NULLs and the
- * values of other passes or skipped partitions are left out. Different partitions may be resolved
- * concurrently.
+ * At most 65,536 values, compressed and counting-sorted by dictionary partition into one buffer.
+ * NULLs and the values of other passes or skipped partitions are left out. Different partitions may
+ * be resolved concurrently.
  */
 public final class PartitionedValues {
   /** The length and the row of a value. */
@@ -32,16 +32,17 @@ public final class PartitionedValues {
   private final int[] lengthsOrIndexes;
 
   public PartitionedValues(
-      ValueBuffer rows,
+      ValueBuffer values,
       DictionaryPass pass,
       BitSet skippedPartitions,
       ValueHasher hasher,
       LookupBuffers buffers) {
     this.pass = pass;
-    int rowCount = Objects.checkIndex(rows.getCount(), Character.MAX_VALUE + 2);
+    int rowCount = Objects.checkIndex(values.getCount(), Character.MAX_VALUE + 2);
+    ColumnValues.Bytes rows = new HuffmanCode(pass.codeLengths()).compressValues(values, buffers);
     int partitionCount = pass.partitionCount();
     int[] rowPartitions = buffers.getInts(rowCount);
-    computePartitions(rows.getValues(), rowCount, hasher, rowPartitions);
+    computePartitions(rows, rowCount, hasher, rowPartitions);
     if (!skippedPartitions.isEmpty()) {
       for (int row = 0; row < rowCount; row++) {
         rowPartitions[row] =
@@ -50,7 +51,7 @@ public final class PartitionedValues {
     }
     firstValues = new int[partitionCount + 2];
     firstBytes = new int[partitionCount + 2];
-    countPartitions(rowPartitions, rows.getValues().lengths(), rowCount);
+    countPartitions(rowPartitions, rows.lengths(), rowCount);
     for (int i = 1; i <= partitionCount; i++) {
       firstValues[i] += firstValues[i - 1];
       firstBytes[i] += firstBytes[i - 1];
@@ -59,7 +60,7 @@ public final class PartitionedValues {
     lengthsOrIndexes = new int[rowIndexes.length];
     data = new byte[firstBytes[partitionCount] + Words.PADDING_BYTES];
     sortRows(rowPartitions, rowCount);
-    gatherValues(rows.getValues());
+    gatherValues(rows);
   }
 
   private void computePartitions(

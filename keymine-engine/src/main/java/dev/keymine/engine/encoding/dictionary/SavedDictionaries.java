@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.store.BackgroundWriter;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.FileTrailer;
@@ -30,6 +31,7 @@ public final class SavedDictionaries implements AutoCloseable {
   public static final String SUFFIX = ".dictionary";
 
   private final BlockCache blockCache;
+  private final BackgroundWriter writer = new BackgroundWriter();
 
   // The oldest entry is first.
   @GuardedBy("this")
@@ -93,18 +95,27 @@ public final class SavedDictionaries implements AutoCloseable {
   /** Saves the partitions of {@code dictionary}, unless the disk is full. */
   void saveDictionary(
       String snapshotId, SavedDictionary dictionary, IntFunction<Partition> getPartition) {
-    BlockStore store = blockCache.createPersistentStore();
+    DictionaryPass pass = dictionary.pass();
+    BlockStore store =
+        blockCache.createPersistentStore(
+            pass == null ? 0 : pass.expectedValueBytes() * dictionary.partitionIndexes().length);
     try {
       int[] partitionIndexes = dictionary.partitionIndexes();
       BlockStore.Block[] blocks = new BlockStore.Block[2 * partitionIndexes.length];
       for (int i = 0; i < partitionIndexes.length; i++) {
         Partition partition = getPartition.apply(partitionIndexes[i]);
-        blocks[2 * i] = store.appendToFile(packHead(partition));
-        blocks[2 * i + 1] = store.appendToFile(partition.values().data());
+        blocks[2 * i] = store.appendUncached(packHead(partition));
+        blocks[2 * i + 1] = store.appendUncached(partition.values().data());
       }
       Entry entry = new Entry(snapshotId, dictionary, blocks, store);
-      FileTrailer.appendTo(store.getFile(), entry::writeMetadata);
-      store.getFile().publishFile(SUFFIX);
+      writer.submitWrite(
+          store,
+          () -> {
+            store.flushBlocks(blocks);
+            FileTrailer.appendTo(store.getFile(), entry::writeMetadata);
+            store.getFile().publishFile(SUFFIX);
+            store.evictBlocks(Long.MAX_VALUE);
+          });
       addEntry(entry);
     } catch (RuntimeException | Error e) {
       store.delete();
@@ -163,12 +174,12 @@ public final class SavedDictionaries implements AutoCloseable {
           "This worker has not saved partitionIndex=%d of %s".formatted(partitionIndex, version));
     }
     try {
-      ByteBuffer head = ByteBuffer.wrap(entry.store.readFromFile(entry.blocks[2 * index]));
+      ByteBuffer head = ByteBuffer.wrap(entry.store.readOnce(entry.blocks[2 * index]));
       int valueCount = head.getInt();
       long[] bounds = new long[head.getInt()];
       Arrays.setAll(bounds, _ -> head.getLong());
       byte[] lengths = Arrays.copyOfRange(head.array(), head.position(), head.limit());
-      byte[] data = entry.store.readFromFile(entry.blocks[2 * index + 1]);
+      byte[] data = entry.store.readOnce(entry.blocks[2 * index + 1]);
       return new Partition(new PackedValues(valueCount, lengths, data), bounds);
     } catch (KeymineException e) {
       dropSnapshot(entry.snapshotId);
@@ -204,9 +215,12 @@ public final class SavedDictionaries implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    entries.values().forEach(entry -> entry.store.close());
-    entries.clear();
+  public void close() {
+    writer.awaitAllWrites();
+    synchronized (this) {
+      closed = true;
+      entries.values().forEach(entry -> entry.store.close());
+      entries.clear();
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
  * @param expectedEntryCount for which a partition allocates room at first
  * @param expectedValueBytes the bytes of those entries
  * @param partitionBytes the most memory that a partition is planned to need
+ * @param codeLengths of the Huffman code that compresses the values; empty if there is none
  */
 public record DictionaryPass(
     int columnIndex,
@@ -19,7 +20,8 @@ public record DictionaryPass(
     int partitionCount,
     long expectedEntryCount,
     long expectedValueBytes,
-    long partitionBytes) {
+    long partitionBytes,
+    byte[] codeLengths) {
   public static DictionaryPass readFrom(DataInputStream input) throws IOException {
     return new DictionaryPass(
         input.readInt(),
@@ -28,7 +30,8 @@ public record DictionaryPass(
         input.readInt(),
         input.readLong(),
         input.readLong(),
-        input.readLong());
+        input.readLong(),
+        input.readNBytes(input.readInt()));
   }
 
   public void writeTo(DataOutputStream output) throws IOException {
@@ -39,6 +42,8 @@ public record DictionaryPass(
     output.writeLong(expectedEntryCount);
     output.writeLong(expectedValueBytes);
     output.writeLong(partitionBytes);
+    output.writeInt(codeLengths.length);
+    output.write(codeLengths);
   }
 
   public DictionaryPass withPassIndex(int index) {
@@ -49,7 +54,8 @@ public record DictionaryPass(
         partitionCount,
         expectedEntryCount,
         expectedValueBytes,
-        partitionBytes);
+        partitionBytes,
+        codeLengths);
   }
 
   /** Returns the partition of a hash, or {@code partitionCount} if it belongs to another pass. */

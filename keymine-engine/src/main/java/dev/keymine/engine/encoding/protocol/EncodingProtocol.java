@@ -5,7 +5,6 @@ import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.ColumnSummary;
-import dev.keymine.engine.encoding.values.CompressedValues;
 import dev.keymine.engine.encoding.values.PackedValues;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -160,11 +159,18 @@ public final class EncodingProtocol {
       String path,
       TableSchema schema,
       int[] columnIndexes,
+      boolean samplesBytes,
       ActivateRun activation)
       implements Request<ShardSummary>, Relayable {}
 
-  /** The summaries of the requested columns, and the time of the scan, or 0 if it is unknown. */
-  public record ShardSummary(List<ColumnSummary> columns, double scanNanosPerByte)
+  /**
+   * What the planner needs to know of the requested columns.
+   *
+   * @param byteCounts for each column, the count of each byte in a sample; empty without a sample
+   * @param scanNanosPerByte 0 if it is unknown
+   */
+  public record ShardSummary(
+      List<ColumnSummary> columns, List<long[]> byteCounts, double scanNanosPerByte)
       implements RelayableReply {}
 
   /** Makes a shard's worker send its templates to their owners. */
@@ -188,13 +194,30 @@ public final class EncodingProtocol {
       implements RelayableReply {}
 
   /** A request of a shard's holder to one owner, about several columns or partitions. */
-  public sealed interface OwnerRequest extends Request<OwnerReply>, Relayable {}
+  public sealed interface OwnerRequest<R extends OwnerReply> extends Request<R>, Relayable {}
 
   /** One result for each column or partition of the request. */
-  public record OwnerReply(List<PackedLongs> results) implements RelayableReply {}
+  public sealed interface OwnerReply extends RelayableReply {
+    long getSizeBytes();
+  }
+
+  public record TemplateReply(List<PackedLongs> results) implements OwnerReply {
+    @Override
+    public long getSizeBytes() {
+      return results.stream().mapToLong(result -> result.block().length).sum();
+    }
+  }
+
+  public record LookupReply(List<PackedIndexes> results) implements OwnerReply {
+    @Override
+    public long getSizeBytes() {
+      return results.stream().mapToLong(PackedIndexes::getSizeBytes).sum();
+    }
+  }
 
   /** Merges templates, and returns their indexes. */
-  public record AddTemplates(JobTag tag, List<TemplateRanges> columns) implements OwnerRequest {}
+  public record AddTemplates(JobTag tag, List<TemplateRanges> columns)
+      implements OwnerRequest<TemplateReply> {}
 
   /** Templates of a column, with the minimum and the maximum number of each. */
   public record TemplateRanges(ColumnVersion version, PackedValues templates, long[] bounds) {}
@@ -204,12 +227,13 @@ public final class EncodingProtocol {
    * column that needs a dictionary instead.
    */
   public record GetTemplateBases(JobTag tag, List<TemplateIndexes> columns)
-      implements OwnerRequest {}
+      implements OwnerRequest<TemplateReply> {}
 
   public record TemplateIndexes(ColumnVersion version, PackedLongs indexes) {}
 
   /** Returns the index of each value in its dictionary partition, adding those that are new. */
-  public record AddValues(JobTag tag, List<PartitionLookup> lookups) implements OwnerRequest {}
+  public record AddValues(JobTag tag, List<PartitionLookup> lookups)
+      implements OwnerRequest<LookupReply> {}
 
   /**
    * Values of one dictionary partition.
@@ -217,10 +241,7 @@ public final class EncodingProtocol {
    * @param savedRunId the run that saved the partition, which is then read-only, or null
    */
   public record PartitionLookup(
-      DictionaryPass pass,
-      int partitionIndex,
-      @Nullable String savedRunId,
-      CompressedValues values) {}
+      DictionaryPass pass, int partitionIndex, @Nullable String savedRunId, PackedValues values) {}
 
   /** Saves and releases the receiver's partitions of passes that all shards have finished. */
   public record CloseDictionaries(JobTag tag, List<ColumnPlan.PassPlan> plans)

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.run;
 
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.dictionary.DictionaryTable;
+import dev.keymine.engine.encoding.dictionary.HuffmanCode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
@@ -33,6 +34,9 @@ public final class DictionaryPlanner {
 
   /** The most partitions, and so network traffic, of a fast owner, relative to the mean. */
   private static final double MAX_OWNER_RATIO = 1.25;
+
+  /** The smallest column whose values are compressed. */
+  private static final long MIN_COMPRESSED_BYTES = 64 << 10;
 
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
   private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 4;
@@ -75,8 +79,16 @@ public final class DictionaryPlanner {
     return ownerIndex;
   }
 
-  /** Returns the passes of a new dictionary. */
-  public List<PassPlan> planDictionary(ColumnHeader header, ColumnSummary column) {
+  /**
+   * Returns the passes of a new dictionary. Its memory is planned for uncompressed values, since
+   * {@code byteCounts} are those of a sample.
+   */
+  public List<PassPlan> planDictionary(
+      ColumnHeader header, ColumnSummary column, long[] byteCounts) {
+    byte[] codeLengths =
+        column.entryBytes() < MIN_COMPRESSED_BYTES
+            ? HuffmanCode.NO_CODE_LENGTHS
+            : HuffmanCode.computeCodeLengths(byteCounts);
     // A table's byte array may be one third empty.
     long allDistinctBytes =
         1
@@ -107,7 +119,12 @@ public final class DictionaryPlanner {
     int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);
     // Without a sketch, the bound counts a value once for each shard that has it.
     long expectedEntryCount = column.sketch().estimateLikelyBound() / passCount / partitionCount;
-    double meanValueBytes = (double) column.entryBytes() / Math.max(1, column.entryCount());
+    // Compression rounds each value up to whole bytes.
+    double meanValueBytes =
+        HuffmanCode.computeSizeRatio(codeLengths, byteCounts)
+                * column.entryBytes()
+                / Math.max(1, column.entryCount())
+            + (codeLengths.length == 0 ? 0 : 1);
     int maxCountPerOwner =
         (int) (partitionsPerOwner * Math.min(MAX_OWNER_RATIO, (double) budgetBytes / ownerBytes));
     PackedLongs owners =
@@ -125,7 +142,8 @@ public final class DictionaryPlanner {
               partitionCount,
               expectedEntryCount,
               (long) (expectedEntryCount * meanValueBytes),
-              ownerBytes / partitionsPerOwner);
+              ownerBytes / partitionsPerOwner,
+              codeLengths);
       passes.add(new PassPlan(header, pass, owners, null, new long[0]));
     }
     return passes;

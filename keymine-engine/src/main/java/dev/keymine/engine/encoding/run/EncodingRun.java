@@ -7,6 +7,7 @@ import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.dictionary.HuffmanCode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.OffsetPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
@@ -43,6 +44,9 @@ final class EncodingRun {
 
   private static final int MIN_PREFERRED_OWNER_COUNT = 4;
 
+  /** The shards whose bytes are sampled for the Huffman codes. */
+  private static final int MAX_SAMPLED_SHARD_COUNT = 16;
+
   private static final System.Logger.Level LOG_LEVEL = System.Logger.Level.INFO;
 
   private final RelayRouter router;
@@ -57,6 +61,9 @@ final class EncodingRun {
 
   /** By column, of the shards that encode it. Guarded by itself while replies arrive. */
   private final ColumnSummary[] summaries;
+
+  /** By column, the count of each byte in a sample. Guarded like {@link #summaries}. */
+  private final long[][] byteCounts;
 
   EncodingRun(
       WorkerContext context,
@@ -81,6 +88,7 @@ final class EncodingRun {
     planner = new DictionaryPlanner(owners.size(), minMemoryBytes, balancer);
     scheduler = new DictionaryScheduler(owners.size(), minMemoryBytes);
     summaries = new ColumnSummary[snapshot.schema().columns().size()];
+    byteCounts = new long[summaries.length][HuffmanCode.SYMBOL_COUNT];
   }
 
   /**
@@ -196,6 +204,7 @@ final class EncodingRun {
                   location.path(),
                   snapshot.schema(),
                   columnIndexes,
+                  shardIndex % Math.ceilDiv(snapshot.shards().size(), MAX_SAMPLED_SHARD_COUNT) == 0,
                   participants.createActivation(location.workerId(), reuse.getReusedVersions())));
       activeIds.add(location.workerId());
       int ownerIndex = participants.findOwnerIndex(location.workerId());
@@ -205,6 +214,10 @@ final class EncodingRun {
       synchronized (summaries) {
         for (int i = 0; i < columnIndexes.length; i++) {
           summaries[columnIndexes[i]] = summaries[columnIndexes[i]].merge(summary.columns().get(i));
+          long[] counts = summary.byteCounts().get(i);
+          for (int symbol = 0; symbol < counts.length; symbol++) {
+            byteCounts[columnIndexes[i]][symbol] += counts[symbol];
+          }
         }
       }
       return true;
@@ -247,7 +260,7 @@ final class EncodingRun {
       } else if (summary.form() == ColumnSummary.Form.TEMPLATES) {
         directPlans.add(new TemplatePlan(header, planner.selectNextOwner()));
       } else {
-        dictionaries.add(planner.planDictionary(header, summary));
+        dictionaries.add(planDictionary(header));
       }
     }
     // The direct columns need only CPU and disk, which the dictionaries leave idle in part.
@@ -271,10 +284,15 @@ final class EncodingRun {
     List<List<PassPlan>> tooWide = new ArrayList<>();
     for (TemplatePlan plan : templates) {
       if (steps.isAbsent(plan.getColumnIndex())) {
-        tooWide.add(planner.planDictionary(plan.header(), summaries[plan.getColumnIndex()]));
+        tooWide.add(planDictionary(plan.header()));
       }
     }
     encodeDictionaries(tooWide, steps);
+  }
+
+  private List<PassPlan> planDictionary(ColumnHeader header) {
+    int columnIndex = header.version().columnIndex();
+    return planner.planDictionary(header, summaries[columnIndex], byteCounts[columnIndex]);
   }
 
   private void encodeDictionaries(List<List<PassPlan>> dictionaries, StepRunner steps) {

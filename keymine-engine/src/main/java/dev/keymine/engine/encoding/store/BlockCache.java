@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory of all block stores of a worker: a bounded share of the pool, and reclaimable. */
 public final class BlockCache {
+  /** The page cache takes a smaller file without waiting for the disk. */
+  private static final long MIN_DEFERRED_BYTES = 16 << 20;
+
   private final MemoryPool pool;
   private final CacheDirectory directory;
   private final AtomicLong residentBytes = new AtomicLong();
@@ -22,16 +25,27 @@ public final class BlockCache {
 
   /** Creates a store that writes a block to disk only if it does not fit in memory. */
   public BlockStore createScratchStore() {
-    return register(new BlockStore(this, new CacheFile(directory, true), false));
+    return register(new BlockStore(this, new CacheFile(directory, true), BlockStore.Kind.SCRATCH));
   }
 
-  /** Creates a store that writes every block to disk. */
-  public BlockStore createPersistentStore() {
-    return openPersistentStore(new CacheFile(directory, false));
+  /**
+   * Creates a store that writes every block to disk.
+   *
+   * @param expectedBytes a rough size; a large store leaves its writes to a {@link
+   *     BackgroundWriter}
+   */
+  public BlockStore createPersistentStore(long expectedBytes) {
+    return register(
+        new BlockStore(
+            this,
+            new CacheFile(directory, false),
+            expectedBytes < MIN_DEFERRED_BYTES
+                ? BlockStore.Kind.IMMEDIATE
+                : BlockStore.Kind.DEFERRED));
   }
 
   public BlockStore openPersistentStore(CacheFile file) {
-    return register(new BlockStore(this, file, true));
+    return register(new BlockStore(this, file, BlockStore.Kind.IMMEDIATE));
   }
 
   private BlockStore register(BlockStore store) {
@@ -44,8 +58,10 @@ public final class BlockCache {
   }
 
   /** A block that is not {@code onDisk} may fill more of the pool, because it saves a write. */
-  boolean tryReserve(long bytes, boolean onDisk) {
-    long limitBytes = pool.getCapacityBytes() / 8 * (onDisk ? 4 : 5);
+  boolean tryReserve(long bytes, BlockStore.Kind kind, boolean onDisk) {
+    // Deferred blocks are added while the staged shards still fill their share.
+    int eighths = onDisk ? 4 : kind == BlockStore.Kind.DEFERRED ? 6 : 5;
+    long limitBytes = pool.getCapacityBytes() / 8 * eighths;
     if (residentBytes.addAndGet(bytes) <= limitBytes && pool.tryReserve(bytes)) {
       return true;
     }
@@ -58,7 +74,7 @@ public final class BlockCache {
     pool.release(bytes);
   }
 
-  /** Evicts blocks: first those that are on disk already, then the least recently used. */
+  /** Evicts blocks: first those that belong on disk, then the least recently used. */
   public void reclaimMemory(long bytes) {
     record Candidate(BlockStore store, long idleNanos) {}
     List<Candidate> candidates = new ArrayList<>();

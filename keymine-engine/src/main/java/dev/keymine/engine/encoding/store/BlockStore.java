@@ -17,7 +17,7 @@ public final class BlockStore {
 
   private final BlockCache cache;
   private final CacheFile file;
-  private final boolean persistent;
+  private final Kind kind;
   private volatile boolean damaged;
   private volatile long lastUseNanos = System.nanoTime();
 
@@ -27,6 +27,16 @@ public final class BlockStore {
 
   @GuardedBy("this")
   private boolean closed;
+
+  /** When a block is written to the file. */
+  enum Kind {
+    /** Only if it does not fit in memory. */
+    SCRATCH,
+    /** When it is appended. */
+    IMMEDIATE,
+    /** By {@link #flushBlocks}, or earlier if it does not fit in memory. */
+    DEFERRED
+  }
 
   /**
    * The handle of a block. {@code position} and {@code checksum} are set before data is cleared.
@@ -60,10 +70,10 @@ public final class BlockStore {
     }
   }
 
-  BlockStore(BlockCache cache, CacheFile file, boolean persistent) {
+  BlockStore(BlockCache cache, CacheFile file, Kind kind) {
     this.cache = cache;
     this.file = file;
-    this.persistent = persistent;
+    this.kind = kind;
   }
 
   static int computeChecksum(byte[] data) {
@@ -87,7 +97,11 @@ public final class BlockStore {
   }
 
   public boolean isPersistent() {
-    return persistent;
+    return kind != Kind.SCRATCH;
+  }
+
+  boolean isDeferred() {
+    return kind == Kind.DEFERRED;
   }
 
   public void markUsed() {
@@ -105,20 +119,36 @@ public final class BlockStore {
   /** Stores {@code data}, which the caller must not modify afterwards. */
   public Block append(byte[] data) {
     Block block = new Block(NOT_WRITTEN, data.length, 0);
-    if (persistent) {
+    if (kind == Kind.DEFERRED) {
+      file.reserveSpace(data.length);
+    }
+    if (kind == Kind.IMMEDIATE) {
       write(block, data);
     }
-    if (!tryCache(block, data) && !persistent) {
+    if (!tryCache(block, data)) {
       write(block, data);
     }
     return block;
   }
 
-  /** Stores {@code data} in the file only. */
-  public Block appendToFile(byte[] data) {
+  /** As {@link #append}, but keeps {@code data} in memory only if its write is deferred. */
+  public Block appendUncached(byte[] data) {
+    if (isDeferred()) {
+      return append(data);
+    }
     Block block = new Block(NOT_WRITTEN, data.length, 0);
     write(block, data);
     return block;
+  }
+
+  /** Writes those of {@code blocks} that are in memory only. */
+  public void flushBlocks(Block[] blocks) {
+    for (Block block : blocks) {
+      byte[] data = block.data;
+      if (data != null) {
+        write(block, data);
+      }
+    }
   }
 
   /** Returns a block, or throws {@code STATE_LOST} if it is corrupt or the store is closed. */
@@ -126,14 +156,20 @@ public final class BlockStore {
     byte[] data = block.data;
     if (data == null) {
       data = readFromFile(block);
-      if (persistent) {
+      if (isPersistent()) {
         tryCache(block, data);
       }
     }
     return data;
   }
 
-  public byte[] readFromFile(Block block) {
+  /** As {@link #read}, without keeping the block in memory. */
+  public byte[] readOnce(Block block) {
+    byte[] data = block.data;
+    return data == null ? readFromFile(block) : data;
+  }
+
+  private byte[] readFromFile(Block block) {
     byte[] data = file.read(block.position, block.length);
     verifyChecksum(block, computeChecksum(data), block.checksum);
     return data;
@@ -172,7 +208,7 @@ public final class BlockStore {
   }
 
   /** Moves blocks out of memory until {@code bytes} are free, and returns the bytes freed. */
-  long evictBlocks(long bytes) {
+  public long evictBlocks(long bytes) {
     long freedBytes = 0;
     while (freedBytes < bytes) {
       Block block;
@@ -182,9 +218,7 @@ public final class BlockStore {
       if (block == null) {
         break;
       }
-      if (block.position == NOT_WRITTEN) {
-        spillBlock(block);
-      }
+      spillBlock(block);
       block.data = null;
       cache.release(block.getResidentBytes());
       freedBytes += block.getResidentBytes();
@@ -227,13 +261,20 @@ public final class BlockStore {
     residentBlocks.clear();
   }
 
+  /** Writes a block unless it is in the file already. */
   private void write(Block block, byte[] data) {
-    block.checksum = computeChecksum(data);
-    block.position = file.append(data);
+    synchronized (block) {
+      if (block.position == NOT_WRITTEN) {
+        block.checksum = computeChecksum(data);
+        block.position = file.append(data);
+      }
+    }
   }
 
   private synchronized boolean tryCache(Block block, byte[] data) {
-    if (closed || block.data != null || !cache.tryReserve(block.getResidentBytes(), persistent)) {
+    if (closed
+        || block.data != null
+        || !cache.tryReserve(block.getResidentBytes(), kind, block.position != NOT_WRITTEN)) {
       return false;
     }
     block.data = data;

@@ -40,6 +40,13 @@ public final class CacheFile {
   @GuardedBy("this")
   private boolean closed;
 
+  /** The part of the disk budget that later appends use. */
+  @GuardedBy("this")
+  private long reservedBytes;
+
+  @GuardedBy("this")
+  private boolean published;
+
   /** A {@code scratch} file is unlinked at once, so that it does not outlive a crash. */
   CacheFile(CacheDirectory directory, boolean scratch) {
     this.directory = directory;
@@ -51,25 +58,40 @@ public final class CacheFile {
     long existingBytes = path.toFile().length();
     synchronized (file) {
       file.path = path;
+      file.published = true;
       file.sizeBytes = existingBytes;
     }
     directory.addExisting(existingBytes);
     return file;
   }
 
-  /** Appends {@code data} and returns its position. */
-  public long append(byte[] data) {
+  /** Takes {@code bytes} of the disk budget for later appends, or throws {@code DISK_FULL}. */
+  void reserveSpace(long bytes) {
     // Outside the lock, because it may delete other files.
-    directory.reserve(data.length);
-    try {
-      return write(data);
-    } catch (RuntimeException e) {
-      directory.release(data.length);
-      throw e;
+    directory.reserve(bytes);
+    synchronized (this) {
+      if (closed) {
+        directory.release(bytes);
+      }
+      checkOpen();
+      reservedBytes += bytes;
     }
   }
 
-  private synchronized long write(byte[] data) {
+  /** Appends {@code data} and returns its position. */
+  public long append(byte[] data) {
+    while (true) {
+      synchronized (this) {
+        if (reservedBytes >= data.length) {
+          return write(data);
+        }
+      }
+      reserveSpace(data.length);
+    }
+  }
+
+  @GuardedBy("this")
+  private long write(byte[] data) {
     checkOpen();
     try {
       if (handle == null) {
@@ -88,6 +110,7 @@ public final class CacheFile {
       throw createWriteFailure(e);
     }
     sizeBytes += data.length;
+    reservedBytes -= data.length;
     return sizeBytes - data.length;
   }
 
@@ -138,6 +161,10 @@ public final class CacheFile {
         ErrorCode.STATE_LOST, "Cannot read cache file " + path + ": " + cause, cause);
   }
 
+  synchronized boolean isPublished() {
+    return published;
+  }
+
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
@@ -153,11 +180,19 @@ public final class CacheFile {
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
+    published = true;
     releaseHandle();
   }
 
   /** Closes the descriptor of a published file. The next read reopens it. */
   public synchronized void releaseHandle() {
+    if (published) {
+      closeSharedHandle();
+    }
+  }
+
+  @GuardedBy("this")
+  private void closeSharedHandle() {
     if (handle != null) {
       closeHandle(handle);
     }
@@ -176,7 +211,7 @@ public final class CacheFile {
   /** Ends all access, and leaves a published file on disk. */
   synchronized void close() {
     closed = true;
-    releaseHandle();
+    closeSharedHandle();
     idleReaders.forEach(this::closeHandle);
     idleReaders.clear();
   }
@@ -186,7 +221,7 @@ public final class CacheFile {
       return;
     }
     close();
-    directory.release(sizeBytes);
+    directory.release(sizeBytes + reservedBytes);
     try {
       if (path != null && !scratch) {
         Files.deleteIfExists(path);

@@ -23,7 +23,9 @@ public record ColumnFile(
     return FileTrailer.readFrom(store.getFile(), input -> readMetadata(input, store));
   }
 
-  public void appendTrailer() {
+  /** Writes the blocks that are not in the file yet, and the trailer. */
+  void completeFile() {
+    columns.values().forEach(column -> store.flushBlocks(column.blocks()));
     FileTrailer.appendTo(store.getFile(), this::writeMetadata);
   }
 

@@ -24,6 +24,8 @@ public final class EncodedShardCache implements AutoCloseable {
   /** A file used more recently than this belongs to a running job, and is not evicted. */
   private static final long ACTIVE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  private final BackgroundWriter writer = new BackgroundWriter();
+
   @GuardedBy("this")
   private final Map<String, Map<Integer, List<ColumnFile>>> filesBySnapshotAndShard =
       new HashMap<>();
@@ -44,14 +46,37 @@ public final class EncodedShardCache implements AutoCloseable {
     }
   }
 
-  /** Takes ownership of the store of {@code file}, which, if persistent, has its trailer. */
+  /**
+   * Takes ownership of the store of a new {@code file}, and writes it to disk if it is persistent.
+   */
   public void addFile(ColumnFile file) {
     BlockStore store = file.store();
     if (store.isPersistent()) {
-      store.getFile().publishFile(ColumnFile.SUFFIX);
+      writer.submitWrite(
+          store,
+          () -> {
+            file.completeFile();
+            store.getFile().publishFile(ColumnFile.SUFFIX);
+          });
     }
     store.markUsed();
     indexFile(file);
+  }
+
+  /** Takes ownership of the store of a complete {@code file} from another worker. */
+  public void addCopy(ColumnFile file) {
+    file.store().getFile().publishFile(ColumnFile.SUFFIX);
+    indexFile(file);
+  }
+
+  /** Returns the complete file of {@code store}, or throws {@code STATE_LOST}. */
+  public CacheFile awaitFile(BlockStore store) {
+    writer.awaitWrite(store);
+    if (!store.getFile().isPublished()) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "This worker has the encoded columns in memory only");
+    }
+    return store.getFile();
   }
 
   private synchronized void indexFile(ColumnFile file) {
@@ -189,10 +214,13 @@ public final class EncodedShardCache implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    listAllFiles().forEach(file -> file.store().close());
-    filesBySnapshotAndShard.clear();
+  public void close() {
+    writer.awaitAllWrites();
+    synchronized (this) {
+      closed = true;
+      listAllFiles().forEach(file -> file.store().close());
+      filesBySnapshotAndShard.clear();
+    }
   }
 
   @GuardedBy("this")

@@ -16,10 +16,10 @@ import java.nio.ByteBuffer;
  */
 public final class FileTrailer {
   /**
-   * "KMC" and the version. It also covers {@code ValueHasher} and {@code DigitTemplates}, on which
-   * the saved dictionaries depend.
+   * "KMC" and the version. It also covers {@code ValueHasher}, {@code HuffmanCode} and {@code
+   * DigitTemplates}, on which the saved dictionaries depend.
    */
-  private static final int FORMAT_VERSION = 0x4b4d4304;
+  private static final int FORMAT_VERSION = 0x4b4d4305;
 
   private static final int SUFFIX_BYTES = 3 * Integer.BYTES;
 

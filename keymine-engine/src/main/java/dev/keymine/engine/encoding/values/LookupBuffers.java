@@ -1,6 +1,7 @@
 package dev.keymine.engine.encoding.values;
 
 import dev.keymine.common.Compute;
+import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
@@ -18,7 +19,8 @@ public final class LookupBuffers {
   private int[] hashes = {};
   private int[] slots = {};
   private long[] longs = {};
-  private byte[] bytes = {};
+  private ColumnValues.Bytes compressed =
+      new ColumnValues.Bytes(new byte[0], new int[0], new int[0]);
 
   /** Reuses buffers, which are then in the CPU cache and need no zeroing. Thread-safe. */
   public static final class Pool {
@@ -69,11 +71,26 @@ public final class LookupBuffers {
     return longs;
   }
 
-  byte[] getBytes(int minLength) {
-    if (bytes.length < minLength) {
-      bytes = new byte[minLength + minLength / 8];
+  /** Returns room for {@code count} values of {@code byteCount} bytes in all. */
+  public ColumnValues.Bytes getCompressedValues(int count, int byteCount) {
+    if (compressed.starts().length < count
+        || compressed.data().length - Words.PADDING_BYTES < byteCount) {
+      int capacity = Math.max(compressed.starts().length, count + count / 8);
+      int byteCapacity =
+          Math.max(compressed.data().length, byteCount + byteCount / 8 + Words.PADDING_BYTES);
+      compressed =
+          new ColumnValues.Bytes(new byte[byteCapacity], new int[capacity], new int[capacity]);
     }
-    return bytes;
+    return compressed;
+  }
+
+  /** Returns a copy of {@link #values} for a message or a file. */
+  public PackedValues packValues() {
+    int count = values.getCount();
+    return new PackedValues(
+        count,
+        BitPacking.pack(values.getValues().lengths(), count, getLongs(count)),
+        Arrays.copyOf(values.getData(), values.getDataBytes() + Words.PADDING_BYTES));
   }
 
   /** Removes repeated values, and returns the new position of each former value. */
@@ -110,7 +127,8 @@ public final class LookupBuffers {
 
   private long getSizeBytes() {
     return values.getSizeBytes()
-        + bytes.length
+        + compressed.data().length
+        + 2L * Integer.BYTES * compressed.starts().length
         + (long) Integer.BYTES * hashes.length
         + (long) Integer.BYTES * slots.length
         + (long) Long.BYTES * longs.length;

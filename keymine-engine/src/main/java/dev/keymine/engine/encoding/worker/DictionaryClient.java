@@ -1,13 +1,12 @@
 package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.dictionary.DictionaryOwner;
 import dev.keymine.engine.encoding.dictionary.PartitionedValues;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PartitionLookup;
-import dev.keymine.engine.encoding.values.BitPacking;
-import dev.keymine.engine.encoding.values.CompressedValues;
+import dev.keymine.engine.encoding.protocol.PackedIndexes;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import java.util.ArrayList;
@@ -170,7 +169,9 @@ final class DictionaryClient {
                 partitions.stream().map(partition -> packPartition(partition, buffers)).toList());
     AddValues request =
         new AddValues(run.getTag(), sent.stream().map(SentPartition::lookup).toList());
-    List<PackedLongs> replies = run.callOwner(partitions.getFirst().ownerIndex, request);
+    List<PackedIndexes> replies =
+        run.callOwner(partitions.getFirst().ownerIndex, request, DictionaryOwner::addValues)
+            .results();
     run.getBuffers()
         .callOnComputeThread(buffers -> {
           for (int i = 0; i < partitions.size(); i++) {
@@ -188,14 +189,13 @@ final class DictionaryClient {
             partition.plan.pass(),
             partition.index,
             partition.plan.findSavedRunId(partition.index),
-            CompressedValues.compress(buffers, run.getWorkerCount()));
+            buffers.packValues());
     return new SentPartition(lookup, positions);
   }
 
   private static void storeReply(
-      Partition partition, int @Nullable [] positions, PackedLongs reply, LookupBuffers buffers) {
-    long[] replyIndexes = buffers.getLongs(reply.count());
-    BitPacking.unpack(reply.block(), reply.count(), replyIndexes, 0);
+      Partition partition, int @Nullable [] positions, PackedIndexes reply, LookupBuffers buffers) {
+    long[] replyIndexes = reply.unpackIndexes(buffers);
     int[] indexes = buffers.getInts(partition.valueCount);
     for (int i = 0; i < partition.valueCount; i++) {
       indexes[i] = (int) replyIndexes[positions == null ? i : positions[i]];

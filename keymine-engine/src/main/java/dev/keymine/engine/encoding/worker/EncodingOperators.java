@@ -85,7 +85,8 @@ public final class EncodingOperators implements AutoCloseable {
     router.register(RegisterTemplates.class, this::registerTemplates);
     router.register(AddTemplates.class, request -> getRun(request.tag()).addTemplates(request));
     router.register(
-        GetTemplateBases.class, request -> getRun(request.tag()).getOwner().handleRequest(request));
+        GetTemplateBases.class,
+        request -> getRun(request.tag()).getOwner().getTemplateBases(request));
     router.register(EncodeColumns.class, this::encodeColumns);
     router.register(AddValues.class, request -> getRun(request.tag()).addValues(request));
     router.register(

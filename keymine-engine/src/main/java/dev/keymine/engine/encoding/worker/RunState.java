@@ -12,18 +12,20 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.LookupReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.staging.StagingArea;
+import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
@@ -33,7 +35,6 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RelayRouter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -172,33 +174,32 @@ final class RunState implements JobRegistry.Resource {
     return new RunStatus(receivedBytes.get());
   }
 
-  List<PackedLongs> callOwner(int ownerIndex, OwnerRequest request) {
+  /** Sends {@code request} to an owner, or passes it to {@code handler} if that is this worker. */
+  <R extends OwnerReply, Q extends OwnerRequest<R>> R callOwner(
+      int ownerIndex, Q request, BiFunction<DictionaryOwner, Q, R> handler) {
     if (isLocal(ownerIndex)) {
-      return getOwner().handleRequest(request).results();
+      return handler.apply(getOwner(), request);
     }
-    List<PackedLongs> results =
-        ownerRouter.callOnAnyRoute(run.ownerIds().get(ownerIndex), request).results();
-    results.forEach(result -> receivedBytes.addAndGet(result.block().length));
-    return results;
+    R reply = ownerRouter.callOnAnyRoute(run.ownerIds().get(ownerIndex), request);
+    receivedBytes.addAndGet(reply.getSizeBytes());
+    return reply;
   }
 
   Relay getRelay() {
     return relay;
   }
 
-  OwnerReply addTemplates(AddTemplates request) {
+  TemplateReply addTemplates(AddTemplates request) {
     for (TemplateRanges column : request.columns()) {
       receivedBytes.addAndGet(
           column.templates().getSizeBytes() + (long) Long.BYTES * column.bounds().length);
     }
-    return getOwner().handleRequest(request);
+    return getOwner().addTemplates(request);
   }
 
-  OwnerReply addValues(AddValues request) {
-    request
-        .lookups()
-        .forEach(lookup -> receivedBytes.addAndGet(lookup.values().values().getSizeBytes()));
-    return getOwner().handleRequest(request);
+  LookupReply addValues(AddValues request) {
+    request.lookups().forEach(lookup -> receivedBytes.addAndGet(lookup.values().getSizeBytes()));
+    return getOwner().addValues(request);
   }
 
   RunStatus closeDictionaries(CloseDictionaries request) {
@@ -238,20 +239,31 @@ final class RunState implements JobRegistry.Resource {
     var _ = activateState(request.activation());
     StagingArea.Entry entry = caches.staging().pin(request);
     StagedShard staged = entry.getShard();
-    ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), staged);
+    if (!tryAddEncoder(request, entry)) {
+      throw createLostFailure();
+    }
+    List<ColumnSummary> summaries = new ArrayList<>();
+    List<long[]> byteCounts = new ArrayList<>();
+    for (int columnIndex : request.columnIndexes()) {
+      summaries.add(staged.getColumn(columnIndex).getSummary());
+      byteCounts.add(
+          request.samplesBytes() ? ByteSampler.countBytes(staged, columnIndex) : new long[0]);
+    }
+    return new ShardSummary(summaries, byteCounts, staged.scanNanosPerByte());
+  }
+
+  /** Unpins {@code entry} and returns false if it is too late for another shard. */
+  private boolean tryAddEncoder(PrepareShard request, StagingArea.Entry entry) {
+    ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), entry.getShard());
     synchronized (this) {
       if (!closed && !stepsStarted) {
         pinnedShards.add(entry);
         encoders.put(request.shardIndex(), encoder);
-        return new ShardSummary(
-            Arrays.stream(request.columnIndexes())
-                .mapToObj(i -> staged.getColumn(i).getSummary())
-                .toList(),
-            staged.scanNanosPerByte());
+        return true;
       }
     }
     caches.staging().unpin(entry, false);
-    throw createLostFailure();
+    return false;
   }
 
   /**

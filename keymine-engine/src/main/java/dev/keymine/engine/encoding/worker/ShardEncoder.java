@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the staged columns of one shard into codes, in the steps of one run. */
 final class ShardEncoder {
   private static final int COLUMN_CONCURRENCY = 16;
+  private static final long MEAN_CODE_BYTES = 2;
   private static final long[] NO_CODES = {};
 
   private final RunState run;
@@ -81,7 +82,11 @@ final class ShardEncoder {
   /** Runs {@code plans}, and adds the columns that they finish to the cache as one file. */
   List<EncodedColumn> encodeColumns(List<ColumnPlan> plans, boolean persistent) {
     BlockStore output =
-        persistent ? caches.blocks().createPersistentStore() : caches.blocks().createScratchStore();
+        persistent
+            ? caches
+                .blocks()
+                .createPersistentStore(MEAN_CODE_BYTES * staged.file().rowCount() * plans.size())
+            : caches.blocks().createScratchStore();
     boolean stored = false;
     try {
       Map<ColumnVersion, StoredColumn> columns = new HashMap<>();
@@ -92,9 +97,7 @@ final class ShardEncoder {
       if (!columns.isEmpty()) {
         ColumnFile file =
             new ColumnFile(run.getSnapshotId(), shardIndex, chunkRowCounts, columns, output);
-        if (persistent) {
-          file.appendTrailer();
-        }
+
         run.checkActive();
         caches.shards().addFile(file);
         stored = true;

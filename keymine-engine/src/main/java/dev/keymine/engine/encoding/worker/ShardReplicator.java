@@ -1,8 +1,6 @@
 package dev.keymine.engine.encoding.worker;
 
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CopyShard;
@@ -52,13 +50,10 @@ final class ShardReplicator implements AutoCloseable {
         caches
             .shards()
             .getShard(request.snapshotId(), request.shardIndex(), List.of(request.version()));
-    BlockStore store = shard.columns().getFirst().store();
-    if (!store.isPersistent()) {
-      throw new KeymineException(ErrorCode.STATE_LOST, "This worker keeps no encoded files");
-    }
-    long remainingBytes = store.getFile().getSizeBytes() - request.position();
+    CacheFile file = caches.shards().awaitFile(shard.columns().getFirst().store());
+    long remainingBytes = file.getSizeBytes() - request.position();
     int length = Math.clamp(remainingBytes, 0, PART_BYTES);
-    return new FilePart(store.getFile().read(request.position(), length), length >= remainingBytes);
+    return new FilePart(file.read(request.position(), length), length >= remainingBytes);
   }
 
   private void runCopy(String shardKey, CopyShard request) {
@@ -82,9 +77,9 @@ final class ShardReplicator implements AutoCloseable {
     for (ColumnVersion version : id.versions()) {
       if (caches.shards().findShard(id.snapshotId(), request.shardIndex(), List.of(version))
           == null) {
-        BlockStore store = caches.blocks().createPersistentStore();
+        BlockStore store = caches.blocks().createPersistentStore(0);
         try {
-          caches.shards().addFile(downloadFile(request, id.snapshotId(), version, store));
+          caches.shards().addCopy(downloadFile(request, id.snapshotId(), version, store));
         } catch (RuntimeException e) {
           store.delete();
           throw e;
@@ -108,7 +103,7 @@ final class ShardReplicator implements AutoCloseable {
     // Otherwise two replicas could pass a corrupt file back and forth forever.
     for (StoredColumn column : columnFile.columns().values()) {
       for (BlockStore.Block block : column.blocks()) {
-        store.readFromFile(block);
+        store.readOnce(block);
       }
     }
     return columnFile;

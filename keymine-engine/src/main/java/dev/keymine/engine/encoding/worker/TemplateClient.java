@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.dictionary.DictionaryOwner;
 import dev.keymine.engine.encoding.dictionary.TemplateTable;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
@@ -78,7 +79,11 @@ final class TemplateClient {
           List<TemplateIndexes> columns =
               registrations.stream().map(Registration::ownerIndexes).toList();
           List<PackedLongs> bases =
-              run.callOwner(ownerIndex, new GetTemplateBases(run.getTag(), columns));
+              run.callOwner(
+                      ownerIndex,
+                      new GetTemplateBases(run.getTag(), columns),
+                      DictionaryOwner::getTemplateBases)
+                  .results();
           for (int i = 0; i < bases.size(); i++) {
             if (bases.get(i).count() > 0) {
               mappings.put(
@@ -99,8 +104,11 @@ final class TemplateClient {
     int ownerIndex = plans.getFirst().ownerIndex();
     List<PackedLongs> indexes =
         run.callOwner(
-            ownerIndex,
-            new AddTemplates(run.getTag(), columns.stream().map(LocalTemplates::ranges).toList()));
+                ownerIndex,
+                new AddTemplates(
+                    run.getTag(), columns.stream().map(LocalTemplates::ranges).toList()),
+                DictionaryOwner::addTemplates)
+            .results();
     List<Registration> registrations = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       LocalTemplates local = columns.get(i);

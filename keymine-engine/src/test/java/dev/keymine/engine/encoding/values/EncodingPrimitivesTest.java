@@ -92,7 +92,8 @@ class EncodingPrimitivesTest {
         .runBatches(
             List.of(
                 new DictionaryScheduler.Column(
-                    planner.planDictionary(header, table), table.maxShardEntryBytes())),
+                    planner.planDictionary(header, table, new long[0]),
+                    table.maxShardEntryBytes())),
             batch -> batches.add(batch.stream().map(ColumnPlan.PassPlan::pass).toList()),
             _ -> {});
     assertThat(batches).hasSizeGreaterThan(1).allMatch(batch -> batch.size() == 1);
@@ -138,7 +139,9 @@ class EncodingPrimitivesTest {
   @Test
   void assignsEveryHashToExactlyOnePass() {
     List<DictionaryPass> passes =
-        IntStream.range(0, 7).mapToObj(i -> new DictionaryPass(0, i, 7, 1600, 1, 1, 1)).toList();
+        IntStream.range(0, 7)
+            .mapToObj(i -> new DictionaryPass(0, i, 7, 1600, 1, 1, 1, new byte[0]))
+            .toList();
     LongStream.concat(LongStream.of(0, -1, Long.MIN_VALUE), new SplittableRandom(3).longs(10_000))
         .forEach(hash ->
             assertThat(passes.stream().filter(pass -> pass.getPartitionIndex(hash) < 1600).count())

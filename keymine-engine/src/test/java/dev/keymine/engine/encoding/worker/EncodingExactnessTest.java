@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -128,16 +129,16 @@ class EncodingExactnessTest {
   }
 
   @Test
-  void compressesValuesInALargeCluster() throws IOException {
+  void sendsAboutHalfOfTheBytesOfHexadecimalValues() throws IOException {
     List<ColumnGenerator> columns =
-        List.of((random, _) -> TestTable.createWord(random.nextInt()) + "@mail.example.org");
-    int[] rowCounts = new int[32];
-    Arrays.fill(rowCounts, 0, 2, 20_000);
-    try (TestCluster cluster = new TestCluster(directory, rowCounts.length, Settings.DEFAULT)) {
+        List.of((random, _) -> new UUID(random.nextLong(), random.nextLong()).toString());
+    try (TestCluster cluster = new TestCluster(directory, 4, Settings.DEFAULT)) {
       Encoding encoding =
-          encodeAndVerify(cluster, "emails", TestTable.generateTable(7, columns, rowCounts));
-      assertThat(encoding.countSentBytes())
-          .isLessThan(encoding.columns().getFirst().valueBytes() * 2 / 3);
+          encodeAndVerify(cluster, "uuids", TestTable.generateTable(7, columns, 20_000, 20_000));
+
+      // A quarter of the values have their owner on the same worker.
+      assertThat((double) encoding.countSentBytes())
+          .isLessThan(0.75 * 0.58 * encoding.columns().getFirst().valueBytes());
     }
   }
 
