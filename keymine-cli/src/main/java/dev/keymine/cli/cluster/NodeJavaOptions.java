@@ -22,7 +22,6 @@ final class NodeJavaOptions {
   static List<String> forWorker(ClusterSettings settings) {
     long heapBytes = settings.computeWorkerHeapBytes();
     List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
-    
     if (heapBytes < SMALL_HEAP_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
     }

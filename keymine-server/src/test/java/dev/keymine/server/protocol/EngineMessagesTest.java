@@ -1,7 +1,5 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
@@ -10,6 +8,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.codec.RequestCodec;
 import java.util.List;

@@ -39,6 +39,12 @@ public final class DictionaryPlanner {
   private static final long MIN_COMPRESSED_BYTES = 64 << 10;
 
   private static final int PREFERRED_MAX_PARTITION_COUNT = 512;
+
+  /**
+   * Senders do not deduplicate distinct values, so large messages gain more than small partitions.
+   */
+  private static final int PREFERRED_MAX_DISTINCT_PARTITION_COUNT = 64;
+
   private static final int PREFERRED_MAX_PARTITIONS_PER_OWNER = 4;
 
   private final int workerCount;
@@ -106,14 +112,17 @@ public final class DictionaryPlanner {
     int passCount =
         Math.toIntExact(Math.ceilDiv(Math.ceilDiv(tableBytes, ownerCount), budgetBytes));
     long ownerBytes = tableBytes / ownerCount / passCount;
+    int maxPartitionCount =
+        ownerCount > 1 && column.sketch().isMostlyDistinct()
+            ? PREFERRED_MAX_DISTINCT_PARTITION_COUNT
+            : PREFERRED_MAX_PARTITION_COUNT;
     long preferredPerOwner =
         Math.clamp(
             Math.min(
                 allDistinctBytes / ownerCount / passCount / TARGET_PARTITION_BYTES,
                 messageCount / ownerCount / passCount),
             1,
-            Math.max(
-                PREFERRED_MAX_PARTITION_COUNT / ownerCount, PREFERRED_MAX_PARTITIONS_PER_OWNER));
+            Math.max(maxPartitionCount / ownerCount, PREFERRED_MAX_PARTITIONS_PER_OWNER));
     long partitionsPerOwner =
         Math.max(preferredPerOwner, Math.ceilDiv(ownerBytes, MAX_PARTITION_BYTES));
     int partitionCount = Math.toIntExact(partitionsPerOwner * ownerCount);

@@ -23,8 +23,8 @@ final class DictionaryClient {
   /** Enough requests in flight to keep the network busy while the threads compute. */
   private static final int REQUESTS_PER_THREAD = 4;
 
-  /** An owner's partitions share a request until it has this many bytes of values. */
-  private static final int MIN_REQUEST_BYTES = 64 << 10;
+  private static final int MAX_SHARED_REQUEST_BYTES = 256 << 10;
+  private static final int MIN_SHARED_REQUEST_BYTES = 64 << 10;
 
   /** A partition this much larger than the mean has a frequent value. */
   private static final double SKEWED_PARTITION_RATIO = 1.2;
@@ -32,6 +32,10 @@ final class DictionaryClient {
   private static final double MAX_PARTITION_RATIO = 4;
 
   private final RunState run;
+
+  /** An owner's partitions share a request until it has this many bytes of values. */
+  private final int minRequestBytes;
+
   private final List<List<Partition>> requests = new ArrayList<>();
   private final Map<Integer, List<Partition>> openRequestsByOwner = new HashMap<>();
 
@@ -77,6 +81,9 @@ final class DictionaryClient {
 
   DictionaryClient(RunState run) {
     this.run = run;
+    minRequestBytes =
+        Math.clamp(
+            run.getMaxSegmentBytes() / 256, MIN_SHARED_REQUEST_BYTES, MAX_SHARED_REQUEST_BYTES);
   }
 
   /**
@@ -93,7 +100,7 @@ final class DictionaryClient {
     double meanBytes = Arrays.stream(byteCounts).average().orElseThrow();
     double maxWeight =
         Math.max(
-            MIN_REQUEST_BYTES,
+            MIN_SHARED_REQUEST_BYTES,
             MAX_PARTITION_RATIO * (meanBytes + meanCount * LookupBuffers.VALUE_OVERHEAD_BYTES));
     for (int i = 0; i < ownerIndexes.length; i++) {
       boolean skewed = valueCounts[i] > SKEWED_PARTITION_RATIO * meanCount;
@@ -130,7 +137,7 @@ final class DictionaryClient {
       requests.add(request);
     }
     request.add(partition);
-    if (request.stream().mapToLong(Partition::byteCount).sum() >= MIN_REQUEST_BYTES) {
+    if (request.stream().mapToLong(Partition::byteCount).sum() >= minRequestBytes) {
       openRequestsByOwner.remove(partition.ownerIndex);
     }
   }

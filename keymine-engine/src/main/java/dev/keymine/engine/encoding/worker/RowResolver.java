@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.dictionary.PartitionedValues;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.staging.StagedBlock;
+import dev.keymine.engine.encoding.staging.StagedColumn;
 import dev.keymine.engine.encoding.staging.StagedRows;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.store.StoredShard;
@@ -23,7 +24,7 @@ final class RowResolver {
    * Without repeated values to find, a segment needs only to fill the requests. At this size it is
    * freed before the collector would move it to the old generation.
    */
-  private static final long MAX_DISTINCT_SEGMENT_BYTES = 128 << 20;
+  private static final long MAX_DISTINCT_SEGMENT_BYTES = 256 << 20;
 
   private final RunState run;
   private final StagedShard staged;
@@ -120,11 +121,12 @@ final class RowResolver {
 
   private PartitionedValues partitionChunk(StagedShard.Chunk chunk, LookupBuffers buffers) {
     int columnIndex = pass.columnIndex();
+    StagedColumn column = staged.getColumn(columnIndex);
     ValueBuffer values = buffers.values;
     values.ensureCapacity(chunk.countRunRows(), chunk.countValueBytes(columnIndex));
     for (StagedRows rows : chunk.rowRanges()) {
       for (StagedBlock block : rows.readColumn(columnIndex, staged.store())) {
-        staged.getColumn(columnIndex).restoreValues(block, values);
+        column.restoreValues(block, values);
       }
     }
     return new PartitionedValues(values, pass, skippedPartitions, run.getHasher(), buffers);

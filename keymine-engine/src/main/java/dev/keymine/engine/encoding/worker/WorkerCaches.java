@@ -28,6 +28,8 @@ record WorkerCaches(
     directory.addEvictor(shards::evictOne);
     directory.addEvictor(staging::evictOne);
     context.memory().addReclaimer(blocks::reclaimMemory);
+    // Concurrent reservations can take what the first call freed, and a staged shard costs a scan.
+    context.memory().addReclaimer(blocks::reclaimMemory);
     context.memory().addReclaimer(staging::reclaimMemory);
     if (context.config().persistCache()) {
       for (Path path : directory.recoverFiles()) {
