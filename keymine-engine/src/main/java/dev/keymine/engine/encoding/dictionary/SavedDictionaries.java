@@ -111,7 +111,7 @@ public final class SavedDictionaries implements AutoCloseable {
       writer.submitWrite(
           store,
           () -> {
-            store.flushBlocks(blocks);
+            store.flushBlocks(List.of(blocks));
             FileTrailer.appendTo(store.getFile(), entry::writeMetadata);
             store.getFile().publishFile(SUFFIX);
             store.evictBlocks(Long.MAX_VALUE);

@@ -5,7 +5,9 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class BlockStore {
   private static final int BLOCK_OVERHEAD_BYTES = 64;
   private static final long NOT_WRITTEN = -1;
+
+  private static final int BATCH_BYTES = 8 << 20;
+
+  /** Held during a write of resident blocks, so that none is written twice. */
+  private final Object batchLock = new Object();
 
   private final BlockCache cache;
   private final CacheFile file;
@@ -43,7 +50,7 @@ public final class BlockStore {
    */
   public static final class Block {
     private final int length;
-    private long position;
+    private volatile long position;
     private int checksum;
     private volatile byte @Nullable [] data;
 
@@ -142,11 +149,31 @@ public final class BlockStore {
   }
 
   /** Writes those of {@code blocks} that are in memory only. */
-  public void flushBlocks(Block[] blocks) {
-    for (Block block : blocks) {
-      byte[] data = block.data;
-      if (data != null) {
-        write(block, data);
+  public void flushBlocks(List<Block> blocks) {
+    for (int from = 0, to = 0; from < blocks.size(); from = to) {
+      for (long bytes = 0; to < blocks.size() && bytes < BATCH_BYTES; to++) {
+        bytes += blocks.get(to).length;
+      }
+      writeBatch(blocks.subList(from, to));
+    }
+  }
+
+  private void writeBatch(List<Block> blocks) {
+    synchronized (batchLock) {
+      List<Block> unwritten = new ArrayList<>();
+      List<byte[]> parts = new ArrayList<>();
+      for (Block block : blocks) {
+        byte[] data = block.data;
+        if (data != null && block.position == NOT_WRITTEN) {
+          unwritten.add(block);
+          parts.add(data);
+        }
+      }
+      long position = parts.isEmpty() ? NOT_WRITTEN : file.appendDirectly(parts);
+      for (int i = 0; i < parts.size(); i++) {
+        unwritten.get(i).checksum = computeChecksum(parts.get(i));
+        unwritten.get(i).position = position;
+        position += parts.get(i).length;
       }
     }
   }
@@ -211,28 +238,40 @@ public final class BlockStore {
   public long evictBlocks(long bytes) {
     long freedBytes = 0;
     while (freedBytes < bytes) {
-      Block block;
-      synchronized (this) {
-        block = residentBlocks.pollLast();
-      }
-      if (block == null) {
+      List<Block> blocks = pollBlocks(isDeferred() ? BATCH_BYTES : 1);
+      if (blocks.isEmpty()) {
         break;
       }
-      spillBlock(block);
-      block.data = null;
-      cache.release(block.getResidentBytes());
-      freedBytes += block.getResidentBytes();
+      spillBlocks(blocks);
+      for (Block block : blocks) {
+        block.data = null;
+        cache.release(block.getResidentBytes());
+        freedBytes += block.getResidentBytes();
+      }
     }
     return freedBytes;
   }
 
-  private void spillBlock(Block block) {
+  private synchronized List<Block> pollBlocks(long minBytes) {
+    List<Block> blocks = new ArrayList<>();
+    for (long bytes = 0; bytes < minBytes && !residentBlocks.isEmpty(); ) {
+      blocks.add(residentBlocks.removeLast());
+      bytes += blocks.getLast().getResidentBytes();
+    }
+    return blocks;
+  }
+
+  private void spillBlocks(List<Block> blocks) {
     try {
-      write(block, Objects.requireNonNull(block.data));
+      if (isDeferred()) {
+        writeBatch(blocks);
+      } else {
+        blocks.forEach(block -> write(block, Objects.requireNonNull(block.data)));
+      }
     } catch (KeymineException e) {
       synchronized (this) {
-        if (!closed && e.getCode() == ErrorCode.DISK_FULL) {
-          residentBlocks.addLast(block);
+        if (!closed && e.getCode() != ErrorCode.STATE_LOST) {
+          residentBlocks.addAll(blocks);
           throw e;
         }
       }
@@ -263,11 +302,9 @@ public final class BlockStore {
 
   /** Writes a block unless it is in the file already. */
   private void write(Block block, byte[] data) {
-    synchronized (block) {
-      if (block.position == NOT_WRITTEN) {
-        block.checksum = computeChecksum(data);
-        block.position = file.append(data);
-      }
+    if (block.position == NOT_WRITTEN) {
+      block.checksum = computeChecksum(data);
+      block.position = file.append(data);
     }
   }
 

@@ -20,6 +20,7 @@ public final class CacheDirectory {
 
   private final Path path;
   private final long capacityBytes;
+  private final DirectWriter directWriter = new DirectWriter();
   private final AtomicLong usedBytes = new AtomicLong();
   private final List<BooleanSupplier> evictors = new CopyOnWriteArrayList<>();
 
@@ -62,6 +63,10 @@ public final class CacheDirectory {
 
   void release(long bytes) {
     usedBytes.addAndGet(-bytes);
+  }
+
+  DirectWriter getDirectWriter() {
+    return directWriter;
   }
 
   Path createTemporaryFile() throws IOException {

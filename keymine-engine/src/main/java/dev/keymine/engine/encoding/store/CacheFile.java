@@ -5,11 +5,14 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -80,38 +83,77 @@ public final class CacheFile {
 
   /** Appends {@code data} and returns its position. */
   public long append(byte[] data) {
+    long position = allocateRange(data.length, 1);
+    writeBuffered(position, data);
+    return position;
+  }
+
+  /** Appends {@code parts} past the page cache, and returns the position of the first. */
+  long appendDirectly(List<byte[]> parts) {
+    long byteCount = DirectWriter.alignUp(parts.stream().mapToLong(part -> part.length).sum());
+    long position = allocateRange(byteCount, DirectWriter.ALIGNMENT_BYTES);
+    try {
+      directory.getDirectWriter().writeParts(getOpenPath(), position, parts);
+    } catch (ClosedByInterruptException e) {
+      throw new KeymineException(ErrorCode.CANCELLED, "A write to the cache was interrupted", e);
+    } catch (IOException e) {
+
+      throw createWriteFailure(e);
+    }
+    return position;
+  }
+
+  private synchronized Path getOpenPath() {
+    checkOpen();
+    return Objects.requireNonNull(path);
+  }
+
+  /** Extends the file, and returns the position of the new range. */
+  private long allocateRange(long byteCount, int alignmentBytes) {
     while (true) {
+      long missingBytes;
       synchronized (this) {
-        if (reservedBytes >= data.length) {
-          return write(data);
+        checkOpen();
+        long position = Math.ceilDiv(sizeBytes, alignmentBytes) * alignmentBytes;
+        missingBytes = position + byteCount - sizeBytes - reservedBytes;
+        if (missingBytes <= 0) {
+          createFileOnce();
+          reservedBytes = -missingBytes;
+          sizeBytes = position + byteCount;
+          return position;
         }
       }
-      reserveSpace(data.length);
+      reserveSpace(missingBytes);
     }
   }
 
   @GuardedBy("this")
-  private long write(byte[] data) {
+  private void createFileOnce() {
+    if (handle != null) {
+      return;
+    }
+    try {
+      path = directory.createTemporaryFile();
+      handle = new RandomAccessFile(path.toFile(), "rw");
+      if (scratch) {
+        for (int i = 0; i < SCRATCH_READER_COUNT; i++) {
+          idleReaders.add(new RandomAccessFile(path.toFile(), "r"));
+        }
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
+  }
+
+  private synchronized void writeBuffered(long position, byte[] data) {
     checkOpen();
     try {
-      if (handle == null) {
-        path = directory.createTemporaryFile();
-        handle = new RandomAccessFile(path.toFile(), "rw");
-        if (scratch) {
-          for (int i = 0; i < SCRATCH_READER_COUNT; i++) {
-            idleReaders.add(new RandomAccessFile(path.toFile(), "r"));
-          }
-          Files.delete(path);
-        }
-      }
-      handle.seek(sizeBytes);
+      Objects.requireNonNull(handle).seek(position);
       handle.write(data);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
-    sizeBytes += data.length;
-    reservedBytes -= data.length;
-    return sizeBytes - data.length;
   }
 
   public byte[] read(long position, int length) {
@@ -244,6 +286,8 @@ public final class CacheFile {
 
   private static KeymineException createWriteFailure(IOException cause) {
     return new KeymineException(
-        ErrorCode.DISK_FULL, "Cannot write to the cache directory: " + cause, cause);
+        cause instanceof NoSuchFileException ? ErrorCode.STATE_LOST : ErrorCode.DISK_FULL,
+        "Cannot write to the cache directory: " + cause,
+        cause);
   }
 }

@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.EncodedColumn;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,7 +26,8 @@ public record ColumnFile(
 
   /** Writes the blocks that are not in the file yet, and the trailer. */
   void completeFile() {
-    columns.values().forEach(column -> store.flushBlocks(column.blocks()));
+    store.flushBlocks(
+        columns.values().stream().flatMap(column -> Arrays.stream(column.blocks())).toList());
     FileTrailer.appendTo(store.getFile(), this::writeMetadata);
   }
 
