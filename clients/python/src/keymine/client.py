@@ -1,0 +1,145 @@
+"""The operations of a Keymine cluster."""
+
+import contextlib
+import json
+import os
+import uuid
+from collections.abc import Iterator, Sequence
+from datetime import timedelta
+from typing import Literal
+
+from keymine.config import load_config
+from keymine.errors import KeymineError
+from keymine.results import Profile
+from keymine.tables import LocalTable, Snapshot, Table, open_table_file
+from keymine.transport import JsonObject, Request, Transport
+
+Nulls = Literal["equal", "distinct"]
+
+_POLL_MILLIS = 30_000
+_ACTIVE_STATES = ("queued", "running", "held")
+
+
+def connect(config: str | os.PathLike[str] | None = None, *, retry_timeout: float = 60) -> "Client":
+    """Returns a client for ``config``, or else ``$KEYMINE_CONFIG``, after checking the token.
+
+    A request is retried for ``retry_timeout`` seconds while the cluster has no leader.
+    """
+    transport = Transport(load_config(config), retry_timeout)
+    transport.fetch_json(Request("GET", ("user",)))
+    return Client(transport)
+
+
+class Client:
+    """A user's access to a cluster. A local table is uploaded, and deleted after its job."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def upload(
+        self,
+        table: LocalTable,
+        name: str,
+        *,
+        expires: timedelta | None = None,
+        **options: object,
+    ) -> Snapshot:
+        """Stores ``table`` as the snapshot ``name``.
+
+        ``options`` are ``readers`` and the input options of the API, such as ``delimiter``.
+        """
+        with open_table_file(table) as path:
+            query = {
+                "snapshot": name,
+                "file_name": path.name,
+                "size_bytes": path.stat().st_size,
+                "expires_millis": _convert_to_millis(expires),
+                "options": json.dumps(options),
+                "request_id": uuid.uuid4().hex,
+            }
+            self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}))
+            snapshot = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
+        return Snapshot(name, snapshot["id"])
+
+    def delete_snapshot(self, snapshot: Snapshot) -> None:
+        """Deletes ``snapshot`` if it exists. Its results stay."""
+        request = Request("DELETE", ("snapshots", snapshot.name), {"id": snapshot.id})
+        try:
+            self._transport.fetch_json(request)
+        except KeymineError as error:
+            if error.code != "not_found":
+                raise
+
+    def profile(
+        self,
+        table: Table,
+        *,
+        columns: Sequence[str] = (),
+        exclude_columns: Sequence[str] = (),
+        max_lhs: int | None = None,
+        keys_only: bool = False,
+        nulls: Nulls = "equal",
+        timeout: timedelta | None = None,
+        allow_partial: bool = False,
+    ) -> Profile:
+        """Finds every minimal key and dependency of ``table``, and waits for the result.
+
+        A search that stops early, other than at ``max_lhs``, raises unless ``allow_partial``.
+        """
+        options = {
+            "columns": _list_names(columns),
+            "exclude_columns": _list_names(exclude_columns),
+            "max_lhs": max_lhs,
+            "keys_only": keys_only,
+            "nulls": nulls,
+            "timeout_millis": _convert_to_millis(timeout),
+        }
+        job = self._run_job(table, {"options": options})
+        if job["state"] == "partial" and job["reason"] != "max_lhs" and not allow_partial:
+            raise KeymineError(
+                job["reason"],
+                f"Job {job['id']} is partial ({job['reason']}); allow_partial=True accepts that",
+            )
+        return Profile(self._transport, job)
+
+    def _run_job(self, table: Table, fields: JsonObject) -> JsonObject:
+        """Returns the status of a complete or partial job. An interrupt cancels the job."""
+        with self._open_snapshot(table) as snapshot:
+            body = fields | {
+                "snapshot": snapshot.name,
+                "snapshot_id": snapshot.id,
+                "request_id": uuid.uuid4().hex,
+            }
+            job = self._transport.fetch_json(Request("POST", ("jobs",), body=body))
+            poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
+            try:
+                while job["state"] in _ACTIVE_STATES:
+                    job = self._transport.fetch_json(poll)
+            except KeyboardInterrupt:
+                self._transport.fetch_json(Request("POST", ("jobs", job["id"], "cancel")))
+                raise
+        if job["state"] not in ("complete", "partial"):
+            message = job["message"] or f"Job {job['id']} is {job['state']}"
+            raise KeymineError(job["reason"] or job["state"], message)
+        return job
+
+    @contextlib.contextmanager
+    def _open_snapshot(self, table: Table) -> Iterator[Snapshot]:
+        if isinstance(table, Snapshot):
+            yield table
+            return
+        snapshot = self.upload(table, f"python-{uuid.uuid4().hex[:12]}", expires=timedelta(days=1))
+        try:
+            yield snapshot
+        finally:
+            # The snapshot expires anyway, so a failed deletion must not discard the result.
+            with contextlib.suppress(KeymineError):
+                self.delete_snapshot(snapshot)
+
+
+def _convert_to_millis(duration: timedelta | None) -> int | None:
+    return None if duration is None else duration // timedelta(milliseconds=1)
+
+
+def _list_names(names: Sequence[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)

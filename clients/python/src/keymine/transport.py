@@ -1,0 +1,175 @@
+"""HTTP requests that follow the leader of the coordinators."""
+
+import contextlib
+import http.client
+import json
+import shutil
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+from keymine.config import ClientConfig, normalize_url
+from keymine.errors import KeymineError
+
+T = TypeVar("T")
+JsonObject = dict[str, Any]
+
+_PROBE_INTERVAL_SECONDS = 1.0
+_PROBE_TIMEOUT_SECONDS = 3.0
+_RETRY_DELAY_SECONDS = 0.1
+_BLOCK_BYTES = 1 << 18
+
+
+@dataclass(frozen=True)
+class Request:
+    """An idempotent request under ``/api/v1``. Null values of ``query`` are omitted."""
+
+    method: str
+    segments: tuple[str, ...]
+    query: Mapping[str, object] = field(default_factory=dict)
+    body: JsonObject | Path | None = None
+
+    def format_target(self) -> str:
+        path = "/".join(quote(segment, safe="") for segment in self.segments)
+        query = {name: value for name, value in self.query.items() if value is not None}
+        return f"/api/v1/{path}?{urlencode(query, doseq=True)}"
+
+
+class _RetryableError(Exception):
+    def __init__(self, message: str, leader_url: str | None) -> None:
+        super().__init__(message)
+        self.leader_url = leader_url
+
+
+class Transport:
+    """Retries a request across a change of leader, for ``retry_timeout`` seconds."""
+
+    def __init__(self, config: ClientConfig, retry_timeout: float) -> None:
+        self._config = config
+        self._retry_timeout = retry_timeout
+        self._tls_context = ssl.create_default_context(cafile=config.ca_certificate)
+        self._leader_url = config.coordinators[0]
+
+    def fetch_json(self, request: Request) -> JsonObject:
+        """Returns the response, or an empty object if it has no body."""
+        return self.send_request(request, lambda body: dict(json.loads(body.read() or b"{}")))
+
+    def download_file(self, request: Request, path: Path) -> None:
+        """Writes the response to ``path``, which exists afterwards only if it is whole."""
+        partial_path = path.with_name(path.name + ".part")
+
+        def copy_body(body: http.client.HTTPResponse) -> None:
+            with partial_path.open("wb") as output:
+                shutil.copyfileobj(body, output)
+
+        # A local failure must not be retried as a failure of the connection.
+        partial_path.touch()
+        try:
+            self.send_request(request, copy_body)
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+    def send_request(
+        self, request: Request, read_body: Callable[[http.client.HTTPResponse], T]
+    ) -> T:
+        """Returns the value of ``read_body``, which is called again if the response breaks off."""
+        urls = self._config.coordinators
+        deadline = None
+        attempt_count = 0
+        while True:
+            url = self._leader_url
+            try:
+                return self._attempt_request(url, request, read_body)
+            except ssl.SSLCertVerificationError as error:
+                message = f"The certificate of {url} is not trusted; check ca_certificate"
+                raise KeymineError("unauthenticated", message) from error
+            except (_RetryableError, OSError, http.client.HTTPException) as error:
+                attempt_count += 1
+                deadline = deadline or time.monotonic() + self._retry_timeout
+                if attempt_count > len(urls) and time.monotonic() >= deadline:
+                    raise KeymineError("unavailable", f"{url}: {error}") from error
+                if isinstance(error, _RetryableError) and error.leader_url:
+                    self._leader_url = normalize_url(error.leader_url)
+                else:
+                    self._leader_url = urls[(urls.index(url) + 1) % len(urls) if url in urls else 0]
+                if attempt_count > len(urls):
+                    time.sleep(_RETRY_DELAY_SECONDS)
+
+    def _attempt_request(
+        self, url: str, request: Request, read_body: Callable[[http.client.HTTPResponse], T]
+    ) -> T:
+        headers = {"Authorization": f"Bearer {self._config.token}"}
+        with contextlib.ExitStack() as resources:
+            body: Any = None
+            if isinstance(request.body, Path):
+                body = resources.enter_context(request.body.open("rb"))
+                headers["Content-Type"] = "application/octet-stream"
+                headers["Content-Length"] = str(request.body.stat().st_size)
+            elif request.body is not None:
+                body = json.dumps(request.body)
+                headers["Content-Type"] = "application/json"
+            connection = resources.enter_context(self._open_connection(url))
+            # A scan takes any time, so the probes replace the timeout.
+            connection.sock.settimeout(None)
+            resources.enter_context(self._monitor_leader(url, connection.sock))
+            connection.request(request.method, request.format_target(), body, headers)
+            response = connection.getresponse()
+            if response.status >= 300:
+                raise _read_error(response)
+            return read_body(response)
+
+    @contextlib.contextmanager
+    def _monitor_leader(self, url: str, request_socket: socket.socket) -> Iterator[None]:
+        """Shuts ``request_socket`` down once ``url`` stops confirming that it is the leader."""
+        finished = threading.Event()
+
+        def probe_leader() -> None:
+            while not finished.wait(_PROBE_INTERVAL_SECONDS):
+                if not self._is_leader(url):
+                    with contextlib.suppress(OSError):
+                        request_socket.shutdown(socket.SHUT_RDWR)
+                    return
+
+        threading.Thread(target=probe_leader, daemon=True).start()
+        try:
+            yield
+        finally:
+            finished.set()
+
+    def _is_leader(self, url: str) -> bool:
+        try:
+            with self._open_connection(url) as connection:
+                connection.request("GET", "/health")
+                return bool(json.load(connection.getresponse())["leader"])
+        except (OSError, ValueError, http.client.HTTPException):
+            return False
+
+    @contextlib.contextmanager
+    def _open_connection(self, url: str) -> Iterator[http.client.HTTPConnection]:
+        address = urlsplit(url)
+        connection = (
+            http.client.HTTPSConnection(address.netloc, context=self._tls_context)
+            if address.scheme == "https"
+            else http.client.HTTPConnection(address.netloc)
+        )
+        connection.timeout = _PROBE_TIMEOUT_SECONDS
+        connection.blocksize = _BLOCK_BYTES
+        with contextlib.closing(connection):
+            connection.connect()
+            yield connection
+
+
+def _read_error(response: http.client.HTTPResponse) -> Exception:
+    if response.headers.get_content_type() != "application/json":
+        return _RetryableError(f"HTTP status {response.status}", None)
+    error = json.load(response)["error"]
+    if error["code"] in ("not_leader", "unavailable", "cancelled"):
+        return _RetryableError(error["message"], error.get("leader_url"))
+    return KeymineError(error["code"], error["message"])

@@ -1,0 +1,101 @@
+import json
+import os
+import signal
+from datetime import timedelta
+from pathlib import Path
+
+import pandas
+import pytest
+from conftest import Cluster
+
+import keymine
+from keymine import Dependency, KeymineError
+
+ORDERS = pandas.DataFrame(
+    {
+        "order": [1, 1, 2, 2, 3],
+        "line": [1, 2, 1, 2, 1],
+        "città, name": ["Oslo", "Oslo", None, None, "Oslo"],
+    }
+)
+
+
+def test_profiles_a_data_frame_and_deletes_its_upload(
+    client: keymine.Client, cluster: Cluster
+) -> None:
+    profile = client.profile(ORDERS)
+    assert profile.keys == [("order", "line")]
+    assert profile.dependencies == [Dependency(("order",), "città, name")]
+    assert (profile.complete, profile.row_count) == (True, 5)
+    assert 'PRIMARY KEY ("order", "line")' in profile.export("sql", table="orders")
+    assert profile.status["snapshot"] not in cluster.run_admin_command("snapshot", "list")
+
+
+def test_includes_only_the_named_levels_of_the_index(client: keymine.Client) -> None:
+    assert client.profile(ORDERS.set_index("order")).keys == [("order", "line")]
+    assert client.profile(ORDERS.iloc[[4, 0, 0]]).keys == []
+    assert client.profile(pandas.DataFrame([[1, 5], [2, 5]])).keys == [("0",)]
+
+
+def test_distinguishes_values_that_text_would_merge(client: keymine.Client) -> None:
+    frame = pandas.DataFrame({"text": ["", None], "large": [2**53, 2**53 + 1], "same": [1, 1]})
+    assert client.profile(frame).keys == [("text",), ("large",)]
+
+
+def test_applies_job_options(client: keymine.Client) -> None:
+    limited = client.profile(ORDERS, max_lhs=1)
+    assert (limited.complete, limited.keys) == (False, [])
+    keys_only = client.profile(ORDERS, keys_only=True, exclude_columns="line")
+    assert keys_only.keys == []
+    with pytest.raises(ValueError, match="keys_only"):
+        _ = keys_only.dependencies
+    with pytest.raises(KeymineError, match="partial") as refusal:
+        client.profile(ORDERS, timeout=timedelta(milliseconds=1))
+    assert refusal.value.code == "timeout"
+
+
+def test_never_profiles_a_replaced_snapshot(client: keymine.Client, tmp_path: Path) -> None:
+    file = tmp_path / "pairs.csv"
+    file.write_text("a|b\n1|1\n2|1\n")
+    first = client.upload(file, "pairs", delimiter="|")
+    assert client.profile(first).keys == [("a",)]
+    with pytest.raises(KeymineError, match="already exists"):
+        client.upload(file, "pairs")
+    client.delete_snapshot(first)
+    client.upload(ORDERS, "pairs")
+    with pytest.raises(KeymineError) as refusal:
+        client.profile(first)
+    assert refusal.value.code == "not_found"
+    assert client.profile(keymine.Snapshot("pairs")).keys == [("order", "line")]
+
+
+def test_follows_the_leader_when_it_is_paused(client: keymine.Client, cluster: Cluster) -> None:
+    leader = cluster.get_leader()
+    os.kill(leader["pid"], signal.SIGSTOP)
+    try:
+        assert client.profile(ORDERS).keys == [("order", "line")]
+        listing = json.loads(cluster.run_admin_command("cluster", "coordinators", "--json"))
+        states = {member["id"]: member["state"] for member in listing["coordinators"]}
+        assert states[leader["id"]] == "down"
+    finally:
+        os.kill(leader["pid"], signal.SIGCONT)
+
+
+def test_refuses_bad_configurations(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config = tmp_path / "client.properties"
+    config.write_text("coordinators=http://coordinator.invalid:7401\ntoken=secret\n")
+    with pytest.raises(KeymineError, match="must be https"):
+        keymine.connect(config)
+
+    lines = (cluster.directory / "client.properties").read_text().splitlines()
+    config.write_text("\n".join(line for line in lines if not line.startswith("ca_certificate")))
+    with pytest.raises(KeymineError, match="not trusted"):
+        keymine.connect(config)
+
+    monkeypatch.setenv("KEYMINE_CONFIG", str(cluster.directory / "client.properties"))
+    monkeypatch.setenv("KEYMINE_TOKEN", "wrong")
+    with pytest.raises(KeymineError) as refusal:
+        keymine.connect()
+    assert refusal.value.code == "unauthenticated"
