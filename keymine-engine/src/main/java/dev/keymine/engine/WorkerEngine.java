@@ -14,6 +14,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
 import dev.keymine.engine.validation.ValidationOperators;
+import dev.keymine.engine.validation.witness.WitnessOperators;
 import dev.keymine.engine.validation.fingerprint.FingerprintOperators;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
@@ -60,6 +61,7 @@ public final class WorkerEngine implements AutoCloseable {
     ShuffleOperators shuffles = new ShuffleOperators(context, encodings);
     shuffles.registerHandlers(router);
     new FingerprintOperators(context, shuffles).registerHandlers(router);
+    new WitnessOperators(context, shuffles).registerHandlers(router);
     new ValidationOperators(context).registerHandlers(router);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);

@@ -59,7 +59,16 @@ final class BasisSearch {
 
   /** Returns true once all candidates hold, or false if wide shuffles would cost less. */
   boolean searchRegions() {
+    MaximalWitnessSearch witnesses = new MaximalWitnessSearch(session, state);
+    boolean startsLocally = witnesses.expectsClosePairs();
+    if (startsLocally) {
+      witnesses.addWitnesses();
+    }
     prober.probeDisjointBlocks();
+    return checkCandidates() || (!startsLocally && witnesses.addWitnesses() && checkCandidates());
+  }
+
+  private boolean checkCandidates() {
     int unproductiveCount = 0;
     while (unproductiveCount < RegionSearch.MAX_UNPRODUCTIVE_COUNT) {
       int limit =

@@ -7,6 +7,7 @@ import java.time.Duration;
  * The thresholds of the search. None of them changes the result; tests make them tiny.
  *
  * @param sampleRowCount the most rows in the driver's sample
+ * @param witnessRowCount the most rows of each worker that are searched for maximal witnesses
  * @param candidateBatchSize the most left-hand sides that are validated together
  * @param minWitnessBudget the fewest agree sets that a round of validation may report
  * @param maxWaveBytes the most record bytes that a reducer holds for one wave
@@ -20,6 +21,7 @@ import java.time.Duration;
  */
 public record SearchConfig(
     int sampleRowCount,
+    int witnessRowCount,
     int candidateBatchSize,
     int minWitnessBudget,
     long maxWaveBytes,
@@ -52,6 +54,7 @@ public record SearchConfig(
   /** Sets the components of the same names. */
   public static final class Builder {
     private int sampleRowCount = 1 << 16;
+    private int witnessRowCount = 1 << 22;
     private int candidateBatchSize = 1 << 22;
     private int minWitnessBudget = 4096;
     private long maxWaveBytes = 1L << 30;
@@ -68,6 +71,11 @@ public record SearchConfig(
 
     public Builder setSampleRowCount(int sampleRowCount) {
       this.sampleRowCount = sampleRowCount;
+      return this;
+    }
+
+    public Builder setWitnessRowCount(int witnessRowCount) {
+      this.witnessRowCount = witnessRowCount;
       return this;
     }
 
@@ -129,6 +137,7 @@ public record SearchConfig(
     public SearchConfig build() {
       return new SearchConfig(
           sampleRowCount,
+          witnessRowCount,
           candidateBatchSize,
           minWitnessBudget,
           maxWaveBytes,

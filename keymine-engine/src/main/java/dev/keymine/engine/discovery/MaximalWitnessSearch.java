@@ -1,0 +1,221 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.validation.protocol.FindWitnesses;
+import dev.keymine.lattice.CandidateSampler;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Adds maximal agree sets to the cover before any region is enumerated (dualize and advance).
+ *
+ * <p>On a table of flags, NULLs or few values, arbitrary witnesses leave exponentially many false
+ * candidates, all of which a few close pairs of rows refute. So single random candidates go to the
+ * workers, which extend each LHS for as long as their own rows violate it. That takes passes over
+ * the rows for each witness, and so continues only while it finds close pairs. It verifies nothing.
+ * journal/maximal-witnesses.md has the measurements.
+ */
+final class MaximalWitnessSearch {
+  /** A lattice of fewer columns is small enough to enumerate whole. */
+  private static final int MIN_COLUMN_COUNT = 13;
+
+  private static final int SMALL_PILOT_ROW_COUNT = 1 << 14;
+  private static final int LARGE_PILOT_ROW_COUNT = 1 << 17;
+  private static final int PILOT_QUERY_COUNT = 8;
+
+  /** Each round reads the rows again, which costs as much as several queries. */
+  private static final int MIN_ROUND_QUERY_COUNT = 16;
+
+  private static final int MAX_ROUND_COUNT = 64;
+
+  /** An RHS is given up after this many queries in a row without a close pair. */
+  private static final int MAX_MISS_COUNT = 3;
+
+  /** With several left-hand sides to avoid, the attempts at a draw for each column of the first. */
+  private static final int DRAWS_PER_COLUMN = 4;
+
+  /** A close pair differs in this many independent columns, or in this share of the columns. */
+  private static final int MAX_CLOSE_DIFFERENCE_COUNT = 2;
+
+  private static final double MAX_CLOSE_DIFFERENCE_SHARE = 0.125;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final ColumnSet columns;
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** By bit, the other columns that determine it. */
+  private final List<ColumnSet> determinants;
+
+  private final List<Target> targets = new ArrayList<>();
+
+  /** One right-hand side. */
+  private static final class Target {
+    final int rhsBit;
+
+    /** The left-hand sides that were drawn, and that no worker has refuted. */
+    final List<ColumnSet> unrefutedLhsList = new ArrayList<>();
+
+    int missCount;
+
+    Target(int rhsBit) {
+      this.rhsBit = rhsBit;
+    }
+  }
+
+  private record Draw(Target target, FindWitnesses.Query query) {}
+
+  MaximalWitnessSearch(ClusterSession session, SearchState state) {
+    this.session = session;
+    this.state = state;
+    columns = state.universe.without(ItemBlock.KEY_BIT).minus(state.space.uniqueColumns());
+    determinants =
+        new ArrayList<>(Collections.nCopies(state.space.getBitCount(), state.space.getEmptySet()));
+    for (int bit : columns.toArray()) {
+      for (int determined : state.space.weights().closures().get(bit).without(bit).toArray()) {
+        determinants.set(determined, determinants.get(determined).with(bit));
+      }
+    }
+    // Every pair differs in a unique column, so the key bit stands for those too.
+    for (int bit : state.cover.getRhs().minus(state.space.uniqueColumns()).toArray()) {
+      targets.add(new Target(bit));
+    }
+    Collections.shuffle(targets, random);
+  }
+
+  /** Returns whether close pairs are expected by chance alone, since the rows carry so few bits. */
+  boolean expectsClosePairs() {
+    double rowBits = 0;
+    for (int bit : columns.toArray()) {
+      rowBits += determinants.get(bit).isEmpty() ? state.space.selectivityBits()[bit] : 0;
+    }
+    double pairCountBits = 2 * Math.log((double) session.rowCount) / Math.log(2);
+    return rowBits < 2 * pairCountBits;
+  }
+
+  /** Returns whether close pairs were found. */
+  boolean addWitnesses() {
+    int maxRowCount = session.config.witnessRowCount();
+    if (columns.size() < MIN_COLUMN_COUNT || maxRowCount == 0) {
+      return false;
+    }
+    int pilotRowCount = expectsClosePairs() ? LARGE_PILOT_ROW_COUNT : SMALL_PILOT_ROW_COUNT;
+    if (!runRound(drawQueries(PILOT_QUERY_COUNT), Math.min(maxRowCount, pilotRowCount))) {
+      return false;
+    }
+    // The other rows may refute what the pilot's rows satisfy.
+    targets.forEach(target -> target.unrefutedLhsList.clear());
+    for (int round = 0; round < MAX_ROUND_COUNT && !targets.isEmpty(); round++) {
+      runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), maxRowCount);
+      targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
+    }
+    state.cover.compactSets(session.compute);
+    return true;
+  }
+
+  /** Draws for the targets in turn, and removes those that have no new candidate. */
+  private List<Draw> drawQueries(int count) {
+    List<Draw> draws = new ArrayList<>();
+    List<Target> drawable = new ArrayList<>(targets);
+    for (int pass = 0; pass < MAX_MISS_COUNT && draws.size() < count; pass++) {
+      for (Target target : List.copyOf(drawable)) {
+        if (draws.size() < count && !drawQuery(target, draws)) {
+          drawable.remove(target);
+          if (pass == 0) {
+            targets.remove(target);
+          }
+        }
+      }
+    }
+    return draws;
+  }
+
+  /**
+   * Draws a candidate that lacks a column of each earlier one. Otherwise nearly every draw would be
+   * a short LHS that holds.
+   */
+  private boolean drawQuery(Target target, List<Draw> draws) {
+    ColumnSet allowed = columns.without(target.rhsBit).minus(determinants.get(target.rhsBit));
+    List<ColumnSet> avoided = target.unrefutedLhsList;
+    int[] firstBits = avoided.isEmpty() ? new int[] {target.rhsBit} : avoided.getFirst().toArray();
+    int start = random.nextInt(Long.SIZE * Long.SIZE);
+    for (int i = 0; i < firstBits.length * (avoided.size() > 1 ? DRAWS_PER_COLUMN : 1); i++) {
+      ColumnSet usable = allowed.without(firstBits[(start + i) % firstBits.length]);
+      for (ColumnSet earlier : avoided) {
+        if (usable.containsAll(earlier) && !earlier.isEmpty()) {
+          usable = usable.without(earlier.toArray()[random.nextInt(earlier.size())]);
+        }
+      }
+      ColumnSet lhs = CandidateSampler.drawLhs(state.cover, usable, target.rhsBit, random);
+      if (lhs != null) {
+        avoided.add(lhs);
+        draws.add(new Draw(target, new FindWitnesses.Query(lhs, target.rhsBit, allowed)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a close pair was found. */
+  private boolean runRound(List<Draw> draws, int maxRowCount) {
+    if (draws.isEmpty()) {
+      return false;
+    }
+    SetList agreeSets = new SetList(columns.words().length);
+    boolean[] close = new boolean[draws.size()];
+    for (FindWitnesses.Reply reply : callWorkers(draws, maxRowCount)) {
+      for (int i = 0; i < reply.queryIndexes().length; i++) {
+        Draw draw = draws.get(reply.queryIndexes()[i]);
+        draw.target.unrefutedLhsList.remove(draw.query.lhs());
+        agreeSets.add(reply.agreeSets().get(i).words());
+        close[reply.queryIndexes()[i]] |= isClose(reply.agreeSets().get(i));
+      }
+    }
+    state.addAgreeSets(agreeSets.toArrays());
+    int closeCount = 0;
+    for (int i = 0; i < close.length; i++) {
+      Target target = draws.get(i).target;
+      target.missCount = close[i] ? 0 : target.missCount + 1;
+      closeCount += close[i] ? 1 : 0;
+    }
+    session.statistics.addCount("witness_queries", draws.size());
+    session.statistics.addCount("close_witnesses", closeCount);
+    return closeCount > 0;
+  }
+
+  private List<FindWitnesses.Reply> callWorkers(List<Draw> draws, int maxRowCount) {
+    List<FindWitnesses.Query> queries = new ArrayList<>();
+    draws.forEach(draw -> queries.add(draw.query));
+    int[] columnIndexes = state.space.getRepresentatives(columns, session.table.getEncoding());
+    return session.statistics.measureTime(
+        "witness_microseconds",
+        () ->
+            session.table.callShardHolders(shardIndexes ->
+                new FindWitnesses(
+                    session.tag,
+                    session.table.getEncoding().id(),
+                    shardIndexes,
+                    columns,
+                    columnIndexes,
+                    session.table.getCodeBits(columnIndexes),
+                    session.options.nullsDistinct(),
+                    maxRowCount,
+                    queries)));
+  }
+
+  /** A column does not count if one that determines it differs too. */
+  private boolean isClose(ColumnSet agreeSet) {
+    ColumnSet different = columns.minus(agreeSet);
+    int count = 0;
+    for (int bit : different.toArray()) {
+      count += determinants.get(bit).intersect(different).isEmpty() ? 1 : 0;
+    }
+    return count
+        <= Math.max(MAX_CLOSE_DIFFERENCE_COUNT, MAX_CLOSE_DIFFERENCE_SHARE * columns.size());
+  }
+}
