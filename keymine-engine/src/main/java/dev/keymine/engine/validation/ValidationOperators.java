@@ -39,7 +39,7 @@ public final class ValidationOperators {
     ValidateRows.Task task = tasks.getTask(request);
     long[][] partitions =
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
-            .getPartitions(
+            .getDeduplicatedPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
     return RoundRunner.validatePartitions(
         task, partitions, request.finished(), context.getMemory(request.tag()), compute);

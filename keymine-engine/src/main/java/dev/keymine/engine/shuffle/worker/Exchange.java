@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one reducer has received for one wave. */
@@ -104,19 +105,18 @@ public final class Exchange implements JobRegistry.Resource {
    */
   public long[][] getPartitions(
       StreamInput input, long expectedRecordCount, int partitionCount, Compute compute) {
-    StreamSlot slot =
-        partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
-    slot.lock.lock();
-    try {
-      if (slot.partitions == null) {
-        slot.partitions =
-            RecordPartitioner.partitionRecords(
-                takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
-      }
-      return slot.partitions;
-    } finally {
-      slot.lock.unlock();
-    }
+    return partitionStream(input, expectedRecordCount, partitionCount, compute, _ -> {});
+  }
+
+  /** As {@link #getPartitions}, but with only as many equal records as their agree sets need. */
+  public long[][] getDeduplicatedPartitions(
+      StreamInput input, long expectedRecordCount, int partitionCount, Compute compute) {
+    return partitionStream(
+        input,
+        expectedRecordCount,
+        partitionCount,
+        compute,
+        partitions -> DuplicateRecordFilter.removeDuplicates(partitions, input, compute));
   }
 
   @Override
@@ -126,6 +126,29 @@ public final class Exchange implements JobRegistry.Resource {
     reservedBytes = 0;
     blocks.clear();
     partitionedStreams.clear();
+  }
+
+  private long[][] partitionStream(
+      StreamInput input,
+      long expectedRecordCount,
+      int partitionCount,
+      Compute compute,
+      Consumer<long[][]> filter) {
+    StreamSlot slot =
+        partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
+    slot.lock.lock();
+    try {
+      if (slot.partitions == null) {
+        long[][] partitions =
+            RecordPartitioner.partitionRecords(
+                takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
+        filter.accept(partitions);
+        slot.partitions = partitions;
+      }
+      return slot.partitions;
+    } finally {
+      slot.lock.unlock();
+    }
   }
 
   private synchronized List<ByteSlice> takeBlocks(StreamInput input, long expectedRecordCount) {

@@ -1,8 +1,8 @@
 package dev.keymine.engine.validation.protocol;
 
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.transport.Request;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.rpc.Request;
 import java.util.List;
 
 /**
@@ -32,6 +32,8 @@ public record FindWitnesses(
    */
   public record Query(ColumnSet lhs, int rhsBit, ColumnSet allowed) {}
 
-  /** {@code agreeSets[i]} is the agree set of two rows that violate query {@code queryIndexes[i]}. */
+  /**
+   * {@code agreeSets[i]} is the agree set of two rows that violate query {@code queryIndexes[i]}.
+   */
   public record Reply(int[] queryIndexes, List<ColumnSet> agreeSets) {}
 }

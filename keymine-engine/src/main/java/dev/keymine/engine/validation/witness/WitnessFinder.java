@@ -6,9 +6,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extends the LHS of a violated candidate for as long as it stays violated, on one thread at a time.
- * Rows are grouped by hashes alone. A collision can only give a weaker witness, since the agree set
- * is computed from the codes.
+ * Extends the LHS of a violated candidate for as long as it stays violated, on one thread at a
+ * time. Rows are grouped by hashes alone. A collision can only give a weaker witness, since the
+ * agree set is computed from the codes.
  */
 final class WitnessFinder {
   /** The buffers below, with at most three slots for each row. */
@@ -54,8 +54,8 @@ final class WitnessFinder {
   /**
    * Returns a witness against {@code query}, or null if the rows satisfy it.
    *
-   * @param previous the witness from a prefix of the rows, or null. Starting from it leaves few rows
-   *     after the first pass.
+   * @param previous the witness from a prefix of the rows, or null. Starting from it leaves few
+   *     rows after the first pass.
    */
   @Nullable Witness findWitness(FindWitnesses.Query query, @Nullable Witness previous) {
     rhsBit = query.rhsBit();

@@ -5,9 +5,9 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.engine.transport.RequestRouter;
 import dev.keymine.engine.validation.protocol.FindWitnesses;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -90,7 +90,8 @@ public final class WitnessOperators {
         i -> {
           WitnessFinder finder =
               Objects.requireNonNullElseGet(idleFinders.poll(), () -> new WitnessFinder(table));
-          witnesses[indexes[i]] = finder.findWitness(queries.get(indexes[i]), witnesses[indexes[i]]);
+          witnesses[indexes[i]] =
+              finder.findWitness(queries.get(indexes[i]), witnesses[indexes[i]]);
           idleFinders.add(finder);
         });
   }
