@@ -63,6 +63,7 @@ record EngineScenario(
     SearchConfig search =
         SearchConfig.builder()
             .setSampleRowCount(sampleRowCount)
+            .setWitnessRowCount(sampleRowCount == 8 ? 8 : defaults.witnessRowCount())
             .setCandidateBatchSize(batchSize)
             .setMinWitnessBudget(witnessBudget)
             .setMaxWaveBytes(

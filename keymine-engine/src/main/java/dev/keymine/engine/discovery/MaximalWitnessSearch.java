@@ -39,10 +39,11 @@ final class MaximalWitnessSearch {
   /** With several left-hand sides to avoid, the attempts at a draw for each column of the first. */
   private static final int DRAWS_PER_COLUMN = 4;
 
-  /** A close pair differs in this many independent columns, or in this share of the columns. */
-  private static final int MAX_CLOSE_DIFFERENCE_COUNT = 2;
+  /** A close pair differs in at most one of this many columns, within the limits below. */
+  private static final int COLUMNS_PER_DIFFERENCE = 8;
 
-  private static final double MAX_CLOSE_DIFFERENCE_SHARE = 0.125;
+  private static final int MIN_DIFFERENCE_LIMIT = 2;
+  private static final int MAX_DIFFERENCE_LIMIT = 8;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -208,14 +209,9 @@ final class MaximalWitnessSearch {
                     queries)));
   }
 
-  /** A column does not count if one that determines it differs too. */
   private boolean isClose(ColumnSet agreeSet) {
-    ColumnSet different = columns.minus(agreeSet);
-    int count = 0;
-    for (int bit : different.toArray()) {
-      count += determinants.get(bit).intersect(different).isEmpty() ? 1 : 0;
-    }
-    return count
-        <= Math.max(MAX_CLOSE_DIFFERENCE_COUNT, MAX_CLOSE_DIFFERENCE_SHARE * columns.size());
+    return columns.size() - agreeSet.size()
+        <= Math.clamp(
+            columns.size() / COLUMNS_PER_DIFFERENCE, MIN_DIFFERENCE_LIMIT, MAX_DIFFERENCE_LIMIT);
   }
 }

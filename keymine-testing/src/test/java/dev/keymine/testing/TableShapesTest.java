@@ -1,0 +1,154 @@
+package dev.keymine.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.testing.reference.ReferenceProfiler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bounds the work on tables whose results are small, but whose lattices are not. */
+class TableShapesTest {
+  private static final int ROW_COUNT = 10_000;
+  private static final long TIMEOUT_MILLIS = 120_000;
+
+  @TempDir Path root;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void enumeratesOnlyTheKeyOfAnIdWithSparseFlags(int workerCount) throws IOException {
+    RandomTable table =
+        createTable(
+            ROW_COUNT,
+            row -> createRow(100, c -> c == 0 ? "" + row : random.nextInt(50) == 0 ? "1" : "0"));
+    List<String> expected = new ArrayList<>(List.of("UCC 0"));
+    IntStream.range(1, 100).forEach(column -> expected.add("FD 0->" + column));
+
+    JobOutcome outcome = runJob(table, workerCount, /* nullsDistinct= */ false);
+
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(getCount(outcome, "enumerated_candidates")).isLessThan(10);
+    assertThat(getCount(outcome, "witness_queries")).isLessThan(200);
+    assertThat(getCount(outcome, "wide_shuffles")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void enumeratesOnlyTheItemsOfOneHotVariables(int workerCount) throws IOException {
+    RandomTable table =
+        createTable(
+            ROW_COUNT,
+            _ -> {
+              int[] levels = random.ints(4, 0, 10).toArray();
+              return createRow(40, c -> levels[c / 10] == c % 10 ? "1" : "0");
+            });
+    List<String> expected = new ArrayList<>();
+    for (int column = 0; column < 40; column++) {
+      int rhs = column;
+      expected.add(
+          IntStream.range(rhs / 10 * 10, rhs / 10 * 10 + 10)
+              .filter(c -> c != rhs)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(",", "FD ", "->" + rhs)));
+    }
+
+    JobOutcome outcome = runJob(table, workerCount, /* nullsDistinct= */ false);
+
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(getCount(outcome, "enumerated_candidates")).isLessThan(200);
+    assertThat(getCount(outcome, "witness_queries")).isLessThan(400);
+  }
+
+  @Test
+  void enumeratesNothingOnColumnsThatAreNearlyAllNull() throws IOException {
+    RandomTable table =
+        createTable(
+            ROW_COUNT,
+            _ -> createRow(200, _ -> random.nextInt(100) == 0 ? "" + random.nextInt(1000) : null));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false);
+
+    assertThat(EngineScenario.listItems(outcome.result())).isEmpty();
+    assertThat(getCount(outcome, "enumerated_candidates")).isZero();
+    assertThat(getCount(outcome, "witness_queries")).isLessThan(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesReferenceOnColumnsOfFewValuesWithNulls(boolean nullsDistinct) throws IOException {
+    RandomTable table =
+        createTable(
+            400,
+            _ ->
+                createRow(
+                    16, _ -> random.nextInt(40) == 0 ? null : random.nextInt(5) == 0 ? "1" : "0"));
+
+    JobOutcome outcome = runJob(table, 2, nullsDistinct);
+
+    assertMatchesReference(outcome, table, nullsDistinct);
+    assertThat(getCount(outcome, "close_witnesses")).isPositive();
+  }
+
+  private static void assertMatchesReference(
+      JobOutcome outcome, RandomTable table, boolean nullsDistinct) throws IOException {
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .isEqualTo(
+            ReferenceProfiler.profileTable(table.rows(), table.listColumns(), nullsDistinct)
+                .stream()
+                .map(Object::toString)
+                .toList());
+  }
+
+  private static List<String> createRow(int columnCount, IntFunction<String> createValue) {
+    return IntStream.range(0, columnCount).mapToObj(createValue).toList();
+  }
+
+  private static RandomTable createTable(int rowCount, IntFunction<List<String>> createRow) {
+    List<List<String>> rows = IntStream.range(0, rowCount).mapToObj(createRow).toList();
+    return new RandomTable(rows.getFirst().size(), rows);
+  }
+
+  private static long getCount(JobOutcome outcome, String counter) {
+    return outcome.statistics().counters().getOrDefault(counter, 0L);
+  }
+
+  private JobOutcome runJob(RandomTable table, int workerCount, boolean nullsDistinct)
+      throws IOException {
+    EngineScenario scenario =
+        new EngineScenario(workerCount, workerCount, 0, Long.SIZE, false, SearchConfig.DEFAULT);
+    try (LocalEngine engine = scenario.startEngine(root)) {
+      JobOutcome outcome =
+          engine.runJob(
+              scenario.createSnapshot(engine, table, root, random),
+              new JobOptions(
+                  -1,
+                  TIMEOUT_MILLIS,
+                  List.of(),
+                  List.of(),
+                  false,
+                  nullsDistinct,
+                  JobOptions.Priority.NORMAL,
+                  0),
+              _ -> {});
+      assertThat(outcome.partialReason()).isNull();
+      return outcome;
+    }
+  }
+}
