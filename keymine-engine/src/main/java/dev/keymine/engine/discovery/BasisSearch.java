@@ -61,8 +61,8 @@ final class BasisSearch {
   boolean searchRegions() {
     MaximalWitnessSearch witnesses = new MaximalWitnessSearch(session, state);
     boolean startsLocally = witnesses.expectsClosePairs();
-    if (startsLocally) {
-      witnesses.addWitnesses();
+    if (startsLocally && witnesses.addWitnesses() && checkCandidates()) {
+      return true;
     }
     prober.probeDisjointBlocks();
     return checkCandidates() || (!startsLocally && witnesses.addWitnesses() && checkCandidates());

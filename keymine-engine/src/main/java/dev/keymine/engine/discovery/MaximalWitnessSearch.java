@@ -4,8 +4,6 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.validation.protocol.FindWitnesses;
 import dev.keymine.lattice.CandidateSampler;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,6 +45,7 @@ final class MaximalWitnessSearch {
 
   private final ClusterSession session;
   private final SearchState state;
+  private final WitnessClient client;
   private final ColumnSet columns;
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -74,7 +73,8 @@ final class MaximalWitnessSearch {
   MaximalWitnessSearch(ClusterSession session, SearchState state) {
     this.session = session;
     this.state = state;
-    columns = state.universe.without(ItemBlock.KEY_BIT).minus(state.space.uniqueColumns());
+    client = new WitnessClient(session, state);
+    columns = client.columns;
     determinants =
         new ArrayList<>(Collections.nCopies(state.space.getBitCount(), state.space.getEmptySet()));
     for (int bit : columns.toArray()) {
@@ -101,18 +101,17 @@ final class MaximalWitnessSearch {
 
   /** Returns whether close pairs were found. */
   boolean addWitnesses() {
-    int maxRowCount = session.config.witnessRowCount();
-    if (columns.size() < MIN_COLUMN_COUNT || maxRowCount == 0) {
+    if (columns.size() < MIN_COLUMN_COUNT) {
       return false;
     }
     int pilotRowCount = expectsClosePairs() ? LARGE_PILOT_ROW_COUNT : SMALL_PILOT_ROW_COUNT;
-    if (!runRound(drawQueries(PILOT_QUERY_COUNT), Math.min(maxRowCount, pilotRowCount))) {
+    if (!runRound(drawQueries(PILOT_QUERY_COUNT), pilotRowCount)) {
       return false;
     }
     // The other rows may refute what the pilot's rows satisfy.
     targets.forEach(target -> target.unrefutedLhsList.clear());
     for (int round = 0; round < MAX_ROUND_COUNT && !targets.isEmpty(); round++) {
-      runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), maxRowCount);
+      runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), Integer.MAX_VALUE);
       targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
     }
     state.cover.compactSets(session.compute);
@@ -167,46 +166,24 @@ final class MaximalWitnessSearch {
     if (draws.isEmpty()) {
       return false;
     }
-    SetList agreeSets = new SetList(columns.words().length);
+    List<FindWitnesses.Query> queries = new ArrayList<>();
+    draws.forEach(draw -> queries.add(draw.query));
     boolean[] close = new boolean[draws.size()];
-    for (FindWitnesses.Reply reply : callWorkers(draws, maxRowCount)) {
+    for (FindWitnesses.Reply reply : client.runQueries(queries, maxRowCount)) {
       for (int i = 0; i < reply.queryIndexes().length; i++) {
         Draw draw = draws.get(reply.queryIndexes()[i]);
         draw.target.unrefutedLhsList.remove(draw.query.lhs());
-        agreeSets.add(reply.agreeSets().get(i).words());
         close[reply.queryIndexes()[i]] |= isClose(reply.agreeSets().get(i));
       }
     }
-    state.addAgreeSets(agreeSets.toArrays());
     int closeCount = 0;
     for (int i = 0; i < close.length; i++) {
       Target target = draws.get(i).target;
       target.missCount = close[i] ? 0 : target.missCount + 1;
       closeCount += close[i] ? 1 : 0;
     }
-    session.statistics.addCount("witness_queries", draws.size());
     session.statistics.addCount("close_witnesses", closeCount);
     return closeCount > 0;
-  }
-
-  private List<FindWitnesses.Reply> callWorkers(List<Draw> draws, int maxRowCount) {
-    List<FindWitnesses.Query> queries = new ArrayList<>();
-    draws.forEach(draw -> queries.add(draw.query));
-    int[] columnIndexes = state.space.getRepresentatives(columns, session.table.getEncoding());
-    return session.statistics.measureTime(
-        "witness_microseconds",
-        () ->
-            session.table.callShardHolders(shardIndexes ->
-                new FindWitnesses(
-                    session.tag,
-                    session.table.getEncoding().id(),
-                    shardIndexes,
-                    columns,
-                    columnIndexes,
-                    session.table.getCodeBits(columnIndexes),
-                    session.options.nullsDistinct(),
-                    maxRowCount,
-                    queries)));
   }
 
   private boolean isClose(ColumnSet agreeSet) {

@@ -55,6 +55,7 @@ final class SampleSeeder {
             new int[0]);
     SearchState state = new SearchState(session, space, false, memoryBytes);
     seedCover(state, frequencies);
+    SparseColumnSeeder.seedCover(session, state);
     return state;
   }
 
