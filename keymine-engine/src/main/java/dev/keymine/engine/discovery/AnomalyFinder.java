@@ -7,7 +7,6 @@ import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
-import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -31,7 +30,7 @@ final class AnomalyFinder {
    * different.
    */
   static List<Anomaly> findAnomalies(ClusterSession session, SearchSpace space, RowSample sample) {
-    ColumnSet columns = space.getUniverse().without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
+    ColumnSet columns = space.getRepeatingColumns();
     int[] bits = columns.toArray();
     int[] columnIndexes = space.getRepresentatives(columns, session.table.getEncoding());
     int[] codeBits = session.table.getCodeBits(columnIndexes);

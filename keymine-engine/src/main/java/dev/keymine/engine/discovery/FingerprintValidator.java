@@ -115,6 +115,18 @@ final class FingerprintValidator {
     runShuffles(checks, /* countsExactly= */ true);
   }
 
+  /** Returns the finished check of each item, with its conflicting keys. It adds no witnesses. */
+  List<FingerprintCheck> findConflicts(List<Item> items) {
+    List<FingerprintCheck> checks =
+        items.stream()
+            .map(item ->
+                planShuffle(createCheck(item, /* tentative= */ true), /* countsExactly= */ false))
+            .toList();
+    session.statistics.addCount("narrow_checks", checks.size());
+    fingerprints.runChecks(checks, _ -> {});
+    return checks;
+  }
+
   private void runShuffles(List<Check> checks, boolean countsExactly) {
     session.statistics.countCandidates(checks.size());
     session.statistics.addCount("narrow_checks", checks.size());

@@ -4,6 +4,7 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.lattice.Anomaly;
@@ -55,6 +56,9 @@ final class FullRowValidator {
   private static final int SLICE_GROWTH = 8;
 
   private static final int FIRST_SLICE_DIVISOR = SLICE_GROWTH * SLICE_GROWTH;
+
+  /** A pilot samples the rows by a hash of this many of the most selective columns. */
+  private static final int SAMPLING_COLUMN_COUNT = 3;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -130,10 +134,9 @@ final class FullRowValidator {
 
   /**
    * Decides every candidate of {@code region} on the planned rows, less the {@code skipped}
-   * buckets. The first wave of {@code next}, if given, is sent meanwhile.
+   * buckets. If a pilot has run, it stands for the first slice.
    */
-  void validateRegion(
-      Region region, Plan plan, @Nullable BucketFilter skipped, @Nullable Plan next) {
+  void validateRegion(Region region, Plan plan, @Nullable BucketFilter skipped, boolean piloted) {
     session.statistics.addCount("wide_shuffles", 1);
     roundIndex = 0;
     splitCandidateCount = 0;
@@ -142,11 +145,9 @@ final class FullRowValidator {
         skipped == null
             ? plan.shuffle
             : plan.shuffle.selectBuckets(bucket -> !skipped.selectedBuckets()[bucket]),
-        next == null ? null : next.shuffle,
+        null,
         wave -> {
-          WaveValidator rows =
-              new WaveValidator(
-                  session, state, wave, 0, plan.route, streams.getWideColumns(plan.route));
+          WaveValidator rows = createValidator(wave, plan);
           List<WaveValidator.Reducer> reducers = rows.getReducers();
           // Unrefuted false candidates lower the weight thresholds, so small slices go first to
           // refute them.
@@ -157,7 +158,8 @@ final class FullRowValidator {
                       >= MIN_SLICED_GROUPS_PER_REDUCER * (wave.getReducerCount() - 1)
                   && rows.getRecordCount() / FIRST_SLICE_DIVISOR
                       >= session.config.validation().chunkRowCount();
-          for (double end = sliced ? 1.0 / FIRST_SLICE_DIVISOR : 1; end < 1; end *= SLICE_GROWTH) {
+          double firstEnd = (piloted ? SLICE_GROWTH : 1.0) / FIRST_SLICE_DIVISOR;
+          for (double end = sliced ? firstEnd : 1; end < 1; end *= SLICE_GROWTH) {
             if (!validateBatch(region, rows, WaveValidator.selectSlice(reducers, start, end))
                 .isEmpty()) {
               // A slice lacks the strong witnesses that the other rows may have, so it is not worth
@@ -168,6 +170,61 @@ final class FullRowValidator {
           }
           validateBatches(region, rows, WaveValidator.selectSlice(reducers, start, 1));
         });
+  }
+
+  /**
+   * Refutes what a small part of the planned rows refutes. Returns false if it finds no such part.
+   */
+  boolean runPilot(Region region, Plan plan) {
+    ShufflePlan pilot = planPilot(plan);
+    if (pilot == null) {
+      return false;
+    }
+    session.statistics.addCount("pilot_shuffles", 1);
+    roundIndex = 0;
+    shuffler.shuffleRows(
+        pilot,
+        null,
+        wave -> {
+          WaveValidator rows = createValidator(wave, plan);
+          var _ = validateBatch(region, rows, rows.getReducers());
+        });
+    return true;
+  }
+
+  /**
+   * Takes a range of the route's values, which keeps their pairs together. If few values hold most
+   * pairs, it takes a sample of the rows instead.
+   */
+  private @Nullable ShufflePlan planPilot(Plan plan) {
+    ShufflePlan shuffle = plan.shuffle;
+    int bucketCount = shuffle.bucketBytes().length;
+    BucketFilter heavy = plan.heavyBuckets;
+    if (heavy == null && shuffle.countEffectiveBuckets() >= bucketCount / 4.0) {
+      return shuffle.selectBuckets(bucket -> bucket % FIRST_SLICE_DIVISOR == 0);
+    }
+
+    double totalBytes = Arrays.stream(shuffle.bucketBytes()).sum();
+    double largestBytes = Arrays.stream(shuffle.bucketBytes()).max().orElseThrow();
+    double share =
+        Math.min(
+            2.0 / FIRST_SLICE_DIVISOR,
+            totalBytes / shuffle.reducerCount() / SLICE_GROWTH / largestBytes);
+    boolean[] sampled = new boolean[MIN_BUCKET_COUNT];
+    Arrays.fill(sampled, 0, (int) Math.ceil(share * sampled.length), true);
+    int bitCount = state.space.getBitCount();
+    ColumnSet hashed =
+        state.universe.minus(
+            state.universe.retainBelow(Math.max(1, bitCount - SAMPLING_COLUMN_COUNT)));
+    List<BucketFilter> scope = new ArrayList<>(shuffle.streams().getFirst().scope());
+    scope.add(new BucketFilter(streams.createRouteKey(hashed), sampled));
+    Plan pilot = planShuffle(plan.route, scope, /* balanced= */ true);
+    return pilot.heavyBuckets == null ? pilot.shuffle : null;
+  }
+
+  private WaveValidator createValidator(Wave wave, Plan plan) {
+    return new WaveValidator(
+        session, state, wave, 0, plan.route, streams.getWideColumns(plan.route));
   }
 
   private long chooseWitnessBudget(int candidateCount, long recordCount) {
@@ -247,7 +304,7 @@ final class FullRowValidator {
       Region region, WaveValidator rows, List<WaveValidator.Reducer> reducers) {
     List<WaveValidator.Reducer> pending = reducers;
     while (!pending.isEmpty()) {
-      Candidates candidates = state.enumerateCandidates(region, state.getBatchSize());
+      Candidates candidates = state.enumerateOpenCandidates(region);
       ItemBlock items = candidates.items();
       if (candidates.overflowed() && region.isSplittable()) {
         return pending;

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The search of one job, which can be stopped at any moment and then yields what it has verified.
  *
- * <p>All levels are searched together, pivot by pivot, because going level by level repeats the
- * shuffles. Only if that does not fit the time or the memory are the levels finished one at a time.
+ * <p>The levels are searched in bands, pivot by pivot. Only if a band does not fit the time or the
+ * memory are its levels finished one at a time.
  */
 final class LatticeSearch {
   /** The share of the time left after level 1 after which whole levels are secured. */
@@ -57,6 +57,7 @@ final class LatticeSearch {
   private List<LhsStatistics> lhsStatistics = List.of();
 
   private boolean allLevelsTooLarge;
+  private int deepestBandLevel;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
@@ -168,12 +169,15 @@ final class LatticeSearch {
   }
 
   private void searchLevels(RowSample sample) {
+    BandSearch bands = new BandSearch(session, sample, shuffler);
     try {
       searchBasis(sample);
-      if (!allLevelsTooLarge && !searchAllLevels(sample)) {
-        searchSingleLevels(sample);
-      }
+      searchBands(bands);
     } catch (ResultTooLargeException e) {
+      if (allLevelsTooLarge
+          || (deepestBandLevel > 0 && deepestBandLevel <= getCheckedLevel() + 1)) {
+        throw e;
+      }
       // The agree sets and the items of deeper levels give way to the next whole level.
       PivotResults previous = Objects.requireNonNull(results);
       restoreCheckpoint(Objects.requireNonNull(levelOneCheckpoint));
@@ -181,11 +185,31 @@ final class LatticeSearch {
       allLevelsTooLarge = true;
 
       searchBasis(sample);
+      searchBands(bands);
     }
-    searchSingleLevels(sample);
   }
 
-  /** Every band needs the near-duplicates, so no share of the timeout interrupts this search. */
+  private void searchBands(BandSearch bands) {
+    PivotResults pivots = Objects.requireNonNull(results);
+    BandPlanner planner =
+        pivots.getValidatedLevel() >= targetLevel
+            ? null
+            : new BandPlanner(Objects.requireNonNull(state).space, session.rowCount);
+
+    while (!hasReachedTarget()) {
+      int checkedLevel = getCheckedLevel();
+      int level =
+          allLevelsTooLarge
+              ? checkedLevel + 1
+              : planner == null ? targetLevel : planner.chooseLevel(checkedLevel, targetLevel);
+      if (timeoutNanos == 0 || level == checkedLevel + 1 || level < targetLevel) {
+        searchBand(level, bands);
+      } else {
+        searchWithinTimeout(bands);
+      }
+    }
+  }
+
   private void searchBasis(RowSample sample) {
     SearchState known = Objects.requireNonNull(state);
     FingerprintValidator validator =
@@ -194,32 +218,26 @@ final class LatticeSearch {
         .searchBasis(targetLevel, regions -> new BasisSearch(session, known, validator, regions));
   }
 
-  private void searchSingleLevels(RowSample sample) {
+  private void searchSingleLevels(BandSearch bands) {
     while (!hasReachedTarget()) {
-      searchBand(getCheckedLevel() + 1, sample);
+      searchBand(getCheckedLevel() + 1, bands);
     }
   }
 
-  /**
-   * Searches all levels together, and returns false if the time is better spent on single levels.
-   */
-  private boolean searchAllLevels(RowSample sample) {
-    if (timeoutNanos == 0) {
-      searchBand(targetLevel, sample);
-      return true;
-    }
+  /** Searches all remaining levels together, unless the time is better spent on single levels. */
+  private void searchWithinTimeout(BandSearch bands) {
     long searchStartNanos = System.nanoTime();
-    if (runUntil(searchStartNanos, ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, sample))) {
-      return true;
+    if (runUntil(searchStartNanos, ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, bands))) {
+      return;
     }
     PivotResults pivots = Objects.requireNonNull(results);
     // The first half of the pivots is usually cheap, so mostly done means past two thirds of them.
     if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
-      return false;
+      searchSingleLevels(bands);
+      return;
     }
-    runUntil(searchStartNanos, SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(sample));
-    searchBand(targetLevel, sample);
-    return true;
+    runUntil(searchStartNanos, SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(bands));
+    searchBand(targetLevel, bands);
   }
 
   /** Runs {@code work} until a share of the time that was left at {@code fromNanos} has passed. */
@@ -230,38 +248,37 @@ final class LatticeSearch {
         work);
   }
 
-  private void searchBand(int level, RowSample sample) {
-    try {
-      searchPivots(level, sample);
-    } finally {
-      shuffler.discardPrefetch();
-    }
-  }
-
-  private void searchPivots(int level, RowSample sample) {
+  private void searchBand(int level, BandSearch bands) {
     PivotResults pivots = Objects.requireNonNull(results);
-    RegionSearch search =
-        new RegionSearch(session, Objects.requireNonNull(state), sample, shuffler);
-    session.statistics.addCount("bands", 1);
-
-    double recentSeconds = 0;
-    for (int pivot = 1; pivot <= pivots.getPivotCount(); pivot++) {
-      if (pivots.getStoredLevel(pivot) < level) {
-        long pivotStartNanos = System.nanoTime();
-        pivots.advancePivot(pivot, level, search);
-        saveProgress();
-        recentSeconds += ((System.nanoTime() - pivotStartNanos) / 1e9 - recentSeconds) / 4;
-        double remainingSeconds =
-            level == targetLevel ? recentSeconds * (pivots.getPivotCount() - pivot) : -1;
-        session.statistics.setSearchProgress(
-            new JobStatisticsCollector.SearchProgress(
-                pivot,
-                pivots.getPivotCount(),
-                Math.min(getCheckedLevel(), selectedColumns.length),
+    deepestBandLevel = Math.max(deepestBandLevel, level);
+    long bandStartNanos = System.nanoTime();
+    long[] lastNanos = {bandStartNanos};
+    double[] recentSeconds = {0};
+    bands.searchBand(
+        Objects.requireNonNull(state),
+        pivots,
+        level,
+        pivot -> {
+          saveProgress();
+          recentSeconds[0] += ((System.nanoTime() - lastNanos[0]) / 1e9 - recentSeconds[0]) / 4;
+          lastNanos[0] = System.nanoTime();
+          double remainingSeconds =
+              level == targetLevel ? recentSeconds[0] * (pivots.getPivotCount() - pivot) : -1;
+          session.statistics.setSearchProgress(
+              new JobStatisticsCollector.SearchProgress(
+                  pivot,
+                  pivots.getPivotCount(),
+                  Math.min(getCheckedLevel(), selectedColumns.length),
+                  pivots.countItems(),
+                  remainingSeconds));
+        });
+    session.log.logDetail(() ->
+        "band level=%d items=%s band_ms=%d job_ms=%d"
+            .formatted(
+                level,
                 pivots.countItems(),
-                remainingSeconds));
-      }
-    }
+                (System.nanoTime() - bandStartNanos) / 1_000_000,
+                (System.nanoTime() - startNanos) / 1_000_000));
   }
 
   private void rankItems(RowSample sample) {

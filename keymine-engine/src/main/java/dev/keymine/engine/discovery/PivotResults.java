@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The items of each pivot, and how far each has been searched. */
@@ -67,6 +68,25 @@ final class PivotResults {
     return storedLevels[pivot];
   }
 
+  /** Returns the pivots that lack items of up to {@code level} columns, in order. */
+  int[] listUnstoredPivots(int level) {
+    return IntStream.range(1, items.length).filter(pivot -> storedLevels[pivot] < level).toArray();
+  }
+
+  /** Returns the level up to which the cover is complete for all pivots. */
+  int getValidatedLevel() {
+    return Arrays.stream(validatedLevels).min().orElseThrow();
+  }
+
+  boolean isValidated(int pivot, int level) {
+    return validatedLevels[pivot] >= level;
+  }
+
+  /** Records that every unrefuted LHS of {@code pivot} holds, up to {@code level} columns. */
+  void markValidated(int pivot, int level) {
+    validatedLevels[pivot] = Math.max(validatedLevels[pivot], level);
+  }
+
   int[] copyValidatedLevels() {
     return validatedLevels.clone();
   }
@@ -117,19 +137,11 @@ final class PivotResults {
   }
 
   /**
-   * Finds the items of {@code pivot} up to {@code level}. Earlier pivots must have reached that
-   * level.
+   * Stores the items of {@code pivot} up to {@code level}. It and all earlier pivots must be
+   * validated up to that level.
    */
-  void advancePivot(int pivot, int level, RegionSearch search) {
+  void storeItems(int pivot, int level) {
     Region region = createRegion(pivot, level);
-    if (validatedLevels[pivot] < level) {
-      List<Region> following = new ArrayList<>();
-      for (int later = pivot + 1; later < items.length && validatedLevels[later] < level; later++) {
-        following.add(createRegion(later, level));
-      }
-      search.searchRegion(region, following);
-      validatedLevels[pivot] = level;
-    }
     long freeCount = itemLimit + items[pivot].size();
     for (ItemBlock block : items) {
       freeCount -= block.size();
@@ -159,7 +171,7 @@ final class PivotResults {
     }
   }
 
-  private Region createRegion(int pivot, int level) {
+  Region createRegion(int pivot, int level) {
     ColumnSet allowed = state.universe.retainBelow(pivot).without(ItemBlock.KEY_BIT);
     return new Region(state.space.getEmptySet().with(pivot), allowed, level);
   }
@@ -168,6 +180,6 @@ final class PivotResults {
     items[pivot] = block;
     counts[pivot] = counter.countItems(block);
     storedLevels[pivot] = level;
-    validatedLevels[pivot] = Math.max(validatedLevels[pivot], level);
+    markValidated(pivot, level);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -11,10 +12,13 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.Region;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Completes the negative cover for a region, so that all of its remaining candidates hold. */
@@ -22,8 +26,8 @@ final class RegionSearch {
   /** More candidates than this go to a wide shuffle without being inspected. */
   static final int MAX_INSPECTED_CANDIDATE_COUNT = 1024;
 
-  /** With more candidates than this, a region rarely takes narrow shuffles. */
-  private static final int MIN_PREFETCH_CANDIDATE_COUNT = 16;
+  /** With more candidates than this, a pilot does not save the wide shuffle. */
+  private static final int MAX_PILOT_CANDIDATE_COUNT = 1 << 17;
 
   /** Narrow shuffles that decide nothing, because of collisions, before the rows are sent whole. */
   static final int MAX_UNPRODUCTIVE_COUNT = 2;
@@ -36,20 +40,37 @@ final class RegionSearch {
 
   private final ClusterSession session;
   private final SearchState state;
+  private final RowSample sample;
+  private final StreamFactory streams;
+  private final Semaphore narrowPermit;
   private final FingerprintValidator narrow;
   private final FullRowValidator wide;
 
   private final Set<ColumnSet> checkedEarlyRoutes = new HashSet<>();
 
-  private int splitCount;
-
-  /** The shuffle of the next pivot, whose first wave may be in flight. */
-  private FullRowValidator.@Nullable Plan nextPlan;
+  /**
+   * A region, and the only rows that can still refute its candidates.
+   *
+   * @param scope filters that a row must pass
+   */
+  record Part(Region region, List<BucketFilter> scope) {}
 
   RegionSearch(ClusterSession session, SearchState state, RowSample sample, Shuffler shuffler) {
+    this(session, state, sample, shuffler, new Semaphore(1));
+  }
+
+  /** Concurrent searches share {@code narrowPermit}, since narrow shuffles plan on all memory. */
+  RegionSearch(
+      ClusterSession session,
+      SearchState state,
+      RowSample sample,
+      Shuffler shuffler,
+      Semaphore narrowPermit) {
     this.session = session;
     this.state = state;
-    StreamFactory streams = new StreamFactory(session, state.space);
+    this.sample = sample;
+    this.narrowPermit = narrowPermit;
+    streams = new StreamFactory(session, state.space);
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
     wide = new FullRowValidator(session, state, sample, shuffler, streams);
   }
@@ -64,17 +85,68 @@ final class RegionSearch {
    * @param following the regions that will be searched next, whose work may start early
    */
   void searchRegion(Region region, List<Region> following) {
-    splitCount = 0;
-    FullRowValidator.Plan plan = nextPlan;
-    nextPlan = null;
-    if (hasOpenItems(region)) {
-      searchRows(
-          region,
-          plan != null && plan.route().equals(region.required())
-              ? plan
-              : planShuffle(region, List.of()),
-          following);
+    Deque<Part> parts = new ArrayDeque<>(List.of(new Part(region, List.of())));
+    for (int splitCount = 0; !parts.isEmpty(); ) {
+      List<Part> heavyParts =
+          searchPart(parts.removeFirst(), splitCount, splitCount == 0 ? following : List.of());
+      heavyParts.reversed().forEach(parts::addFirst);
+      splitCount += heavyParts.isEmpty() ? 0 : 1;
     }
+  }
+
+  /**
+   * Searches {@code part}, except for the rows of heavy values. Returns the parts that remain for
+   * those, subsets first.
+   *
+   * @param splitCount how often the pivot's region has been split
+   */
+  List<Part> searchPart(Part part, int splitCount, List<Region> following) {
+    Region region = part.region;
+    if (!hasOpenItems(region)) {
+      return List.of();
+    }
+    FullRowValidator.Plan plan = planShuffle(part, splitCount);
+    boolean piloted = isWorthPiloting(region, plan) && wide.runPilot(region, plan);
+    if (searchNarrow(region, plan, following)) {
+      return List.of();
+    }
+
+    BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
+    wide.validateRegion(region, plan, heavy, piloted);
+    if (heavy == null) {
+      return List.of();
+    }
+    // The rows of heavy values are shuffled again by a further column, which spreads them.
+    session.statistics.addCount("heavy_splits", 1);
+    List<BucketFilter> heavyScope = addFilter(part.scope, heavy);
+    return new HeavySplitter(region, streams, sample.selectRows(heavyScope))
+        .splitRegion(state.enumerateOpenCandidates(region)).stream()
+            .map(heavyRegion -> new Part(heavyRegion, heavyScope))
+            .toList();
+  }
+
+  /** Plans to leave out heavy values for the sake of balance only if a split can achieve it. */
+  private FullRowValidator.Plan planShuffle(Part part, int splitCount) {
+    Region region = part.region;
+    FullRowValidator.Plan plan =
+        wide.planShuffle(region.required(), part.scope, /* balanced= */ true);
+    BucketFilter heavy = plan.heavyBuckets();
+    boolean keepsPlan =
+        heavy == null
+            || !region.isSplittable()
+            || (splitCount < MAX_BALANCING_SPLIT_COUNT
+                && new HeavySplitter(
+                        region, streams, sample.selectRows(addFilter(part.scope, heavy)))
+                    .canSpreadRows());
+    return keepsPlan
+        ? plan
+        : wide.planShuffle(region.required(), part.scope, /* balanced= */ false);
+  }
+
+  private static List<BucketFilter> addFilter(List<BucketFilter> scope, BucketFilter filter) {
+    List<BucketFilter> narrowed = new ArrayList<>(scope);
+    narrowed.add(filter);
+    return narrowed;
   }
 
   static List<Item> listItems(ItemBlock block) {
@@ -90,41 +162,17 @@ final class RegionSearch {
     return openItems == null || !openItems.isEmpty();
   }
 
-  private FullRowValidator.Plan planShuffle(Region region, List<BucketFilter> scope) {
-    return wide.planShuffle(
-        region.required(), scope, splitCount < MAX_BALANCING_SPLIT_COUNT || !region.isSplittable());
-  }
-
-  /** Returns the shuffle of {@code region} if it will probably be wide and whole, or else null. */
-  private FullRowValidator.@Nullable Plan predictShuffle(Region region) {
-    if (session.config.shuffleMode() == SearchConfig.ShuffleMode.NARROW
-        || !previewCandidates(region, MIN_PREFETCH_CANDIDATE_COUNT).overflowed()) {
-      return null;
-    }
-    FullRowValidator.Plan plan = planShuffle(region, List.of());
-    return plan.heavyBuckets() == null ? plan : null;
-  }
-
-  /** Searches {@code region} on the rows of {@code plan}. */
-  private void searchRows(Region region, FullRowValidator.Plan plan, List<Region> following) {
-    if (searchNarrow(region, plan, following)) {
-      return;
-    }
-    BucketFilter heavy = region.isSplittable() ? plan.heavyBuckets() : null;
-    nextPlan = following.isEmpty() || heavy != null ? null : predictShuffle(following.getFirst());
-    wide.validateRegion(region, plan, heavy, nextPlan);
-    if (heavy != null) {
-      // The rows of heavy values are shuffled again for each further column, which spreads them.
-      session.statistics.addCount("heavy_splits", 1);
-      splitCount++;
-      List<BucketFilter> heavyScope = new ArrayList<>(plan.shuffle().streams().getFirst().scope());
-      heavyScope.add(heavy);
-      for (Region part : region.splitRegion()) {
-        if (hasOpenItems(part)) {
-          searchRows(part, planShuffle(part, heavyScope), List.of());
-        }
-      }
-    }
+  /**
+   * Returns whether refuting on a few rows first may leave so few candidates that no wide shuffle
+   * is needed.
+   */
+  private boolean isWorthPiloting(Region region, FullRowValidator.Plan plan) {
+    Candidates candidates = state.enumerateOpenCandidates(region);
+    return plan.costBytes() >= (double) session.config.minPilotBytes()
+        && session.config.shuffleMode() != SearchConfig.ShuffleMode.NARROW
+        && region.isSplittable()
+        && !candidates.overflowed()
+        && candidates.items().size() <= MAX_PILOT_CANDIDATE_COUNT;
   }
 
   /** Runs narrow shuffles until they finish the region, or would cost more than the wide one. */
@@ -149,7 +197,8 @@ final class RegionSearch {
       }
       budgetBytes -= BasisPlanner.sumCostBytes(checks);
       addEarlyChecks(checks, following);
-      unproductiveCount += narrow.runChecks(checks) ? 0 : 1;
+      unproductiveCount +=
+          Futures.callWithPermits(narrowPermit, 1, () -> narrow.runChecks(checks)) ? 0 : 1;
     }
     return false;
   }
@@ -163,12 +212,13 @@ final class RegionSearch {
       if (checkedEarlyRoutes.contains(region.required())) {
         return;
       }
-      List<Item> open = findOpenItems(previewCandidates(region, MAX_INSPECTED_CANDIDATE_COUNT));
+      List<Item> open =
+          state.findOpenItems(previewCandidates(region, MAX_INSPECTED_CANDIDATE_COUNT));
       List<Check> early =
           open == null
               ? null
               : narrow.planChecks(
-                  open, checks, open.isEmpty() ? 0 : planShuffle(region, List.of()).costBytes());
+                  open, checks, open.isEmpty() ? 0 : narrow.estimateWideBytes(region.required()));
       if (early == null) {
         return;
       }
@@ -186,13 +236,6 @@ final class RegionSearch {
    * Returns the candidates that are not known to hold, or null if there are too many to inspect.
    */
   private @Nullable List<Item> findOpenItems(Region region) {
-    return findOpenItems(state.enumerateCandidates(region, state.getBatchSize()));
-  }
-
-  private @Nullable List<Item> findOpenItems(Candidates candidates) {
-    if (candidates.overflowed() || candidates.items().size() > MAX_INSPECTED_CANDIDATE_COUNT) {
-      return null;
-    }
-    return state.removeImplied(listItems(candidates.items()));
+    return state.findOpenItems(state.enumerateOpenCandidates(region));
   }
 }

@@ -3,6 +3,7 @@ package dev.keymine.engine.discovery;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
+import dev.keymine.lattice.ItemBlock;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,11 @@ public record SearchSpace(
       members[i] = classes.get(i + 1)[0];
     }
     return members;
+  }
+
+  /** Returns the columns on which some two rows agree. */
+  ColumnSet getRepeatingColumns() {
+    return getUniverse().without(ItemBlock.KEY_BIT).minus(uniqueColumns);
   }
 
   /** Returns {@code columns} and the lower columns that one of them determines by itself. */

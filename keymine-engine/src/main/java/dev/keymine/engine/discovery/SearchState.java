@@ -10,11 +10,17 @@ import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** What the driver knows about one search space: which candidates are refuted, and which hold. */
@@ -24,6 +30,9 @@ final class SearchState {
    * candidate.
    */
   private static final int MAX_ITEM_COUNT = 4096;
+
+  /** The most known items against which every candidate of a wide shuffle is tested. */
+  private static final int MAX_EXTENDED_ITEM_COUNT = 128;
 
   /** The memory of a cover as a multiple of its size, since enumeration and compaction copy it. */
   private static final int COVER_COPY_COUNT = 12;
@@ -35,11 +44,27 @@ final class SearchState {
   private final ClusterSession session;
   private final long memoryBytes;
 
+  /** How many states share the memory for candidates. */
+  private final int sharingCount;
+
+  /** In the state of a region, the agree sets that the job's state has yet to take. */
+  private final @Nullable Queue<long[][]> newAgreeSets;
+
   /** Items that hold on all rows. */
   private final List<Item> verifiedItems = new ArrayList<>();
 
   /** Items all of whose violations are in the cover, which so decides every larger LHS. */
   private final List<Item> decidedItems = new ArrayList<>();
+
+  /** By item, the LHS size up to which the cover decides its extensions. */
+  private final Map<Item, Integer> decidedLevels = new LinkedHashMap<>();
+
+  /** Every unrefuted LHS of at most this size holds. */
+  private int validatedLevel = -1;
+
+  // In the state of a region, how many of the items were copied from the job's state.
+  private int copiedVerifiedCount;
+  private int copiedDecidedCount;
 
   private final Map<ColumnSet, LhsStatistics> lhsStatistics = new LinkedHashMap<>();
   private @Nullable Enumeration lastEnumeration;
@@ -48,15 +73,93 @@ final class SearchState {
 
   /** Until the columns are {@code reduced}, even a search for keys needs every right-hand side. */
   SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
-    ColumnSet rhs =
+    this(
+        session,
+        space,
         reduced && session.options.keysOnly()
             ? space.getEmptySet().with(ItemBlock.KEY_BIT)
-            : space.getUniverse();
+            : space.getUniverse(),
+        memoryBytes,
+        1,
+        null);
+  }
+
+  private SearchState(
+      ClusterSession session,
+      SearchSpace space,
+      ColumnSet rhs,
+      long memoryBytes,
+      int sharingCount,
+      @Nullable Queue<long[][]> newAgreeSets) {
     this.session = session;
     this.space = space;
     this.memoryBytes = memoryBytes;
+    this.sharingCount = sharingCount;
+    this.newAgreeSets = newAgreeSets;
     cover = new NegativeCover(rhs);
     universe = space.getUniverse();
+  }
+
+  /**
+   * Returns a state for the left-hand sides that contain {@code required}, which another thread may
+   * use. Its cover refutes every other LHS, so its candidates are minimal within the region, and
+   * the region can be searched before those that hold its subsets.
+   */
+  SearchState createRegionState(ColumnSet required, ColumnSet rhs, int stateCount) {
+    SearchState regionState =
+        new SearchState(
+            session, space, rhs, memoryBytes, stateCount, new ConcurrentLinkedQueue<>());
+    long[][] words = cover.getSets().getWords();
+    SetList sets = new SetList(words.length);
+    for (int i = 0; i < cover.getSets().size(); i++) {
+      if (containsAll(words, i, required) && !containsAll(words, i, rhs)) {
+        sets.add(ColumnSet.read(words, i).words());
+      }
+    }
+    for (int missing : required.toArray()) {
+      for (int bit : rhs.toArray()) {
+        sets.add(universe.without(ItemBlock.KEY_BIT).without(missing).without(bit).words());
+      }
+    }
+    regionState.cover.addAll(sets.toArrays(), session.compute);
+
+    regionState.verifiedItems.addAll(verifiedItems);
+    regionState.decidedItems.addAll(decidedItems);
+    regionState.copiedVerifiedCount = verifiedItems.size();
+    regionState.copiedDecidedCount = decidedItems.size();
+    regionState.decidedLevels.putAll(decidedLevels);
+    regionState.validatedLevel = validatedLevel;
+    return regionState;
+  }
+
+  /** Adds the agree sets that {@code regionState}, which may be in use, has found so far. */
+  void takeAgreeSets(SearchState regionState) {
+    Queue<long[][]> queue = Objects.requireNonNull(regionState.newAgreeSets);
+    for (long[][] sets = queue.poll(); sets != null; sets = queue.poll()) {
+      extendCover(sets);
+    }
+  }
+
+  /** Adds what {@code regionState} has found. Its search must have ended. */
+  void mergeRegionState(SearchState regionState) {
+    takeAgreeSets(regionState);
+    List<Item> verified = regionState.verifiedItems;
+    verifiedItems.addAll(verified.subList(regionState.copiedVerifiedCount, verified.size()));
+    // Reducers drop the witnesses that refute no right-hand side of the region.
+    if (regionState.cover.getRhs().equals(cover.getRhs())) {
+      List<Item> decided = regionState.decidedItems;
+      decidedItems.addAll(decided.subList(regionState.copiedDecidedCount, decided.size()));
+    }
+  }
+
+  /** Records that every unrefuted LHS of at most {@code level} columns holds. */
+  void setValidatedLevel(int level) {
+    validatedLevel = level;
+  }
+
+  /** Records that the cover decides the extensions of {@code item} up to {@code level} columns. */
+  void addDecidedUpTo(Item item, int level) {
+    decidedLevels.merge(item, level, Math::max);
   }
 
   /** Returns how many left-hand sides are enumerated and validated at once. */
@@ -67,11 +170,20 @@ final class SearchState {
   /** Returns how many candidates or witnesses of one round fit in memory. */
   long getSetCapacity() {
     long bytesPerCandidate = (long) universe.words().length * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-    return Math.min(memoryBytes, session.workers.getMinMemoryBytes() / 4) / bytesPerCandidate;
+    return Math.min(memoryBytes, session.workers.getMinMemoryBytes() / 4)
+        / bytesPerCandidate
+        / sharingCount;
   }
 
   void addAgreeSets(long[][] agreeSets) {
     session.statistics.addCount("agree_sets", agreeSets[0].length);
+    if (newAgreeSets != null) {
+      newAgreeSets.add(agreeSets);
+    }
+    extendCover(agreeSets);
+  }
+
+  private void extendCover(long[][] agreeSets) {
     session.statistics.measureTime(
         "cover_microseconds",
         () -> {
@@ -106,6 +218,77 @@ final class SearchState {
     session.statistics.addCount("enumerated_candidates", candidates.items().size());
     lastEnumeration = new Enumeration(region, cover.getVersion(), candidates);
     return candidates;
+  }
+
+  /** Enumerates a batch of candidates, less those that extend an item that is known to hold. */
+  Candidates enumerateOpenCandidates(Region region) {
+    return enumerateOpenCandidates(region, getBatchSize());
+  }
+
+  Candidates enumerateOpenCandidates(Region region, long limit) {
+    Candidates candidates = enumerateCandidates(region, limit);
+    List<Item> known = new ArrayList<>(decidedItems);
+    decidedLevels.forEach((item, level) -> {
+      if (level >= region.maxSize()) {
+        known.add(item);
+      }
+    });
+    if (newAgreeSets != null) {
+      // Only a candidate that is minimal within a region can extend a verified item.
+      verifiedItems.stream().filter(item -> item.lhs().size() <= 2).forEach(known::add);
+    }
+    known.sort(Comparator.comparingInt(item -> item.lhs().size()));
+    known.subList(Math.min(known.size(), MAX_EXTENDED_ITEM_COUNT), known.size()).clear();
+    return new Candidates(
+        removeExtensions(candidates.items(), known),
+        candidates.overflowed(),
+        candidates.sizeLimited());
+  }
+
+  private ItemBlock removeExtensions(ItemBlock candidates, List<Item> known) {
+    long[][] lhs = candidates.lhs();
+    long[][] rhs = Arrays.stream(candidates.rhs()).map(long[]::clone).toArray(long[][]::new);
+    for (Item item : known) {
+      long[] implied = (item.isKey() ? universe : item.rhs()).words();
+      for (int i = 0; i < candidates.size(); i++) {
+        if (containsAll(lhs, i, item.lhs())) {
+          for (int w = 0; w < rhs.length; w++) {
+            rhs[w][i] &= ~implied[w];
+          }
+        }
+      }
+    }
+
+    SetList openLhs = new SetList(lhs.length);
+    SetList openRhs = new SetList(lhs.length);
+    for (int i = 0; i < candidates.size(); i++) {
+      ColumnSet columns = ColumnSet.read(lhs, i);
+      ColumnSet open = ColumnSet.read(rhs, i);
+      if (!open.isEmpty() && columns.size() > validatedLevel) {
+        openLhs.add(columns.words());
+        openRhs.add(open.words());
+      }
+    }
+    return new ItemBlock(openLhs.toArrays(), openRhs.toArrays());
+  }
+
+  private static boolean containsAll(long[][] sets, int index, ColumnSet columns) {
+    long missing = columns.words()[0] & ~sets[0][index];
+    for (int w = 1; w < sets.length; w++) {
+      missing |= columns.words()[w] & ~sets[w][index];
+    }
+    return missing == 0;
+  }
+
+  /**
+   * Returns the candidates that are not known to hold, or null if there are too many to inspect.
+   */
+  @Nullable List<Item> findOpenItems(Candidates candidates) {
+    if (candidates.overflowed()
+        || candidates.items().size() > RegionSearch.MAX_INSPECTED_CANDIDATE_COUNT) {
+      return null;
+    }
+    return removeImplied(RegionSearch.listItems(candidates.items()));
   }
 
   /** Returns the parts of unrefuted {@code candidates} that are not known to hold. */

@@ -6,7 +6,6 @@ import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.ItemBlock;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +48,7 @@ final class StreamFactory {
 
   /** Returns the columns of a wide record: all but those whose equality {@code route} settles. */
   ColumnSet getWideColumns(ColumnSet route) {
-    return space
-        .getUniverse()
-        .without(ItemBlock.KEY_BIT)
-        .minus(space.uniqueColumns())
-        .minus(space.computeClosure(route))
-        .union(route);
+    return space.getRepeatingColumns().minus(space.computeClosure(route)).union(route);
   }
 
   StreamPlan createWideStream(

@@ -162,6 +162,7 @@ final class WaveValidator {
                 new ValidateRows(
                     session.tag,
                     inline ? task : null,
+                    wave.getLaneIndex(),
                     taskId,
                     part.getInput(streamIndex),
                     part.getRecordCount(streamIndex),
@@ -180,7 +181,8 @@ final class WaveValidator {
     Set<String> workerIds = new LinkedHashSet<>(List.of(session.context.config().workerId()));
     pending.forEach(reducer -> workerIds.add(wave.getPart(reducer.index()).getWorkerId()));
     StoreTask request =
-        new StoreTask(session.tag, session.createTaskId(), task, List.copyOf(workerIds));
+        new StoreTask(
+            session.tag, wave.getLaneIndex(), session.createTaskId(), task, List.copyOf(workerIds));
     StoreTask.Reply reply =
         session.statistics.measureTime(
             "broadcast_microseconds",

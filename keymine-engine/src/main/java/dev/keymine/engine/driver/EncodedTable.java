@@ -1,6 +1,7 @@
 package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.run.EncodingDriver;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,20 @@ public final class EncodedTable {
   private final ClusterSession session;
   private final RetryPolicy retryPolicy;
   private final boolean waitsForShards;
-  private @Nullable Encoding encoding;
+
+  /** Held while the workers confirm or restore the encoding, which concurrent attempts share. */
+  private final Semaphore encodingPermit = new Semaphore(1);
+
+  private volatile @Nullable Encoding encoding;
+
+  /** New codes, which take effect only once all work on the old ones has ended. */
+  private volatile @Nullable Encoding replacement;
 
   /** Whether no fault has occurred since the workers confirmed that they have {@link #encoding}. */
-  private boolean confirmed;
+  private volatile boolean confirmed;
 
   /** Whether the job is held for an absent worker, and not for a changed file. */
-  private boolean heldForWorkers;
+  private volatile boolean heldForWorkers;
 
   EncodedTable(ClusterSession session, boolean waitsForShards) {
     this.session = session;
@@ -59,9 +68,7 @@ public final class EncodedTable {
   public <T> T retryAttempt(Supplier<T> attempt) {
     return retryPolicy.retryAttempt(
         () -> {
-          if (!confirmed) {
-            ensureEncoded(session.workers.refreshMembers());
-          }
+          Futures.runWithPermits(encodingPermit, 1, this::confirmEncoding);
           return attempt.get();
         },
         this::holdJob,
@@ -80,6 +87,8 @@ public final class EncodedTable {
       try {
         return work.get();
       } catch (EncodingReplacedException e) {
+        encoding = Objects.requireNonNull(replacement);
+        replacement = null;
         session.statistics.addCount("encodings_replaced", 1);
       }
     }
@@ -137,6 +146,15 @@ public final class EncodedTable {
                 .anyMatch(location -> workerIds.contains(location.workerId())));
   }
 
+  private void confirmEncoding() {
+    if (!confirmed && replacement == null) {
+      ensureEncoded(session.workers.refreshMembers());
+    }
+    if (replacement != null) {
+      throw new EncodingReplacedException();
+    }
+  }
+
   private void ensureEncoded(List<WorkerCapacity> workers) {
     // Encoding again can take minutes, and the leader would replace a driver that stays held.
     if (heldForWorkers && coversAllShards(workers)) {
@@ -153,11 +171,12 @@ public final class EncodedTable {
             workers);
     holders.assignShards(current.shardWorkerIds());
     current.receivedBytesByWorker().forEach(session.statistics::countReceivedBytes);
-    encoding = current;
+    if (previous == null || previous.id().equals(current.id())) {
+      encoding = current;
+    } else {
+      replacement = current;
+    }
     confirmed = true;
     session.statistics.setUnreachableShards(List.of());
-    if (previous != null && !previous.id().equals(current.id())) {
-      throw new EncodingReplacedException();
-    }
   }
 }

@@ -26,7 +26,7 @@ public final class WorkerSet {
   private final Map<String, Long> exclusionEndNanos = new ConcurrentHashMap<>();
 
   /** The result of the last {@link #refreshMembers}. Memory and thread counts are planned on it. */
-  private List<WorkerCapacity> members = List.of();
+  private volatile List<WorkerCapacity> members = List.of();
 
   WorkerSet(EngineConfig localConfig, JobTag tag, JobListener listener, WorkerMonitor monitor) {
     this.localConfig = localConfig;

@@ -1,7 +1,6 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.validation.join.HashJoiner;
 import dev.keymine.engine.validation.join.JoinPlan;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
@@ -10,12 +9,13 @@ import dev.keymine.engine.validation.trie.PairScanner;
 import dev.keymine.engine.validation.trie.Workspace;
 import dev.keymine.lattice.Item;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resources of one round of validation. A small memory pool gets smaller chunks, and then fewer
  * threads.
  *
- * @param filterBits the index size of the joins' {@code RefutationFilter}, or 0 for no joins
+ * @param joins null for no joins
  * @param cacheBits the index size of the {@code AgreeSetCache}
  * @param forkBytes the most bytes that forked tasks hold together
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
@@ -23,11 +23,11 @@ import java.util.Arrays;
 record RoundBudget(
     ValidationLimits limits,
     int threadCount,
-    int filterBits,
+    JoinPlan.@Nullable Budget joins,
     int cacheBits,
     long forkBytes,
     long totalBytes) {
-  // The fractions of the memory pool for all threads, for the joins' tries, and for each table.
+  // The fractions of the memory pool for all threads, for the joins' plans, and for each table.
   private static final int THREAD_POOL_DIVISOR = 8;
   private static final int JOIN_POOL_DIVISOR = 16;
   private static final int TABLE_POOL_DIVISOR = 64;
@@ -40,10 +40,18 @@ record RoundBudget(
   private static final int FORKED_CHUNKS_PER_THREAD = 2;
   private static final int MIN_FORK_BYTES_PER_THREAD = 16 << 10;
 
-  /** Both tables take 2 MiB at most. Larger ones miss the second-level cache, and gain nothing. */
-  private static final int MAX_TABLE_WORD_BITS = 18;
+  /** The trie's cache takes 2 MiB at most. A larger one misses the second-level cache. */
+  private static final int MAX_TRIE_CACHE_BITS = 18;
 
-  private static final int BITS_PER_WORD_INDEX = 6;
+  /**
+   * A miss of the joins' caches costs as much as 50 pairs, so they may exceed the processor's
+   * caches.
+   */
+  private static final int MAX_JOIN_CACHE_BITS = 19;
+
+  // What the joins' plans may retain, if the pool allows.
+  private static final long MIN_PLAN_BYTES = 32 << 20;
+  private static final long PLAN_BYTES_PER_CANDIDATE = 1024;
 
   /** Plans a round on partitions of {@code rowCounts} rows. */
   static RoundBudget create(
@@ -70,23 +78,28 @@ record RoundBudget(
         chooseTableWordBits(
             isSingleCheck(task) ? Math.min(totalRowCount, MIN_CHUNK_ROW_COUNT) : totalRowCount,
             poolBytes);
-    long tableBytes = (long) Long.BYTES << tableWordBits;
+    int cacheBits = Math.min(tableWordBits, MAX_TRIE_CACHE_BITS);
     long candidateBytes =
         (long) task.candidates().wordCount() * ValidateRows.BYTES_PER_CANDIDATE_WORD;
-    long joinBytes = JoinPlan.getMaxRetainedCount(task) * candidateBytes;
-    boolean joins =
-        !isSingleCheck(task)
-            && JoinPlan.supportsTask(task)
-            && joinBytes <= poolBytes / JOIN_POOL_DIVISOR;
+    JoinPlan.Budget joins = null;
+    long joinBytes = 0;
+    if (!isSingleCheck(task) && JoinPlan.supportsTask(task)) {
+      long planBytes =
+          Math.min(
+              poolBytes / JOIN_POOL_DIVISOR,
+              MIN_PLAN_BYTES + PLAN_BYTES_PER_CANDIDATE * task.candidates().size());
+      joins = new JoinPlan.Budget(tableWordBits, planBytes, limits.chunkRowCount());
+      joinBytes = planBytes + ((2L * Long.BYTES) << tableWordBits);
+    }
     return new RoundBudget(
         limits,
         threadCount,
-        joins ? tableWordBits + BITS_PER_WORD_INDEX : 0,
-        tableWordBits,
+        joins,
+        cacheBits,
         threadCount * computeForkBytes(task, limits),
         task.candidates().size() * candidateBytes
-            + tableBytes
-            + (joins ? joinBytes + tableBytes : 0)
+            + ((long) Long.BYTES << cacheBits)
+            + joinBytes
             + threadCount * threadBytes
             + computeSplitterBytes(task.input().layout(), limits, sortedCounts, threadCount));
   }
@@ -101,14 +114,14 @@ record RoundBudget(
   private static int chooseTableWordBits(long rowCount, long poolBytes) {
     long wordCount = Math.min(16 * rowCount, poolBytes / TABLE_POOL_DIVISOR / Long.BYTES);
     return Math.clamp(
-        Long.SIZE - 1L - Long.numberOfLeadingZeros(wordCount), 1, MAX_TABLE_WORD_BITS);
+        Long.SIZE - 1L - Long.numberOfLeadingZeros(wordCount), 1, MAX_JOIN_CACHE_BITS);
   }
 
   private static long computeThreadBytes(
       ValidateRows.Task task, ValidationLimits limits, int largestRowCount) {
     int rowCount = Math.min(limits.getMaxChunkRowCount(), largestRowCount);
     long pairBytes =
-        (long) rowCount * HashJoiner.BYTES_PER_ROW
+        JoinPlan.estimateThreadBytes(task.input().layout(), rowCount)
             + PairScanner.estimateBytes(task.sentColumns().size(), rowCount)
             + computeForkBytes(task, limits);
     return Workspace.estimateBytes(task, rowCount) + (isSingleCheck(task) ? 0 : pairBytes);

@@ -2,7 +2,6 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
-import dev.keymine.common.Futures;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.validation.group.RowComparator;
 import dev.keymine.engine.validation.join.JoinPlan;
@@ -10,11 +9,8 @@ import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.trie.SplitNode;
 import dev.keymine.engine.validation.trie.TrieSplitNode;
 import dev.keymine.engine.validation.trie.ValidationRound;
-import dev.keymine.lattice.CandidateTrie;
 import dev.keymine.lattice.MaximalSetFilter;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs one validation round on a reducer: reserves its memory, and chooses between the trie and the
@@ -50,41 +46,28 @@ final class RoundRunner {
     memory.reserve(budget.totalBytes());
     try {
       Compute.TaskGroup tasks = compute.createGroup();
-      RowComparator comparator = new RowComparator(task);
-      CompletableFuture<List<SplitNode>> joinRoots =
-          budget.filterBits() == 0
-              ? CompletableFuture.completedFuture(List.of())
-              : CompletableFuture.supplyAsync(
-                  () ->
-                      JoinPlan.createRoots(
-                          task, comparator, budget.filterBits(), partitions, rowCounts),
-                  tasks::submit);
-      CompletableFuture<ValidationRound> started =
-          CompletableFuture.supplyAsync(
-                  () -> CandidateTrie.create(task.candidates(), task.weights(), task.anomalies()),
-                  tasks::submit)
-              .thenApply(root ->
-                  new ValidationRound(
-                      task,
-                      budget.limits(),
-                      budget.cacheBits(),
-                      budget.forkBytes(),
-                      comparator,
-                      root,
-                      partitions.length,
-                      tasks))
-              .thenCombine(
-                  joinRoots,
-                  (round, roots) -> {
-                    round.queuePartitions(
-                        roots.isEmpty() ? List.of(new TrieSplitNode(round.root, 0)) : roots,
-                        partitions,
-                        rowCounts);
-                    round.addWorkspaces(budget.threadCount());
-                    return round;
-                  });
+      ValidationRound round =
+          new ValidationRound(
+              task,
+              budget.limits(),
+              budget.cacheBits(),
+              budget.forkBytes(),
+              new RowComparator(task),
+              partitions.length,
+              tasks);
+      tasks.submit(() -> {
+        SplitNode joinRoot =
+            budget.joins() == null
+                ? null
+                : JoinPlan.createRoot(task, budget.joins(), partitions, rowCounts);
+        round.queuePartitions(
+            joinRoot != null ? joinRoot : new TrieSplitNode(round.getRoot(), 0),
+            partitions,
+            rowCounts);
+        round.addWorkspaces(budget.threadCount());
+      });
       tasks.await();
-      ValidationRound round = Futures.await(started);
+
       long[][] agreeSets =
           MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute);
       return new ValidateRows.Reply(agreeSets, round.getFinishedPartitions());

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Forwards {@link StoreTask} requests, and keeps the newest task of each job and stream. */
+/** Forwards {@link StoreTask} requests, and keeps the newest task of each job, lane and stream. */
 final class TaskStore {
   /** The candidates reach 200 reducers in four hops, and no node sends more than four copies. */
   private static final int TREE_FANOUT = 4;
@@ -74,7 +74,7 @@ final class TaskStore {
         .jobs()
         .getOrCreate(
             request.tag(),
-            createKey(request.task().input()),
+            createKey(request.laneIndex(), request.task().input()),
             Slot.class,
             () -> new Slot(context.getMemory(request.tag())))
         .offerTask(request);
@@ -98,7 +98,7 @@ final class TaskStore {
         ? request.task()
         : context
             .jobs()
-            .get(request.tag(), createKey(request.input()), Slot.class)
+            .get(request.tag(), createKey(request.laneIndex(), request.input()), Slot.class)
             .getTask(request.taskId());
   }
 
@@ -108,7 +108,8 @@ final class TaskStore {
           .transport()
           .call(
               subtree.getFirst(),
-              new StoreTask(request.tag(), request.taskId(), request.task(), subtree));
+              new StoreTask(
+                  request.tag(), request.laneIndex(), request.taskId(), request.task(), subtree));
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
@@ -117,7 +118,7 @@ final class TaskStore {
     }
   }
 
-  private static String createKey(StreamInput input) {
-    return "task of stream " + input.streamIndex();
+  private static String createKey(int laneIndex, StreamInput input) {
+    return "task of lane " + laneIndex + " and stream " + input.streamIndex();
   }
 }

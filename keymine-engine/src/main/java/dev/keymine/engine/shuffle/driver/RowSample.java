@@ -9,6 +9,7 @@ import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.lattice.SetList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The codes of a uniform sample of the rows. It plans the search, and never proves that an item
@@ -113,6 +114,23 @@ public final class RowSample implements CodeSource {
       secondRows[i] = firstRows[i] + 1;
     }
     return compareRows(columnIndexes, firstRows, secondRows, adjacentPairCount);
+  }
+
+  /** Returns a few thousand of the sampled rows that pass {@code scope}. */
+  public RowSample selectRows(List<BucketFilter> scope) {
+    boolean[] excluded =
+        findExcludedRows(new ShuffleKey(new int[0], new int[0], 0, 0), scope, new long[rowCount]);
+    int[] rows = IntStream.range(0, rowCount).filter(row -> !excluded[row]).toArray();
+    int stride = 1 + rows.length / MIN_ROW_COUNT;
+    long[][] selected = new long[codesByColumn.length][];
+    for (int column = 0; column < selected.length; column++) {
+      long[] codes = codesByColumn[column];
+      if (codes != null) {
+        selected[column] = new long[rows.length / stride];
+        Arrays.setAll(selected[column], i -> codes[rows[i * stride]]);
+      }
+    }
+    return new RowSample(selected, rows.length / stride, 0, session);
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */

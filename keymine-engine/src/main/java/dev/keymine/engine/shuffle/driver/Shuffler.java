@@ -1,6 +1,7 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
@@ -11,12 +12,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class Shuffler {
   /** The share of a worker's memory pool that one wave of one job may reserve. */
   private static final double WAVE_MEMORY_SHARE = 0.25;
+
+  /** The same for each of {@link #LANE_COUNT} concurrent shuffles. */
+  private static final double LANE_MEMORY_SHARE = 0.2;
+
+  private static final int LANE_COUNT = 3;
 
   private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
 
@@ -63,10 +74,16 @@ public final class Shuffler {
   private final ClusterSession session;
   private final ExchangeClient exchanges;
   private final Runnable saveProgress;
-  private final ReducerSpeeds speeds = new ReducerSpeeds();
+  private final ReducerSpeeds speeds;
+
+  /** From 1 for a lane, and 0 otherwise. */
+  private final int laneIndex;
+
+  /** Lanes send their large waves in turn. Otherwise all would send together, and then reduce. */
+  private final Semaphore sendPermit;
 
   /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
-  private final Map<String, Double> assignedBytes = new HashMap<>();
+  private final Map<String, Double> assignedBytes;
 
   private @Nullable Wave prefetched;
   private volatile boolean reducesLocally;
@@ -76,6 +93,30 @@ public final class Shuffler {
     this.saveProgress = saveProgress;
     this.session = session;
     exchanges = new ExchangeClient(session);
+    speeds = new ReducerSpeeds();
+    assignedBytes = new ConcurrentHashMap<>();
+    sendPermit = new Semaphore(1, true);
+    laneIndex = 0;
+  }
+
+  private Shuffler(Shuffler parent, int laneIndex) {
+    session = parent.session;
+    exchanges = parent.exchanges;
+    speeds = parent.speeds;
+    assignedBytes = parent.assignedBytes;
+    sendPermit = parent.sendPermit;
+    saveProgress = () -> {};
+    this.laneIndex = laneIndex;
+  }
+
+  /**
+   * Returns shufflers that share the memory of this one, each for a thread of its own. A lane has
+   * one wave at a time, and saves no progress.
+   */
+  public List<Shuffler> createLanes() {
+    return IntStream.rangeClosed(1, canOverlapWaves() ? LANE_COUNT : 1)
+        .mapToObj(index -> new Shuffler(this, index))
+        .toList();
   }
 
   /** Returns the most record bytes that a reducer holds at once. */
@@ -84,7 +125,10 @@ public final class Shuffler {
   }
 
   public double getMemoryCapacityBytes() {
-    double share = canOverlapWaves() ? WAVE_MEMORY_SHARE : SEQUENTIAL_WAVE_MEMORY_SHARE;
+    double share =
+        !canOverlapWaves()
+            ? SEQUENTIAL_WAVE_MEMORY_SHARE
+            : laneIndex > 0 ? LANE_MEMORY_SHARE : WAVE_MEMORY_SHARE;
     return Math.min(
         MAX_CAPACITY_BYTES,
         session.workers.getMinMemoryBytes() * share / RecordLayout.MEMORY_FACTOR);
@@ -196,12 +240,14 @@ public final class Shuffler {
   /** Reduces the first wave of {@code plan}, and returns the remaining buckets. */
   private ShufflePlan runWave(
       ShufflePlan plan, @Nullable ShufflePlan next, double[] capacityBytes, Consumer<Wave> reduce) {
-    Wave wave = takeWave(plan, capacityBytes[0]);
+    Wave wave =
+        laneIndex > 0 ? sendInTurn(plan, capacityBytes[0]) : takeWave(plan, capacityBytes[0]);
     try (wave) {
       ShufflePlan remainder = wave.getRemainder();
       ShufflePlan following = remainder.isEmpty() ? next : remainder;
       // After a lack of memory, the waves are both smaller and sequential.
       if (following != null
+          && laneIndex == 0
           && !following.isEmpty()
           && canOverlapWaves()
           && capacityBytes[0] >= getWaveCapacityBytes()) {
@@ -237,8 +283,10 @@ public final class Shuffler {
           measurements.stream()
               .mapToLong(part -> part.elapsedNanos() / 1_000_000)
               .summaryStatistics();
-      return "wave streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
+      return "wave lane=%d send_ms=%d streams=%d records=%d reducers=%d wait_ms=%d reduce_ms=%d reducer_mean_ms=%.0f reducer_max_ms=%d"
           .formatted(
+              laneIndex,
+              wave.getSendMillis(),
               streamCount,
               measurements.stream().mapToLong(ReducerSpeeds.Measurement::recordCount).sum(),
               measurements.size(),
@@ -247,6 +295,21 @@ public final class Shuffler {
               reducerMillis.getAverage(),
               reducerMillis.getMax());
     });
+  }
+
+  /** Returns a wave that has arrived or failed, unless it is small. */
+  private Wave sendInTurn(ShufflePlan plan, double capacityBytes) {
+    if (plan.sumBytes() < plan.reducerCount() * capacityBytes / 8) {
+      return startWave(plan, capacityBytes);
+    }
+    return Futures.callWithPermits(
+        sendPermit,
+        1,
+        () -> {
+          Wave wave = startWave(plan, capacityBytes);
+          wave.awaitSenders();
+          return wave;
+        });
   }
 
   private Wave takeWave(ShufflePlan plan, double capacityBytes) {
@@ -270,7 +333,7 @@ public final class Shuffler {
       assignedBytes.put(
           reducerIds.get(i), getAssignedBytes(reducerIds.get(i)) + assignment.reducerBytes()[i]);
     }
-    return new Wave(session, exchanges, plan, assignment);
+    return new Wave(session, exchanges, plan, assignment, laneIndex);
   }
 
   private double getAssignedBytes(String workerId) {
@@ -283,8 +346,18 @@ public final class Shuffler {
    */
   private List<String> chooseReducers(int count) {
     List<String> ids = new ArrayList<>(listReducerPool(count));
-    ids.sort((a, b) -> Double.compare(getAssignedBytes(a), getAssignedBytes(b)));
-    ids.sort((a, b) -> Boolean.compare(speeds.getShare(a) < 1, speeds.getShare(b) < 1));
+    // Other lanes change both while this one sorts.
+    Map<String, Double> bytesById = new HashMap<>();
+    Set<String> slowIds = new HashSet<>();
+    for (String id : ids) {
+      bytesById.put(id, getAssignedBytes(id));
+      if (speeds.getShare(id) < 1) {
+        slowIds.add(id);
+      }
+    }
+    ids.sort(
+        Comparator.<String, Boolean>comparing(slowIds::contains)
+            .thenComparing(id -> bytesById.getOrDefault(id, 0.0)));
     return List.copyOf(ids.subList(0, Math.min(count, ids.size())));
   }
 }

@@ -31,6 +31,9 @@ public final class Wave implements AutoCloseable {
   private final ExchangeClient exchanges;
   private final ShufflePlan plan;
   private final WaveAssignment assignment;
+  private final int laneIndex;
+  private final long startNanos = System.nanoTime();
+  private volatile long sendNanos;
   private final ExecutorService sender = Executors.newVirtualThreadPerTaskExecutor();
   private final CompletableFuture<Delivery> delivery = new CompletableFuture<>();
   private final Queue<Delivery> openDeliveries = new ConcurrentLinkedQueue<>();
@@ -67,13 +70,43 @@ public final class Wave implements AutoCloseable {
       ClusterSession session,
       ExchangeClient exchanges,
       ShufflePlan plan,
-      WaveAssignment assignment) {
+      WaveAssignment assignment,
+      int laneIndex) {
+    this.laneIndex = laneIndex;
     this.session = session;
     this.exchanges = exchanges;
     this.plan = plan;
     this.assignment = assignment;
     elapsedNanos = new AtomicLongArray(getReducerCount());
-    sender.execute(() -> Futures.completeWith(delivery, () -> deliverRows(assignment)));
+    sender.execute(() ->
+        Futures.completeWith(
+            delivery,
+            () -> {
+              Delivery delivered = deliverRows(assignment);
+              sendNanos = System.nanoTime() - startNanos;
+              return delivered;
+            }));
+  }
+
+  /** Returns a number that no concurrently reduced wave of the job has. */
+  public int getLaneIndex() {
+    return laneIndex;
+  }
+
+  long getSendMillis() {
+    return sendNanos / 1_000_000;
+  }
+
+  /**
+   * Waits until the rows are resident or sending has failed, or for an interrupt, which stays set.
+   */
+  void awaitSenders() {
+    try {
+      var _ = awaitReceipts();
+    } catch (
+        KeymineException
+            e) { // The caller gets the same failure from its own call, once it can close the wave.
+    }
   }
 
   WaveAssignment getAssignment() {
@@ -131,11 +164,11 @@ public final class Wave implements AutoCloseable {
                 return reply;
               };
           Part primary = getPart(index);
-          long startNanos = System.nanoTime();
+          long callStartNanos = System.nanoTime();
           R reply =
               race.runTask(
                   () -> call.apply(primary), () -> callBackup(index, idleIds.remove(), call));
-          elapsedNanos.addAndGet(index, System.nanoTime() - startNanos);
+          elapsedNanos.addAndGet(index, System.nanoTime() - callStartNanos);
           return reply;
         });
   }

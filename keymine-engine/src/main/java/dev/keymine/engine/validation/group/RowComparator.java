@@ -30,17 +30,33 @@ public final class RowComparator {
   private final long[][] pieces;
 
   public RowComparator(ValidateRows.Task task) {
+    this(task, task.sentColumns().toArray(), task.sentColumns(), task.equalColumns());
+  }
+
+  /** Compares only the at most 63 sent {@code columns}, and numbers them from 1. */
+  public RowComparator(ValidateRows.Task task, ColumnSet columns) {
+    this(
+        task,
+        Arrays.stream(task.sentColumns().toArray())
+            .map(bit -> columns.contains(bit) ? columns.retainBelow(bit).size() + 1 : 0)
+            .toArray(),
+        new ColumnSet(new long[] {RecordLayout.createMask(columns.size()) << 1}),
+        ColumnSet.empty(1));
+  }
+
+  /** {@code bits} has the column of each field, or 0 to ignore the field. */
+  private RowComparator(ValidateRows.Task task, int[] bits, ColumnSet sent, ColumnSet equal) {
     RecordLayout layout = task.input().layout();
     wordCount = layout.getWordCount();
     nullsDistinct = task.input().nullsDistinct();
-    sentColumns = task.sentColumns().words();
-    comparedColumns = task.sentColumns().union(task.equalColumns()).words();
+    sentColumns = sent.words();
+    comparedColumns = sent.union(equal).words();
     offsets = new int[sentColumns.length * Long.SIZE];
     codeBits = new int[offsets.length];
     long[] lowBits = new long[wordCount];
     long[][] highBits = new long[sentColumns.length][wordCount];
     long[][] columns = new long[sentColumns.length][wordCount];
-    int[] bits = task.sentColumns().toArray();
+
     for (int field = 0; field < bits.length; field++) {
       int bit = bits[field];
       offsets[bit] = layout.offsets()[field];
@@ -49,8 +65,10 @@ public final class RowComparator {
         int word = start / Long.SIZE;
         int end = Math.min(layout.offsets()[field + 1], (word + 1) * Long.SIZE);
         lowBits[word] |= RecordLayout.createMask(end - start - 1) << start;
-        highBits[bit >>> 6][word] |= 1L << (end - 1);
-        columns[bit >>> 6][word] |= 1L << bit;
+        if (bit != 0) {
+          highBits[bit >>> 6][word] |= 1L << (end - 1);
+          columns[bit >>> 6][word] |= 1L << bit;
+        }
         start = end;
       }
     }
@@ -85,12 +103,21 @@ public final class RowComparator {
   }
 
   /** Returns how many words of a record hold {@code columns}, counting from its start. */
-  public int countWords(ColumnSet columns) {
+  public int countWords(int[] columns) {
     int end = 0;
-    for (int bit : columns.toArray()) {
+    for (int bit : columns) {
       end = Math.max(end, offsets[bit] + codeBits[bit]);
     }
     return Math.ceilDiv(end, Long.SIZE);
+  }
+
+  /** Returns the columns of a one-word set that the first {@code count} record words hold whole. */
+  public long findColumnsWithin(int count) {
+    long columns = 0;
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      columns |= offsets[bit] + codeBits[bit] <= count * Long.SIZE ? 1L << bit : 0;
+    }
+    return columns & sentColumns[0];
   }
 
   /** Writes the code of {@code column} in {@code count} of {@code rows}, from {@code start}. */
@@ -143,16 +170,32 @@ public final class RowComparator {
     }
   }
 
-  /** Writes the one-word agree sets of {@code count} pairs of record offsets. */
-  public void computeAgreeSets(
-      long[] records, int[] firsts, int[] seconds, int count, long[] agreeSets) {
-    long[] piece = pieces[0];
+  /** Writes the one-word agree set of each of {@code count} record offsets with itself. */
+  public void initializeAgreeSets(long[] records, int[] firsts, int count, long[] agreeSets) {
     Arrays.fill(agreeSets, 0, count, comparedColumns[0]);
     for (int i = 0; i < count && nullsDistinct; i++) {
       agreeSets[i] &= ~findNullColumns(records, firsts[i], 0);
     }
-    for (int i = 0; i < piece.length; i += PIECE_LENGTH) {
+  }
+
+  /**
+   * Removes from the one-word agree sets of pairs of record offsets what differs in some record
+   * words.
+   */
+  public void removeDifferentColumns(
+      long[] records,
+      int[] firsts,
+      int[] seconds,
+      int count,
+      int startWord,
+      int endWord,
+      long[] agreeSets) {
+    long[] piece = pieces[0];
+    for (int i = 0; i < piece.length && piece[i] < endWord; i += PIECE_LENGTH) {
       int word = (int) piece[i];
+      if (word < startWord) {
+        continue;
+      }
       long lowBits = piece[i + 1];
       long highBits = piece[i + 2];
       long columns = piece[i + 3];
@@ -193,7 +236,8 @@ public final class RowComparator {
     }
   }
 
-  private long findNullColumns(long[] records, int start, int w) {
+  /** Returns word {@code w} of the set of columns that are NULL in the record at {@code start}. */
+  public long findNullColumns(long[] records, int start, int w) {
     long[] piece = pieces[w];
     long nonNull = 0;
     for (int i = 0; i < piece.length; i += PIECE_LENGTH) {

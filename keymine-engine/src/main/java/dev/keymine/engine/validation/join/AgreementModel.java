@@ -4,18 +4,19 @@ import dev.keymine.engine.validation.group.GroupRefiner;
 import dev.keymine.engine.validation.group.Groups;
 import dev.keymine.engine.validation.group.RowComparator;
 import dev.keymine.engine.validation.group.RowSource;
-import dev.keymine.engine.validation.protocol.ValidateRows;
-import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Estimates the surprisal, in bits, that two rows of one route group have equal signatures on some
- * columns. Each column is conditioned on the one other column that predicts it best. It steers the
- * choice of join keys, and any values give the same result.
+ * Estimates the surprisal, in bits, that two rows of one group agree on some columns. Each column
+ * is conditioned on the one other column that predicts it best. It steers the choice of join keys,
+ * and any values give the same result.
  */
 final class AgreementModel {
+  static final int SIZE_BYTES = Float.BYTES * Long.SIZE * Long.SIZE;
+
   private static final int SAMPLE_ROW_COUNT = 2048;
   private static final int SAMPLED_PAIRS_PER_COLUMN = 512;
 
@@ -25,15 +26,20 @@ final class AgreementModel {
   /** By column, and by the column on which the rows are known to agree. */
   private final float[][] surprisals = new float[Long.SIZE][Long.SIZE];
 
+  private final ColumnView view;
   private final RowComparator comparator;
-  private final GroupRefiner refiner = new GroupRefiner();
-  private final long[] records;
-  private final Groups groups;
+  private final long path;
+
+  // The sample, until the model is fitted.
+  private long[] records;
+  private Groups groups;
   private final double partnerCount;
 
-  /** Samples the first few of {@code sources}, which have whole route groups. */
-  AgreementModel(RowComparator comparator, int[] route, List<RowSource> sources) {
-    this.comparator = comparator;
+  /** Samples the first few of {@code sources}, whose groups agree on {@code path}. */
+  AgreementModel(ColumnView view, long path, List<RowSource> sources) {
+    this.view = view;
+    this.path = path;
+    comparator = view.comparator;
     int wordCount = comparator.getWordCount();
     long sourceRowCount = 0;
     for (int i = 0; i < sources.size() && sourceRowCount < SAMPLE_ROW_COUNT; i++) {
@@ -61,34 +67,45 @@ final class AgreementModel {
           wordCount);
     }
     groups =
-        refiner.refineByAll(records, Groups.createSingle(sampleSize, wordCount), comparator, route);
+        new GroupRefiner()
+            .refineByAll(
+                records,
+                Groups.createSingle(sampleSize, wordCount),
+                comparator,
+                ColumnView.listColumns(path));
     partnerCount = 2.0 * groups.countPairs() / sampleSize * sourceRowCount / sampleSize;
   }
 
-  /** Returns the mean number of other rows in the route group of a row. */
+  /** Returns the mean number of other rows in the group of a row. */
   double getPartnerCount() {
     return partnerCount;
   }
 
-  /** Fits the model to the columns of {@code layout}. */
-  void fitColumns(SignatureLayout layout, ValidateRows.Task task) {
-    int[] columns = SignatureLayout.listColumns(layout.getAllColumns());
+  /** Fits the model to the LHS columns, and releases the sample. */
+  void fitColumns() {
+    int[] columns = ColumnView.listColumns(view.lhsColumns & ~path);
+    for (float[] byCondition : surprisals) {
+      Arrays.fill(byCondition, Float.POSITIVE_INFINITY);
+    }
+    GroupRefiner refiner = new GroupRefiner();
     double pairCount = Math.max(1, groups.countPairs());
     Groups refined = new Groups();
     for (int given : columns) {
       refiner.refineGroups(records, groups, comparator, given, refined);
       // What is too rare for the sample is taken from the whole table.
-      ColumnSet closure = task.weights().closures().get(given).minus(task.equalColumns());
+
       double probability =
           Math.max(
               (refined.countPairs() - 1) / pairCount,
-              ColumnWeights.toProbability(task.weights().sumWeights(closure) + 1));
-      surprisals[given][NO_COLUMN] = Math.min(layout.getFieldBits(given), toSurprisal(probability));
+              ColumnWeights.toProbability(view.getClosureWeight(given) + 1));
+      surprisals[given][NO_COLUMN] = toSurprisal(probability);
       double[] rates = measureAgreementRates(refined);
       for (int column : columns) {
         surprisals[column][given] = toSurprisal(rates[column]);
       }
     }
+    records = new long[0];
+    groups = new Groups();
   }
 
   /** Returns the surprisal of agreeing on {@code column} for rows that agree on {@code given}. */
@@ -101,10 +118,11 @@ final class AgreementModel {
     return least;
   }
 
-  float estimateSurprisal(long set) {
+  /** Returns the surprisal of agreeing on {@code set} for rows that agree on {@code given}. */
+  float estimateSetSurprisal(long set, long given) {
     float sum = 0;
     for (long rest = set; rest != 0; rest &= rest - 1) {
-      sum += estimateSurprisal(Long.numberOfTrailingZeros(rest), set & ~rest);
+      sum += estimateSurprisal(Long.numberOfTrailingZeros(rest), (set & ~rest) | given);
     }
     return sum;
   }

@@ -9,7 +9,7 @@ import java.util.Arrays;
  */
 final class JoinKeySelector {
   /** The time of testing a pair, in units of the time of hashing a row. */
-  private static final double PAIR_COST = 2.5;
+  private static final double PAIR_COST = 5;
 
   /** A key is fitted to this many of the uncovered left-hand sides. */
   private static final int SAMPLE_SIZE = 2048;
@@ -23,23 +23,67 @@ final class JoinKeySelector {
 
   private static final double MAX_CHEAP_KEY_LOSS = 0.7;
 
-  private final AgreementModel model;
-  private final double partnerCount;
-  private final long[] sample = new long[SAMPLE_SIZE];
+  /** Every column counts as this selective, in bits, so that no key stays empty. */
+  private static final float MIN_SURPRISAL = 0.01f;
 
-  /** Selects for groups in which a row has {@code partnerCount} others. */
-  JoinKeySelector(AgreementModel model, double partnerCount) {
+  private final AgreementModel model;
+  private final long path;
+  private final double partnerCount;
+  private long[] sample = {};
+
+  /**
+   * Selects for groups that agree on {@code path}, in which a row has {@code partnerCount} others.
+   */
+  JoinKeySelector(AgreementModel model, long path, double partnerCount) {
+    this.path = path;
     this.model = model;
     this.partnerCount = partnerCount;
   }
 
   /**
-   * Covers {@code sets}, in which those with the fewest possible keys come first. A {@code
-   * thorough} selection takes about five times as long, and makes the joins a tenth faster.
+   * Covers the non-empty {@code sets}, in which those with the fewest possible keys come first. A
+   * {@code thorough} selection takes about five times as long, and makes the joins a tenth faster.
    */
   long[] selectKeys(long[] sets, boolean thorough) {
-    long[] keys = thorough ? improveKeys(coverGreedily(sets), sets) : coverGreedily(sets);
-    return estimateCost(keys) < computeCost(0) ? keys : new long[] {0};
+    sample = new long[Math.min(SAMPLE_SIZE, sets.length)];
+    return thorough ? improveKeys(coverGreedily(sets), sets) : coverGreedily(sets);
+  }
+
+  /**
+   * Returns a column of each of {@code keys}, such that few columns are used and each splits a
+   * group well. A surprisal beyond {@code usefulBits} is no gain.
+   */
+  static int[] chooseSharedColumns(
+      long[] keys, AgreementModel model, long path, double usefulBits) {
+    int[] columnByKey = new int[keys.length];
+    for (int remainingCount = keys.length; remainingCount > 0; ) {
+      int[] counts = new int[Long.SIZE];
+      for (int i = 0; i < keys.length; i++) {
+        countColumns(columnByKey[i] == 0 ? keys[i] : 0, counts);
+      }
+      int best = 0;
+      double bestScore = 0;
+      for (int column = 1; column < Long.SIZE; column++) {
+        double bits = Math.clamp(model.estimateSurprisal(column, path), MIN_SURPRISAL, usefulBits);
+        if (counts[column] * bits >= bestScore) {
+          bestScore = counts[column] * bits;
+          best = column;
+        }
+      }
+      for (int i = 0; i < keys.length; i++) {
+        if (columnByKey[i] == 0 && (keys[i] >>> best & 1) != 0) {
+          columnByKey[i] = best;
+          remainingCount--;
+        }
+      }
+    }
+    return columnByKey;
+  }
+
+  private static void countColumns(long set, int[] counts) {
+    for (long rest = set; rest != 0; rest &= rest - 1) {
+      counts[Long.numberOfTrailingZeros(rest)]++;
+    }
   }
 
   /** Replaces each key by a cover of the sets that no other key covers, if that is cheaper. */
@@ -94,7 +138,7 @@ final class JoinKeySelector {
   double estimateCost(long[] keys) {
     double cost = 0;
     for (long key : keys) {
-      cost += computeCost(model.estimateSurprisal(key));
+      cost += computeCost(model.estimateSetSurprisal(key, path));
     }
     return cost;
   }
@@ -110,9 +154,7 @@ final class JoinKeySelector {
     for (int count = sampleSize; ; ) {
       int[] frequencies = new int[Long.SIZE];
       for (int i = 0; i < count; i++) {
-        for (long rest = sample[i] & ~key; rest != 0; rest &= rest - 1) {
-          frequencies[Long.numberOfTrailingZeros(rest)]++;
-        }
+        countColumns(sample[i] & ~key, frequencies);
       }
       int bestColumn = -1;
       double bestLoss = computeCost(surprisal) < CHEAP_KEY_COST ? MAX_CHEAP_KEY_LOSS : 1;
@@ -120,10 +162,12 @@ final class JoinKeySelector {
         if (frequencies[column] == 0) {
           continue;
         }
+        if (key == 0 && bestColumn < 0) {
+          bestLoss = Double.POSITIVE_INFINITY;
+        }
         double saving =
             Math.log(
-                computeCost(surprisal)
-                    / computeCost(surprisal + model.estimateSurprisal(column, key)));
+                computeCost(surprisal) / computeCost(surprisal + estimateSurprisal(column, key)));
         double loss = Math.log((count + 0.01) / frequencies[column]) / saving;
         if (saving > 0 && loss < bestLoss) {
           bestLoss = loss;
@@ -133,10 +177,14 @@ final class JoinKeySelector {
       if (bestColumn < 0) {
         return key;
       }
-      surprisal += model.estimateSurprisal(bestColumn, key);
+      surprisal += estimateSurprisal(bestColumn, key);
       key |= 1L << bestColumn;
       count = filterSets(sample, count, key, true);
     }
+  }
+
+  private float estimateSurprisal(int column, long key) {
+    return Math.max(MIN_SURPRISAL, model.estimateSurprisal(column, key | path));
   }
 
   /** Keeps the sets that contain {@code key}, or those that do not, and returns their number. */

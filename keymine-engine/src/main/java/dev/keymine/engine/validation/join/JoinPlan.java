@@ -1,22 +1,21 @@
 package dev.keymine.engine.validation.join;
 
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.validation.group.RowComparator;
 import dev.keymine.engine.validation.group.RowSource;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
 import dev.keymine.engine.validation.trie.SplitNode;
-import dev.keymine.engine.validation.trie.TrieSplitNode;
 import dev.keymine.engine.validation.trie.Workspace;
 import dev.keymine.lattice.CandidateTrie;
-import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the hash joins of one round share. A pair that refutes a candidate agrees on every subset of
@@ -33,26 +32,14 @@ import java.util.function.LongPredicate;
  *   <li>Two rows agree on {@code AB} with a probability of 1 in 10,000, which is a surprisal of
  *       13.3 bits. Each of the two self-joins of {@link HashJoiner} therefore yields about 50
  *       pairs.
- *   <li>{@link RefutationFilter} discards the pairs that can refute no candidate, such as one that
- *       agrees on {@code PAB} alone. The others are compared exactly: the agree set {@code PABC}
- *       refutes the first candidate, and is reported.
+ *   <li>{@link PairFilter} discards the pairs that refute no candidate, such as one that agrees on
+ *       {@code PAB} alone. The agree set {@code PABC} refutes the first candidate, and is reported.
  * </ol>
  *
- * <p>The estimates decide only the speed. If 500 of the rows share one value of {@code AB}, that
- * join exceeds {@link JoinKey#maxPairsPerRow}, and the trie validates its two candidates instead.
+ * <p>The estimates decide only the speed. If 500 of the rows share one value of {@code AB}, they
+ * are a group of a child {@link JoinNode}, which joins them on {@code C} and on {@code D}.
  */
 public final class JoinPlan {
-  /**
-   * The most columns in the signature's counted word. With more, each would have under 4 of its 64
-   * bits.
-   */
-  private static final int MAX_COUNTED_COLUMN_COUNT = 16;
-
-  /**
-   * A candidate goes to the trie, whose time is linear, if a row is expected to agree on its LHS
-   * with more rows than this.
-   */
-  private static final int MAX_LHS_PARTNER_COUNT = 2;
 
   /**
    * A round with fewer expected pairs of rows uses the trie alone, because planning would take
@@ -62,223 +49,193 @@ public final class JoinPlan {
 
   private static final long MIN_PAIRS_PER_CANDIDATE = 8;
 
-  /** In a group with fewer rows than this, all pairs are tested, and no join keys are selected. */
-  private static final int MIN_KEYED_GROUP_SIZE = 64;
+  /** The most surprisal, in bits, of the columns that the filter's first steps assume equal. */
+  private static final double MAX_ASSUMED_BITS = 9;
 
-  /**
-   * If a join key is expected to yield more pairs for each row than this, its candidates go to the
-   * trie without a join.
-   */
-  private static final int MAX_EXPECTED_PAIRS_PER_ROW = 64;
-
-  // A join stops when its pairs exceed both this multiple of the estimate, and this number.
-  private static final int PAIR_TOLERANCE_FACTOR = 4;
-  private static final int TOLERATED_PAIRS_PER_ROW = 32;
-
-  private static final long THOROUGH_ROWS_PER_CANDIDATE = 16;
-  private static final int MIN_RETAINED_COUNT = 4096;
   private static final int SURPRISAL_LEVEL_COUNT = 256;
 
-  final SignatureLayout layout;
-  final int[] route;
-  final long[] filter;
+  /** The groups of nested nodes, for each row of a chunk. */
+  private static final int GROUP_BYTES_PER_ROW = 64;
 
-  /** The candidates that are not joined. */
-  private final ItemBlock residual;
+  final ColumnView view;
+  final long rowCount;
+  final int chunkRowCount;
+
+  // By candidate, in the view.
+  final long[] lhs;
+  final long[] rhs;
+
+  /** How many words at the start of a record hold all LHS columns. */
+  final int lhsWordCount;
+
+  /** The columns outside the route that those words hold whole. */
+  final long lhsWordColumns;
+
+  final long assumedColumns;
+  final CandidateIndex index;
+  final int cacheBits;
+  final ViolationCache coarseCache;
+
+  /** The agree sets that violate nothing, or have been reported. */
+  final ViolationCache exactCache;
 
   private final ValidateRows.Task task;
-  private final RowComparator comparator;
-  private final long rowCount;
+  private final long maxRetainedBytes;
+  private final AtomicLong retainedBytes = new AtomicLong();
+  private final JoinNode root;
+  private final Map<Workspace, ChunkValidator> validatorsByWorkspace = new ConcurrentHashMap<>();
 
-  // The joined candidates, by increasing surprisal.
-  private final long[] lhs;
-  private final long[] rhs;
-
-  private final Map<Integer, List<JoinKey>> keysBySizeClass = new ConcurrentHashMap<>();
-  private final Map<Workspace, HashJoiner> joinersByWorkspace = new ConcurrentHashMap<>();
-  private final AtomicLong retainedCandidateCount = new AtomicLong();
+  /**
+   * The memory of the joins of one round.
+   *
+   * @param cacheBits the index size of each of the two shared caches, of 8 bytes a slot
+   * @param planBytes the most bytes that nodes and keys retain. Beyond it they are planned again.
+   */
+  public record Budget(int cacheBits, long planBytes, int chunkRowCount) {}
 
   private JoinPlan(
-      ValidateRows.Task task,
-      RowComparator comparator,
-      SignatureLayout layout,
-      AgreementModel model,
-      long rowCount) {
-    this.rowCount = rowCount;
+      ValidateRows.Task task, ColumnView view, AgreementModel model, long rowCount, Budget budget) {
     this.task = task;
-    this.layout = layout;
-    this.comparator = comparator;
-    route = task.route().toArray();
-    long[] allLhs = task.candidates().lhs()[0];
-    byte[] levels = new byte[allLhs.length];
-    int[] starts = new int[SURPRISAL_LEVEL_COUNT + 1];
-    double minSurprisal = Math.log(model.getPartnerCount() / MAX_LHS_PARTNER_COUNT) / Math.log(2);
-    for (int i = 0; i < allLhs.length; i++) {
-      float surprisal = model.estimateSurprisal(allLhs[i] & layout.getAllColumns());
-      // Level 0 has the residual candidates. The root's own item is not found by a trie search.
-      int level =
-          surprisal < minSurprisal || allLhs[i] == 0
-              ? 0
-              : Math.clamp((int) (2 * surprisal), 1, SURPRISAL_LEVEL_COUNT - 1);
-      levels[i] = (byte) level;
-      starts[level + 1]++;
-    }
-    int residualCount = starts[1];
-    for (int level = 1; level < starts.length; level++) {
-      starts[level] += starts[level - 1];
-    }
-    long[] sortedLhs = new long[allLhs.length];
-    long[] sortedRhs = new long[allLhs.length];
-    for (int i = 0; i < allLhs.length; i++) {
-      int position = starts[levels[i] & 0xFF]++;
-      sortedLhs[position] = allLhs[i];
-      sortedRhs[position] = task.candidates().rhs()[0][i];
-    }
-    residual =
-        new ItemBlock(
-            new long[][] {Arrays.copyOf(sortedLhs, residualCount)},
-            new long[][] {Arrays.copyOf(sortedRhs, residualCount)});
-    lhs = Arrays.copyOfRange(sortedLhs, residualCount, allLhs.length);
-    rhs = Arrays.copyOfRange(sortedRhs, residualCount, allLhs.length);
-    long exactColumns = 0;
-    for (int column : SignatureLayout.listColumns(layout.getIndexedColumns())) {
-      exactColumns |=
-          layout.getFieldBits(column) == comparator.getCodeBits(column) ? 1L << column : 0;
-    }
-    filter =
-        RefutationFilter.createBitmap(
-            layout, comparator.areNullsDistinct() ? 0 : exactColumns, lhs, rhs);
-  }
+    this.view = view;
+    this.rowCount = rowCount;
+    chunkRowCount = budget.chunkRowCount;
+    lhs = view.projectLhs();
+    rhs = view.projectRhs();
 
-  /** Returns how many candidates the fallback tries that keys keep may hold together. */
-  public static int getMaxRetainedCount(ValidateRows.Task task) {
-    return Math.clamp(MIN_RETAINED_COUNT, task.candidates().size(), 8 * task.candidates().size());
+    RowComparator comparator = view.comparator;
+    lhsWordCount = comparator.countWords(ColumnView.listColumns(view.lhsColumns));
+    lhsWordColumns = comparator.findColumnsWithin(lhsWordCount) & ~view.route;
+    assumedColumns = chooseAssumedColumns(model, view.lhsColumns);
+    int[] weights = new int[Long.SIZE];
+    for (int column : ColumnView.listColumns(view.lhsColumns)) {
+      weights[column] = (int) Math.clamp(4 * model.estimateSurprisal(column, 0), 0, Byte.MAX_VALUE);
+    }
+    index = new CandidateIndex(lhs, rhs, weights);
+    cacheBits = budget.cacheBits;
+    coarseCache = new ViolationCache(cacheBits, assumedColumns);
+    exactCache = new ViolationCache(cacheBits, 0);
+
+    maxRetainedBytes = budget.planBytes + (long) Integer.BYTES * lhs.length + (1 << 16);
+    root = new JoinNode(this, view.route, sortCandidates(model), null);
   }
 
   public static boolean supportsTask(ValidateRows.Task task) {
     ValidationLimits.Method method = task.limits().method();
-    return task.candidates().wordCount() == 1
+    int routeSize = task.route().size();
+    return routeSize > 0
+        && routeSize <= ColumnView.MAX_COLUMN_COUNT
         && (method == ValidationLimits.Method.JOIN || method == ValidationLimits.Method.CHEAPEST);
   }
 
-  /**
-   * Returns roots that together validate all candidates, or none if the trie alone is cheaper. The
-   * filter has an index of at most {@code filterBits}.
-   */
-  public static List<SplitNode> createRoots(
-      ValidateRows.Task task,
-      RowComparator comparator,
-      int filterBits,
-      long[][] partitions,
-      int[] rowCounts) {
-    long named = 0;
-    for (long set : task.candidates().lhs()[0]) {
-      named |= set & ~task.route().words()[0];
-    }
-    long columns = 0;
-    for (int column : task.sentColumns().minus(task.route()).toArray()) {
-      columns |= named >>> column != 0 && comparator.getCodeBits(column) > 0 ? 1L << column : 0;
-    }
-    long indexed =
-        Long.bitCount(columns) <= filterBits
-            ? columns
-            : SignatureLayout.selectLowest(columns, filterBits - RefutationFilter.COUNT_BITS);
+  /** Estimates the buffers of one thread, for chunks of {@code rowCount} rows. */
+  public static long estimateThreadBytes(RecordLayout layout, int rowCount) {
+    return rowCount
+        * (HashJoiner.BYTES_PER_ROW
+            + GROUP_BYTES_PER_ROW
+            + 2L * Long.BYTES * layout.getWordCount());
+  }
+
+  /** Returns the root that validates all candidates, or null if the trie is cheaper. */
+  public static @Nullable SplitNode createRoot(
+      ValidateRows.Task task, Budget budget, long[][] partitions, int[] rowCounts) {
+    int wordCount = task.input().layout().getWordCount();
     long rowCount = 0;
     long maxPairCount = 0;
     List<RowSource> sources = new ArrayList<>();
     for (int i = 0; i < partitions.length; i++) {
       rowCount += rowCounts[i];
       maxPairCount += (long) rowCounts[i] * rowCounts[i] / 2;
-      sources.add(
-          new RowSource(partitions[i], rowCounts[i], row -> row * comparator.getWordCount()));
+      sources.add(new RowSource(partitions[i], rowCounts[i], row -> row * wordCount));
     }
-    boolean forced = task.limits().method() == ValidationLimits.Method.JOIN;
-    long minPairCount = MIN_PAIR_COUNT + MIN_PAIRS_PER_CANDIDATE * task.candidates().size();
-    boolean promising =
-        maxPairCount >= minPairCount
-            && Long.bitCount(columns & ~indexed) <= MAX_COUNTED_COLUMN_COUNT;
-    if (rowCount == 0 || !(forced || promising)) {
-      return List.of();
+    long minPairCount =
+        task.limits().method() == ValidationLimits.Method.JOIN
+            ? 0
+            : MIN_PAIR_COUNT + MIN_PAIRS_PER_CANDIDATE * task.candidates().size();
+    if (rowCount == 0 || maxPairCount < minPairCount) {
+      return null;
     }
-    AgreementModel model = new AgreementModel(comparator, task.route().toArray(), sources);
-    if (!forced && rowCount * model.getPartnerCount() / 2 < minPairCount) {
-      return List.of();
+
+    ColumnView view = new ColumnView(task);
+    AgreementModel model = new AgreementModel(view, view.route, sources);
+    if (rowCount * (model.getPartnerCount() + 1) / 2 < minPairCount) {
+      return null;
     }
-    SignatureLayout layout = new SignatureLayout(comparator, indexed, columns & ~indexed);
-    model.fitColumns(layout, task);
-    JoinPlan plan = new JoinPlan(task, comparator, layout, model, rowCount);
-    if (plan.lhs.length == 0) {
-      return List.of();
-    }
-    SplitNode joined = new JoinSplitNode(plan, 0, null);
-    return plan.residual.size() == 0
-        ? List.of(joined)
-        : List.of(
-            new TrieSplitNode(
-                CandidateTrie.create(plan.residual, task.weights(), task.anomalies()), 0),
-            joined);
+    model.fitColumns();
+    JoinPlan plan = new JoinPlan(task, view, model, rowCount, budget);
+    return new JoinSplitNode(plan.root, view.route);
   }
 
-  /** Groups of one class differ in size by a factor under 4, and share their keys. */
-  static int getSizeClass(int groupSize) {
-    return (Integer.SIZE
-            - 1
-            - Integer.numberOfLeadingZeros(Math.max(groupSize, MIN_KEYED_GROUP_SIZE - 1)))
-        / 2;
+  /** Returns the validator of {@code workspace}, which only that workspace's task may use. */
+  ChunkValidator getValidator(Workspace workspace) {
+    if (retainedBytes.get() > maxRetainedBytes) {
+      retainedBytes.set(0);
+      root.clearPlans();
+    }
+    return validatorsByWorkspace.computeIfAbsent(
+        workspace, _ -> new ChunkValidator(workspace, this));
   }
 
-  /** Returns the keys of a class, which are fitted to the first {@code groups} that need them. */
-  List<JoinKey> getKeys(int sizeClass, RowSource groups) {
-    return keysBySizeClass.computeIfAbsent(sizeClass, _ -> selectKeys(sizeClass, groups));
+  void countRetainedBytes(long bytes) {
+    retainedBytes.addAndGet(bytes);
   }
 
-  /** Returns the joiner of {@code workspace}, which only that workspace's task may use. */
-  HashJoiner getJoiner(Workspace workspace) {
-    return joinersByWorkspace.computeIfAbsent(
-        workspace, _ -> new HashJoiner(workspace.round, workspace, this));
+  /** Returns the trie of the candidates with the given indexes, on all of their columns. */
+  CandidateTrie createTrie(int[] candidates) {
+    int wordCount = task.candidates().wordCount();
+    countRetainedBytes(
+        (long) candidates.length * wordCount * ValidateRows.BYTES_PER_CANDIDATE_WORD);
+    List<Item> items =
+        Arrays.stream(candidates).mapToObj(i -> Item.read(task.candidates(), i)).toList();
+    return CandidateTrie.create(Item.toBlock(wordCount, items), task.weights(), task.anomalies());
   }
 
-  /** Returns the trie of the joined candidates whose LHS is {@code selected}. */
-  CandidateTrie createTrie(LongPredicate selected) {
-    SetList selectedLhs = new SetList(1);
-    SetList selectedRhs = new SetList(1);
-    for (int i = 0; i < lhs.length; i++) {
-      if (selected.test(lhs[i])) {
-        selectedLhs.add(new long[] {lhs[i]});
-        selectedRhs.add(new long[] {rhs[i]});
+  /** Returns, by record word, the bits of {@code columns}. */
+  long[] computeMasks(long columns) {
+    long[] masks = new long[lhsWordCount];
+    for (int column : ColumnView.listColumns(columns)) {
+      int offset = view.comparator.getOffset(column);
+      for (int bit = offset; bit < offset + view.comparator.getCodeBits(column); bit++) {
+        masks[bit / Long.SIZE] |= 1L << bit;
       }
     }
-    return CandidateTrie.create(
-        new ItemBlock(selectedLhs.toArrays(), selectedRhs.toArrays()),
-        task.weights(),
-        task.anomalies());
+    return masks;
   }
 
-  /** Returns whether {@code trie} may be kept. */
-  boolean tryRetainTrie(CandidateTrie trie) {
-    return retainedCandidateCount.addAndGet(trie.getDescendantCount()) <= getMaxRetainedCount(task);
+  /** Returns the least selective of {@code columns}, up to {@link #MAX_ASSUMED_BITS}. */
+  private static long chooseAssumedColumns(AgreementModel model, long columns) {
+    long assumed = 0;
+    double totalBits = 0;
+    for (long rest = columns; rest != 0; ) {
+      int lightest = Long.numberOfTrailingZeros(rest);
+      for (int column : ColumnView.listColumns(rest)) {
+        if (model.estimateSurprisal(column, 0) < model.estimateSurprisal(lightest, 0)) {
+          lightest = column;
+        }
+      }
+      totalBits += model.estimateSurprisal(lightest, 0);
+      assumed |= totalBits <= MAX_ASSUMED_BITS ? 1L << lightest : 0;
+      rest ^= 1L << lightest;
+    }
+    return assumed;
   }
 
-  private List<JoinKey> selectKeys(int sizeClass, RowSource groups) {
-    double partnerCount = Math.scalb(2.0, 2 * sizeClass);
-    if (partnerCount < MIN_KEYED_GROUP_SIZE) {
-      return List.of(new JoinKey(this, new long[] {0}, 0, MIN_KEYED_GROUP_SIZE));
+  /** Returns the indexes of the candidates by increasing surprisal, with a counting sort. */
+  private int[] sortCandidates(AgreementModel model) {
+    byte[] levels = new byte[lhs.length];
+    int[] starts = new int[SURPRISAL_LEVEL_COUNT + 1];
+    for (int i = 0; i < lhs.length; i++) {
+      int level =
+          Math.min((int) (2 * model.estimateSetSurprisal(lhs[i], 0)), SURPRISAL_LEVEL_COUNT - 1);
+      levels[i] = (byte) level;
+      starts[level + 1]++;
     }
-    AgreementModel model = new AgreementModel(comparator, route, List.of(groups));
-    model.fitColumns(layout, task);
-    long[] sets = new long[lhs.length];
-    for (int i = 0; i < sets.length; i++) {
-      sets[i] = lhs[i] & layout.getAllColumns();
+    for (int level = 1; level < starts.length; level++) {
+      starts[level] += starts[level - 1];
     }
-    long[] keys =
-        new JoinKeySelector(model, partnerCount)
-            .selectKeys(sets, rowCount >= THOROUGH_ROWS_PER_CANDIDATE * sets.length);
-    List<JoinKey> list = new ArrayList<>();
-    for (int i = 0; i < keys.length; i++) {
-      double pairsPerRow = partnerCount / 2 * Math.pow(2, -model.estimateSurprisal(keys[i]));
-      int limit = (int) Math.max(PAIR_TOLERANCE_FACTOR * pairsPerRow, TOLERATED_PAIRS_PER_ROW);
-      list.add(new JoinKey(this, keys, i, pairsPerRow > MAX_EXPECTED_PAIRS_PER_ROW ? 0 : limit));
+    int[] order = new int[lhs.length];
+    for (int i = 0; i < lhs.length; i++) {
+      order[starts[levels[i] & 0xFF]++] = i;
     }
-    return list;
+    return order;
   }
 }

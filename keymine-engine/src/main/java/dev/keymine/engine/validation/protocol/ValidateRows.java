@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ValidateRows(
     JobTag tag,
     @Nullable Task task,
+    int laneIndex,
     long taskId,
     StreamInput input,
     long recordCount,

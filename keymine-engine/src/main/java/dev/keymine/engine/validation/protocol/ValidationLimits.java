@@ -43,7 +43,7 @@ public record ValidationLimits(int chunkRowCount, int exhaustiveGroupSize, Metho
     REFINE,
     /** The cheapest of the three methods above, by estimate, at each node of the trie. */
     TRIE,
-    /** Hash joins on subsets of the left-hand sides, if a column set has one word. */
+    /** Hash joins on subsets of the left-hand sides. */
     JOIN
   }
 }

@@ -58,7 +58,7 @@ final class NodePlan {
   /** Returns how many words of a record the weight test reads. */
   int getWeighedWordCount(RowComparator comparator) {
     if (weighedWordCount == 0) {
-      weighedWordCount = comparator.countWords(task.route().retainBelow(0).with(inputs.columns()));
+      weighedWordCount = comparator.countWords(inputs.columns());
     }
     return weighedWordCount;
   }

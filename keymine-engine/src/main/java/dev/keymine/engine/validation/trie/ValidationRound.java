@@ -12,7 +12,6 @@ import dev.keymine.lattice.CandidateTrie;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -32,7 +31,7 @@ public final class ValidationRound {
   public final RowComparator comparator;
   final int routeSize;
   final AnomalyTable anomalyTable;
-  public final CandidateTrie root;
+  private volatile @Nullable CandidateTrie root;
   private final AgreeSetCache testedSets;
 
   private final Compute.TaskGroup tasks;
@@ -60,12 +59,11 @@ public final class ValidationRound {
       int cacheBits,
       long forkBytes,
       RowComparator comparator,
-      CandidateTrie root,
       int partitionCount,
       Compute.TaskGroup tasks) {
     this.task = task;
     this.limits = limits;
-    this.root = root;
+
     testedSets = new AgreeSetCache(task, cacheBits);
     this.comparator = comparator;
     routeSize = task.route().size();
@@ -75,6 +73,16 @@ public final class ValidationRound {
     freeForkBytes = new AtomicLong(forkBytes);
     finished = new boolean[partitionCount];
     Arrays.fill(finished, true);
+  }
+
+  /** Returns the trie of all candidates, which is built on first use. A race only repeats work. */
+  public CandidateTrie getRoot() {
+    CandidateTrie trie = root;
+    if (trie == null) {
+      trie = CandidateTrie.create(task.candidates(), task.weights(), task.anomalies());
+      root = trie;
+    }
+    return trie;
   }
 
   /** Returns the refuting agree sets. All tasks must have ended. */
@@ -132,22 +140,23 @@ public final class ValidationRound {
   }
 
   /** Reports a one-word {@code agreeSet} if it refutes any candidate, unless it was just tested. */
-  public void checkAgreeSet(long agreeSet) {
+  void checkAgreeSet(long agreeSet) {
     if (testedSets.add(agreeSet)) {
-      checkDescendants(root, new long[] {agreeSet});
+      checkDescendants(getRoot(), new long[] {agreeSet});
     }
   }
 
   /**
    * Reports {@code agreeSet}, which contains the path of {@code node}, if it refutes a descendant.
    */
-  void checkDescendants(CandidateTrie node, long[] agreeSet) {
+  public void checkDescendants(CandidateTrie node, long[] agreeSet) {
     if (node.refutesDescendant(agreeSet, anomalyTable.weighPair(agreeSet))) {
       addWitness(agreeSet);
     }
   }
 
-  void addWitness(long[] agreeSet) {
+  /** Reports {@code agreeSet}, which refutes a candidate. */
+  public void addWitness(long[] agreeSet) {
     if (witnesses.add(agreeSet) && witnessCount.incrementAndGet() >= task.witnessBudget()) {
       budgetSpent = true;
     }
@@ -173,12 +182,11 @@ public final class ValidationRound {
     }
   }
 
-  public synchronized void queuePartitions(
-      List<SplitNode> roots, long[][] partitions, int[] rowCounts) {
+  public synchronized void queuePartitions(SplitNode node, long[][] partitions, int[] rowCounts) {
     for (int i = 0; i < partitions.length; i++) {
       long[] records = partitions[i];
       int rowCount = rowCounts[i];
-      for (SplitNode node : rowCount > 1 ? roots : List.<SplitNode>of()) {
+      if (rowCount > 1) {
         queuedWork.addLast(
             new Work(i, workspace -> validatePartition(workspace, node, records, rowCount)));
       }

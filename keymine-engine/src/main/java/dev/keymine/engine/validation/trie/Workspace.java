@@ -36,7 +36,7 @@ public final class Workspace {
   }
 
   /** Returns an array that starts with the records {@code rows}. The next call may overwrite it. */
-  long[] gatherRecords(long[] records, int[] rows) {
+  public long[] gatherRecords(long[] records, int[] rows) {
     int length = rows.length * wordCount;
     if (records.length == length + 1) {
       return records;
