@@ -5,8 +5,10 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The user's job options.
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
  *     driver from retaining it. It is off by default, because each reducer costs every sender a
  *     connection and messages, which a small shuffle does not repay. Set it to measure skew or many
  *     connections on a small table (journal/many-workers.md).
+ * @param task what the job computes instead of the exact profile, or null
  */
 public record JobOptions(
     int maxLhs,
@@ -28,7 +31,8 @@ public record JobOptions(
     boolean keysOnly,
     boolean nullsDistinct,
     Priority priority,
-    int reducerCount) {
+    int reducerCount,
+    @Nullable RuleTask task) {
   public static final JobOptions DEFAULT =
       new JobOptions(-1, 0, List.of(), List.of(), false, false, Priority.NORMAL, 0);
 
@@ -38,6 +42,45 @@ public record JobOptions(
     NORMAL,
     /** For the nightly job. */
     HIGH
+  }
+
+  /** Creates the options of an exact profile. */
+  public JobOptions(
+      int maxLhs,
+      long timeoutMillis,
+      List<String> columns,
+      List<String> excludedColumns,
+      boolean keysOnly,
+      boolean nullsDistinct,
+      Priority priority,
+      int reducerCount) {
+    this(
+        maxLhs,
+        timeoutMillis,
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount,
+        null);
+  }
+
+  public JobOptions withTask(@Nullable RuleTask newTask) {
+    return new JobOptions(
+        maxLhs,
+        timeoutMillis,
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount,
+        newTask);
+  }
+
+  public JobType getType() {
+    return task == null ? JobType.PROFILE : task.getType();
   }
 
   /** Returns these options with {@code elapsedMillis} less of the timeout, but at least 1 ms. */
@@ -50,7 +93,37 @@ public record JobOptions(
         keysOnly,
         nullsDistinct,
         priority,
-        reducerCount);
+        reducerCount,
+        task);
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} unless the options fit each other and {@code schema}, and
+   * returns the ascending indexes of the columns that a search profiles.
+   */
+  public int[] checkColumns(TableSchema schema) {
+    if (task == null || task.maxError() != null) {
+      return selectColumns(schema);
+    }
+    if (maxLhs >= 0 || keysOnly || !columns.isEmpty() || !excludedColumns.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'max_lhs', 'keys_only', 'columns' and 'exclude_columns' apply only to a search");
+    }
+    if (task.contract() != null) {
+      task.contract().checkColumns(schema);
+    } else {
+      Objects.requireNonNull(task.listedRule()).checkColumns(schema);
+    }
+    return new int[0];
+  }
+
+  /** Returns the ascending indexes of the columns {@code names}, which must be supported. */
+  public static int[] findColumns(TableSchema schema, List<String> names) {
+    return names.isEmpty()
+        ? new int[0]
+        : new JobOptions(-1, 0, names, List.of(), false, false, Priority.NORMAL, 0)
+            .selectColumns(schema);
   }
 
   /**

@@ -254,6 +254,47 @@ class HttpApiTest {
   }
 
   @Test
+  void servesTheReportsOfRuleJobsOnlyToReaders() {
+    String check = runRuleJob("{'contract': 'dependencies: [{lhs: [postcode], rhs: [weight]}]'}");
+    String listing = runRuleJob("{'violations': {'lhs': ['postcode']}}");
+    String approximate = runRuleJob("{'max_error': '20%'}");
+    assertThat(sendExpecting(200, ana, "GET", check + "/report", ""))
+        .contains("\"passed\":false", "Oslo");
+    assertThat(sendExpecting(200, ana, "GET", check + "/report?format=junit", ""))
+        .contains("<failure");
+    assertThat(sendExpecting(200, ana, "GET", listing + "/violations", "")).hasLineCount(6);
+    assertThat(
+            parseBody(
+                    sendExpecting(200, ana, "GET", listing + "/violations?format=json&limit=2", ""))
+                .getList("rows"))
+        .hasSize(2);
+    assertThat(sendExpecting(200, ana, "GET", approximate + "/report", ""))
+        .contains("\"violation_count\":1");
+    for (String path : List.of(check + "/report", listing + "/violations", listing + "/file")) {
+      sendExpecting(403, ben, "GET", path, "");
+    }
+    sendExpecting(409, ana, "GET", approximate + "/summary", "");
+    sendExpecting(409, ana, "GET", JOBS + "/" + jobId + "/report", "");
+    sendExpecting(400, ana, "GET", check + "/report?format=csv", "");
+    sendExpecting(
+        400,
+        ana,
+        "POST",
+        JOBS,
+        "{'snapshot': 'after', 'options': {'max_error': 1, 'violations': {'lhs': ['id']}}}");
+  }
+
+  /** Returns the path of the finished job. */
+  private static String runRuleJob(String options) {
+    String body = "{'snapshot': 'after', 'options': " + options + "}";
+    String path =
+        JOBS + "/" + parseBody(sendExpecting(200, ana, "POST", JOBS, body)).getString("id");
+    assertThat(parseBody(sendExpecting(200, ana, "GET", path + "?wait_millis=20000", "")))
+        .containsEntry("state", "complete");
+    return path;
+  }
+
+  @Test
   void pointsToTheLeaderFromAFollower() {
     String leader = fixture.listCoordinators(true).getFirst().getString("url");
     String follower = fixture.listCoordinators(false).getFirst().getString("url");
@@ -314,7 +355,9 @@ class HttpApiTest {
   @Order(Integer.MAX_VALUE)
   void implementsEveryDescribedOperation() {
     for (Operation operation : api.listOperations()) {
-      if (operation.method().equals("GET") && !operation.pathTemplate().endsWith("/restore")) {
+      // Other tests cover a restore and the results of rule jobs.
+      if (operation.method().equals("GET")
+          && !operation.pathTemplate().matches(".*/(restore|report|violations)")) {
         String query = operation.pathTemplate().endsWith("/diff") ? "?before=" + jobId : "";
         sendExpecting(200, admin, "GET", getPath(operation) + query, "");
       }

@@ -4,13 +4,14 @@ import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.snapshot.ListFiles;
@@ -24,6 +25,7 @@ import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -140,9 +142,30 @@ public final class LocalEngine implements AutoCloseable {
         snapshot, options, createListener(progress, /* ranked= */ false), SearchConfig.DEFAULT);
   }
 
+  /**
+   * Runs the task of {@code options}. It fails if a shard has changed.
+   *
+   * @param rowOutput receives the rows of a listing of violations
+   */
+  public RuleOutcome runRuleJob(
+      Snapshot snapshot,
+      JobOptions options,
+      Consumer<JobProgress> progress,
+      SearchConfig config,
+      OutputStream rowOutput) {
+    return RuleJob.runJob(
+        workers.getFirst().getContext(),
+        new JobSpecification(
+            createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes),
+        createListener(progress, /* ranked= */ false),
+        config,
+        new RuleJob.RowOutput(rowOutput, Long.MAX_VALUE),
+        /* waitsForShards= */ false);
+  }
+
   public Explanation explain(
       Snapshot snapshot, List<String> lhs, @Nullable String rhs, boolean nullsDistinct) {
-    return Explainer.explain(
+    return RuleJob.explain(
         workers.getFirst().getContext(),
         createTag(),
         snapshot,

@@ -14,6 +14,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
 import dev.keymine.engine.validation.ValidationOperators;
+import dev.keymine.engine.validation.count.CountOperators;
 import dev.keymine.engine.validation.fingerprint.FingerprintOperators;
 import dev.keymine.engine.validation.witness.WitnessOperators;
 import dev.keymine.rpc.Acknowledgement;
@@ -63,6 +64,7 @@ public final class WorkerEngine implements AutoCloseable {
     new FingerprintOperators(context, shuffles).registerHandlers(router);
     new WitnessOperators(context, shuffles).registerHandlers(router);
     new ValidationOperators(context).registerHandlers(router);
+    new CountOperators(context, shuffles).registerHandlers(router);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);
     router.register(RenewLease.class, this::renewLease);

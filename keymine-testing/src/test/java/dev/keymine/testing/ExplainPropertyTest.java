@@ -110,7 +110,7 @@ class ExplainPropertyTest {
     return Path.of(shard.locations().getFirst().path());
   }
 
-  private static String toByteCharacters(String value) {
+  static String toByteCharacters(String value) {
     return value == null
         ? null
         : new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);

@@ -8,7 +8,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
@@ -128,7 +128,7 @@ class FaultMatrixTest {
         JobOutcome outcome = runJob(snapshot);
         Explanation explanation =
             retryRefusals(attempt ->
-                Explainer.explain(
+                RuleJob.explain(
                     cluster.getContext(DRIVER_ID),
                     FaultyCluster.createTag("explain-" + attempt, 1),
                     snapshot,

@@ -8,8 +8,12 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.lattice.LhsStatistics;
@@ -18,6 +22,7 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +75,13 @@ class FaultPropertyTest {
     }
   }
 
+  @Test
+  void checksRulesExactlyAfterSeveralRandomFaults() {
+    SeedRunner.checkSeeds(
+        30, root, (random, directory) -> new Case(random, directory).checkRuleJobs());
+    assertThat(counterNames).contains("retries");
+  }
+
   private final class Case {
     private final SplittableRandom random;
     private final SplittableRandom restartRandom;
@@ -98,18 +111,63 @@ class FaultPropertyTest {
 
     void checkJobs() throws IOException {
       try (cluster) {
-        RandomTable table =
-            random.nextBoolean()
-                ? RandomTable.create(random, random.nextInt(4, 10), random.nextInt(20, 300))
-                : NearMissTable.create(
-                    random, random.nextInt(400), "id-".repeat(chooseElement(random, 1, 3000)));
-        cluster.writeShards(table, random.nextInt(1, 3));
-        Snapshot snapshot = cluster.createSnapshot("snapshot-" + random.nextInt(100));
-        cluster.network.setInterceptor(this::interceptMessage);
+        RandomTable table = drawTable();
+        Snapshot snapshot = createSnapshot(table);
         for (int jobIndex = 0; jobIndex < JOBS_PER_SNAPSHOT; jobIndex++) {
           checkJob("job-" + jobIndex, table, snapshot);
         }
       }
+    }
+
+    void checkRuleJobs() throws IOException {
+      try (cluster) {
+        Snapshot snapshot = createSnapshot(drawTable());
+        new RuleOracle(
+                random, snapshot, (options, rowOutput) -> runRuleJob(snapshot, options, rowOutput))
+            .checkAllKinds();
+      }
+    }
+
+    private RandomTable drawTable() {
+      return random.nextBoolean()
+          ? RandomTable.create(random, random.nextInt(4, 10), random.nextInt(20, 300))
+          : NearMissTable.create(
+              random, random.nextInt(400), "id-".repeat(chooseElement(random, 1, 3000)));
+    }
+
+    private Snapshot createSnapshot(RandomTable table) throws IOException {
+      cluster.writeShards(table, random.nextInt(1, 3));
+      Snapshot snapshot = cluster.createSnapshot("snapshot-" + random.nextInt(100));
+      cluster.network.setInterceptor(this::interceptMessage);
+      return snapshot;
+    }
+
+    private RuleOutcome runRuleJob(
+        Snapshot snapshot, JobOptions options, ByteArrayOutputStream rowOutput) {
+      SearchConfig config =
+          EngineScenario.drawScenario(random, SearchConfig.ShuffleMode.CHEAPEST, 16).search();
+      startFaults();
+      RuleOutcome outcome =
+          runDrivers(
+              options.getType().name(),
+              tag -> {
+                rowOutput.reset();
+                return RuleJob.runJob(
+                    cluster.getContext(DRIVER_ID),
+                    new JobSpecification(
+                        tag,
+                        snapshot,
+                        options,
+                        0,
+                        FaultyCluster.Resources.DEFAULT.driverMemoryBytes()),
+                    cluster.createListener(),
+                    config,
+                    new RuleJob.RowOutput(rowOutput, Long.MAX_VALUE),
+                    /* waitsForShards= */ true);
+              });
+      stopFaults().join();
+      counterNames.addAll(outcome.statistics().counters().keySet());
+      return outcome;
     }
 
     private void checkJob(String jobId, RandomTable table, Snapshot snapshot) throws IOException {
@@ -128,7 +186,8 @@ class FaultPropertyTest {
                   random, chooseElement(random, SearchConfig.ShuffleMode.values()), 16)
               .search();
       startFaults();
-      JobOutcome outcome = runDrivers(jobId, snapshot, options, config);
+      JobOutcome outcome =
+          runDrivers(jobId, tag -> cluster.runJob(DRIVER_ID, tag, snapshot, options, config));
       stopFaults().join();
 
       String description = "%s%n%s".formatted(options, config);
@@ -151,12 +210,10 @@ class FaultPropertyTest {
     }
 
     /** Starts a driver with the next epoch whenever the previous one is fenced. */
-    private JobOutcome runDrivers(
-        String jobId, Snapshot snapshot, JobOptions options, SearchConfig config) {
+    private <R> R runDrivers(String jobId, Function<JobTag, R> runDriver) {
       for (int epoch = 1; ; epoch++) {
         try {
-          return cluster.runJob(
-              DRIVER_ID, FaultyCluster.createTag(jobId, epoch), snapshot, options, config);
+          return runDriver.apply(FaultyCluster.createTag(jobId, epoch));
         } catch (KeymineException e) {
           if (e.getCode() != ErrorCode.STALE_EPOCH || epoch > FAULTS_PER_JOB) {
             throw e;

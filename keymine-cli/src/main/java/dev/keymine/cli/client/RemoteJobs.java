@@ -2,6 +2,7 @@ package dev.keymine.cli.client;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
+import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
@@ -37,6 +38,15 @@ public record RemoteJobs(ApiClient client) {
 
   public JsonObject getJob(String jobId) {
     return client.send(ApiRequest.create("GET", "jobs", jobId));
+  }
+
+  /** Waits for {@code job}, says why it is not complete, and returns the exit status for it. */
+  public int awaitExitStatus(
+      JsonObject job, ClientOptions options, ProcessEnvironment environment) {
+    client.setRetryTimeout(options.getWaitRetryTimeout());
+    try (JobReporter reporter = new JobReporter(environment)) {
+      return reporter.reportOutcome(waitForJob(job, reporter, null));
+    }
   }
 
   public static boolean hasResult(JsonObject job) {

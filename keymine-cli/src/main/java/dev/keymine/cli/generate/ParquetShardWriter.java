@@ -1,28 +1,22 @@
 package dev.keymine.cli.generate;
 
+import dev.keymine.cli.parquet.ParquetRows;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a shard as Snappy-compressed Parquet with typed columns, on the calling thread. */
 final class ParquetShardWriter implements RowSink {
-  private static final long ROW_GROUP_BYTES = 64L << 20;
-
   private final ParquetWriter<@Nullable Object[]> writer;
   private final @Nullable Object[] row;
   private final AsciiBuffer plainText = new AsciiBuffer(64);
@@ -39,12 +33,8 @@ final class ParquetShardWriter implements RowSink {
             .map(ParquetShardWriter::describeField)
             .collect(Collectors.joining());
     MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
-    try (ParquetWriter<@Nullable Object[]> writer =
-        new Builder(file, schema)
-            .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
-            .withCompressionCodec(CompressionCodecName.SNAPPY)
-            .withRowGroupSize(ROW_GROUP_BYTES)
-            .build()) {
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file));
+        ParquetWriter<@Nullable Object[]> writer = ParquetRows.openWriter(output, schema)) {
       RowSink sink = new ParquetShardWriter(writer, schema.getFieldCount());
       table.writeRows(shardIndex, 0, table.getRowCount(shardIndex), sink);
     }
@@ -110,65 +100,6 @@ final class ParquetShardWriter implements RowSink {
       writer.write(row);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static final class Builder extends ParquetWriter.Builder<@Nullable Object[], Builder> {
-    private final MessageType schema;
-
-    Builder(Path file, MessageType schema) {
-      super(new LocalOutputFile(file));
-      this.schema = schema;
-    }
-
-    @Override
-    protected Builder self() {
-      return this;
-    }
-
-    @Override
-    @SuppressWarnings("deprecation") // Deprecated, but abstract.
-    protected WriteSupport<@Nullable Object[]> getWriteSupport(Configuration configuration) {
-      return new RowWriteSupport(schema);
-    }
-  }
-
-  private static final class RowWriteSupport extends WriteSupport<@Nullable Object[]> {
-    private final MessageType schema;
-    private @Nullable RecordConsumer recordConsumer;
-
-    RowWriteSupport(MessageType schema) {
-      this.schema = schema;
-    }
-
-    @Override
-    @SuppressWarnings("deprecation") // Deprecated, but abstract.
-    public WriteContext init(Configuration configuration) {
-      return new WriteContext(schema, Map.of());
-    }
-
-    @Override
-    public void prepareForWrite(RecordConsumer consumer) {
-      recordConsumer = consumer;
-    }
-
-    @Override
-    public void write(@Nullable Object[] values) {
-      RecordConsumer consumer = Objects.requireNonNull(recordConsumer);
-      consumer.startMessage();
-      for (int i = 0; i < values.length; i++) {
-        Object value = values[i];
-        if (value != null) {
-          consumer.startField(schema.getFieldName(i), i);
-          switch (value) {
-            case Long number -> consumer.addLong(number);
-            case Integer number -> consumer.addInteger(number);
-            default -> consumer.addBinary((Binary) value);
-          }
-          consumer.endField(schema.getFieldName(i), i);
-        }
-      }
-      consumer.endMessage();
     }
   }
 }

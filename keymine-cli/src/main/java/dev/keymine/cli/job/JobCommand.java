@@ -1,17 +1,19 @@
 package dev.keymine.cli.job;
 
 import dev.keymine.api.JobState;
+import dev.keymine.api.JobType;
 import dev.keymine.cli.client.ClientCommand;
-import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.JobOptionsMixin;
 import dev.keymine.cli.option.TimeConverter;
 import dev.keymine.cli.process.ExitStatus;
-import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.result.DiffOptions;
 import dev.keymine.cli.result.QueryOptions;
 import dev.keymine.cli.result.RemoteResult;
+import dev.keymine.cli.result.ReportResult;
+import dev.keymine.cli.result.ResultSource;
+import dev.keymine.cli.result.ViolationOutput;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;
 import dev.keymine.client.ApiClient;
@@ -90,7 +92,7 @@ public final class JobCommand {
               .submitJob(snapshotName, snapshotId, jobOptions.toJobOptions(), requestId);
       getEnvironment().printLine(job.getString("id"));
       return waitRequested
-          ? waitForJob(client, job, clientOptions, getEnvironment())
+          ? new RemoteJobs(client).awaitExitStatus(job, clientOptions, getEnvironment())
           : ExitStatus.SUCCESS;
     }
   }
@@ -124,14 +126,15 @@ public final class JobCommand {
   static final class Wait extends SingleJobCommand {
     @Override
     protected int execute(ApiClient client) {
-      return waitForJob(
-          client, new RemoteJobs(client).getJob(jobId), clientOptions, getEnvironment());
+      RemoteJobs jobs = new RemoteJobs(client);
+      return jobs.awaitExitStatus(jobs.getJob(jobId), clientOptions, getEnvironment());
     }
   }
 
   @Command(
       name = "result",
-      description = "Print the result of a complete or partial job. Exits as 'job wait' does.",
+      description =
+          "Print the result of a complete or partial job. Exits as 'job wait' does, or with 4 for a failed check.",
       sortOptions = false,
       footerHeading = "%nExamples:%n",
       footer = {
@@ -146,11 +149,22 @@ public final class JobCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       JsonObject job = new RemoteJobs(client).getJob(jobId);
-      if (RemoteJobs.hasResult(job)) {
-        query.printResult(
-            new RemoteResult(client, jobId), job.getString("snapshot"), getEnvironment());
+      int verdict = RemoteJobs.hasResult(job) ? printResult(client, job) : ExitStatus.SUCCESS;
+      return Math.max(verdict, new JobReporter(getEnvironment()).reportOutcome(job));
+    }
+
+    private int printResult(ApiClient client, JsonObject job) throws IOException {
+      JobType type = job.getEnum("kind", JobType.PROFILE);
+      if (type == JobType.VIOLATIONS) {
+        query.writeViolations(ViolationOutput.createDownload(client, jobId), getEnvironment());
+        return ExitStatus.SUCCESS;
       }
-      return new JobReporter(getEnvironment()).reportOutcome(job);
+      ResultSource result =
+          type == JobType.PROFILE
+              ? new RemoteResult(client, jobId)
+              : ReportResult.fetch(client, jobId);
+      query.printResult(result, job.getString("snapshot"), getEnvironment());
+      return result instanceof ReportResult report ? report.getExitStatus() : ExitStatus.SUCCESS;
     }
   }
 
@@ -287,14 +301,6 @@ public final class JobCommand {
     protected int execute(ApiClient client) {
       client.send(ApiRequest.create("DELETE", "jobs", jobId));
       return ExitStatus.SUCCESS;
-    }
-  }
-
-  private static int waitForJob(
-      ApiClient client, JsonObject job, ClientOptions options, ProcessEnvironment environment) {
-    client.setRetryTimeout(options.getWaitRetryTimeout());
-    try (JobReporter reporter = new JobReporter(environment)) {
-      return reporter.reportOutcome(new RemoteJobs(client).waitForJob(job, reporter, null));
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.keymine.cli.option;
 
+import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.RuleTask;
 import dev.keymine.client.json.NullSemantics;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -15,6 +17,12 @@ public final class JobOptionsMixin extends OptionGroup {
           "K",
           Integer.class,
           "Find only keys and left-hand sides of at most K columns.");
+  private final OptionValue<String> maxError =
+      declareOption(
+          "--max-error",
+          "N|P%%",
+          String.class,
+          "Instead find what holds after removing at most that many rows, up to --max-lhs (default 3).");
   private final OptionValue<Duration> timeout =
       declareOption(
           "--timeout",
@@ -55,14 +63,16 @@ public final class JobOptionsMixin extends OptionGroup {
     if (columns.find() != null && selected.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "--columns names no column");
     }
+    String maxErrorText = maxError.find();
     return new JobOptions(
-        OptionChecks.getAtLeast("--max-lhs", maxLhs.find(), 0, -1),
-        timeout.getOrDefault(Duration.ZERO).toMillis(),
-        selected,
-        ColumnLists.parseLists(excludedColumns.getOrDefault(List.of())),
-        keysOnly.getOrDefault(false),
-        nulls.find() == NullSemantics.DISTINCT,
-        priority.getOrDefault(JobOptions.Priority.NORMAL),
-        OptionChecks.getAtLeast("--reducers", reducerCount.find(), 1, 0));
+            OptionChecks.getAtLeast("--max-lhs", maxLhs.find(), 0, -1),
+            timeout.getOrDefault(Duration.ZERO).toMillis(),
+            selected,
+            ColumnLists.parseLists(excludedColumns.getOrDefault(List.of())),
+            keysOnly.getOrDefault(false),
+            nulls.find() == NullSemantics.DISTINCT,
+            priority.getOrDefault(JobOptions.Priority.NORMAL),
+            OptionChecks.getAtLeast("--reducers", reducerCount.find(), 1, 0))
+        .withTask(maxErrorText == null ? null : RuleTask.ofMaxError(new ErrorLimit(maxErrorText)));
   }
 }

@@ -9,12 +9,15 @@ import dev.keymine.cli.terminal.JobText;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -88,6 +91,12 @@ final class LocalTable implements AutoCloseable {
         Thread.interrupted();
       }
     }
+  }
+
+  /** {@code rowOutput} receives the rows of a listing of violations. */
+  RuleOutcome runRuleJob(JobOptions options, OutputStream rowOutput) {
+    return engine.runRuleJob(
+        snapshot, options, reporter::showProgress, SearchConfig.DEFAULT, rowOutput);
   }
 
   List<String> getColumnNames() {

@@ -3,6 +3,7 @@ package dev.keymine.cli.profile;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
@@ -10,26 +11,32 @@ import dev.keymine.cli.cluster.TemporaryCluster;
 import dev.keymine.cli.command.BaseCommand;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.JobOptionsMixin;
+import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.option.OptionGroup;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.result.LocalResult;
 import dev.keymine.cli.result.OutputFile;
 import dev.keymine.cli.result.OutputOptions;
 import dev.keymine.cli.result.RemoteResult;
+import dev.keymine.cli.result.ReportResult;
 import dev.keymine.cli.result.ResultSource;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.json.JobJson;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.client.json.RuleReportJson;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.storage.spi.InputOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +87,11 @@ public final class ProfileCommand extends BaseCommand {
     int processCount = arguments.getWorkerCount();
     Path statisticsFile = arguments.getStatisticsFile();
     output.checkOptions();
+    if (options.task() != null) {
+      ReportFormat.parse(output.getFormat().toString(), options.getType());
+      OptionChecks.require(
+          statisticsFile == null || processCount > 0, "--stats with --max-error needs --workers");
+    }
     if (statisticsFile != null) {
       OutputFile.checkWritable("--stats", statisticsFile);
     }
@@ -89,13 +101,34 @@ public final class ProfileCommand extends BaseCommand {
     InputFiles.checkNotInput("--output", output.getOutputFile(), files);
     InputFiles.checkNotInput("--stats", statisticsFile, files);
     try (JobReporter reporter = new JobReporter(getEnvironment())) {
-      if (options.timeoutMillis() == 0 && options.maxLhs() < 0) {
+      if (options.timeoutMillis() == 0 && options.maxLhs() < 0 && options.task() == null) {
         reporter.scheduleHint(LIMIT_HINT, LIMIT_HINT_DELAY);
+      }
+      if (processCount == 0 && options.task() != null) {
+        return searchApproximately(options, reporter);
       }
       return processCount == 0
           ? profileInProcess(options, reporter)
           : profileOnCluster(processCount, options, reporter);
     }
+  }
+
+  private int searchApproximately(JobOptions options, JobReporter reporter) throws IOException {
+    long startMillis = System.currentTimeMillis();
+    RuleOutcome outcome;
+    try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter)) {
+      outcome =
+          table.runRuleJob(
+              options.reduceTimeout(System.currentTimeMillis() - startMillis),
+              OutputStream.nullOutputStream());
+    }
+    reporter.eraseLine();
+    printResult(new ReportResult(RuleReportJson.encodeReport(outcome.report())));
+    PartialReason reason = outcome.partialReason();
+    if (reason != null) {
+      reporter.printMessage("Partial result (" + reason.getApiName() + ")");
+    }
+    return reason == null ? ExitStatus.SUCCESS : ExitStatus.PARTIAL;
   }
 
   private int profileInProcess(JobOptions options, JobReporter reporter) throws IOException {
@@ -169,7 +202,9 @@ public final class ProfileCommand extends BaseCommand {
       reporter.eraseLine();
       return reportJob(
           job.set("snapshot", getTableName()).set("options", JobJson.encodeOptions(options)),
-          new RemoteResult(client, job.getString("id")),
+          options.task() != null && RemoteJobs.hasResult(job)
+              ? ReportResult.fetch(client, job.getString("id"))
+              : new RemoteResult(client, job.getString("id")),
           reporter);
     }
   }

@@ -93,7 +93,7 @@ public final class OutputOptions extends OptionGroup {
     return top.getOrDefault(0);
   }
 
-  private ResultFormat getFormat() {
+  public ResultFormat getFormat() {
     return format.getOrDefault(ResultFormat.SUMMARY);
   }
 

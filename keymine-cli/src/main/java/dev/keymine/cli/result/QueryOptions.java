@@ -7,6 +7,7 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultItem;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,16 @@ public final class QueryOptions {
 
   @Option(names = "--json", description = "Print the summary or the page as one JSON object.")
   private boolean json;
+
+  /** Writes a listing of violations to {@code --output}, or prints it as CSV. */
+  public void writeViolations(OutputFile.ContentWriter source, ProcessEnvironment environment)
+      throws IOException {
+    Path file = output.getOutputFile();
+    if (file != null) {
+      ViolationOutput.checkFile(file);
+    }
+    ViolationOutput.writeRows(source, file, environment);
+  }
 
   public void printResult(
       ResultSource result, String defaultTableName, ProcessEnvironment environment)

@@ -19,6 +19,7 @@ public final class JobText {
     for (String name :
         List.of(
             "id",
+            "kind",
             "snapshot",
             "snapshot_id",
             "owner",

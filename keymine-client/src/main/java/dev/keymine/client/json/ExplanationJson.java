@@ -15,7 +15,7 @@ public final class ExplanationJson {
         .set("removal_row_count", explanation.removalRowCount());
   }
 
-  private static JsonObject encodeRow(Explanation.Row row) {
+  static JsonObject encodeRow(Explanation.Row row) {
     return new JsonObject()
         .set("shard", row.shard())
         .set("row", row.row())

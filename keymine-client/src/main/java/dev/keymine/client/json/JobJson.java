@@ -20,6 +20,7 @@ public final class JobJson {
     JobProgress progress = job.progress();
     return new JsonObject()
         .set("id", job.id())
+        .set("kind", job.options().getType())
         .set("snapshot", job.snapshot())
         .set("snapshot_id", job.snapshotId())
         .set("state", job.state())
@@ -46,6 +47,7 @@ public final class JobJson {
   public static JsonObject encodeListedJob(JobView job) {
     JsonObject encoded = encodeJob(job);
     encoded.getObject("stats").set("received_bytes_by_worker", Map.of());
+    encoded.getObject("options").remove("contract");
     return encoded;
   }
 
@@ -63,36 +65,43 @@ public final class JobJson {
   }
 
   public static JsonObject encodeOptions(JobOptions options) {
-    return new JsonObject()
-        .set("max_lhs", options.maxLhs() >= 0 ? options.maxLhs() : null)
-        .set("timeout_millis", options.timeoutMillis() > 0 ? options.timeoutMillis() : null)
-        .set("columns", options.columns())
-        .set("exclude_columns", options.excludedColumns())
-        .set("keys_only", options.keysOnly())
-        .set("nulls", NullSemantics.of(options.nullsDistinct()))
-        .set("priority", options.priority())
-        .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null);
+    JsonObject encoded =
+        new JsonObject()
+            .set("max_lhs", options.maxLhs() >= 0 ? options.maxLhs() : null)
+            .set("timeout_millis", options.timeoutMillis() > 0 ? options.timeoutMillis() : null)
+            .set("columns", options.columns())
+            .set("exclude_columns", options.excludedColumns())
+            .set("keys_only", options.keysOnly())
+            .set("nulls", NullSemantics.of(options.nullsDistinct()))
+            .set("priority", options.priority())
+            .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null);
+    return RuleTaskJson.addTask(encoded, options.task());
   }
 
   public static JobOptions decodeOptions(JsonObject options) {
-    options.allowOnly(
-        "max_lhs",
-        "timeout_millis",
-        "columns",
-        "exclude_columns",
-        "keys_only",
-        "nulls",
-        "priority",
-        "reducers");
+    RuleTaskJson.normalizeContract(options)
+        .allowOnly(
+            "max_lhs",
+            "timeout_millis",
+            "columns",
+            "exclude_columns",
+            "keys_only",
+            "nulls",
+            "priority",
+            "reducers",
+            "contract",
+            "violations",
+            "max_error");
     return new JobOptions(
-        options.getInt("max_lhs", 0, -1),
-        options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),
-        options.getStrings("columns"),
-        options.getStrings("exclude_columns"),
-        options.getBoolean("keys_only"),
-        NullSemantics.isDistinct(options),
-        options.getEnum("priority", JobOptions.Priority.NORMAL),
-        options.getInt("reducers", 1, 0));
+            options.getInt("max_lhs", 0, -1),
+            options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),
+            options.getStrings("columns"),
+            options.getStrings("exclude_columns"),
+            options.getBoolean("keys_only"),
+            NullSemantics.isDistinct(options),
+            options.getEnum("priority", JobOptions.Priority.NORMAL),
+            options.getInt("reducers", 1, 0))
+        .withTask(RuleTaskJson.decodeTask(options));
   }
 
   static @Nullable String formatTime(long epochMillis) {

@@ -8,14 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one row of a shard file. Fails with {@code SHARD_UNAVAILABLE} if the file does not have
+ * Reads some rows of a shard file. Fails with {@code SHARD_UNAVAILABLE} if the file does not have
  * {@code checksum}.
  *
- * @param rowIndex from 0, in file order
+ * @param rowIndexes from 0 in file order; ascending
  */
 public record ReadRow(
-    JobTag tag, ShardFile file, TableSchema schema, String checksum, long rowIndex)
+    JobTag tag, ShardFile file, TableSchema schema, String checksum, long[] rowIndexes)
     implements Request<ReadRow.Result> {
-  /** The formatted values by schema index; null for NULL and for an unsupported column. */
-  public record Result(List<@Nullable String> values) {}
+  /**
+   * For each row, the formatted values by schema index; null for NULL and for an unsupported
+   * column.
+   */
+  public record Result(List<List<@Nullable String>> rows) {}
 }

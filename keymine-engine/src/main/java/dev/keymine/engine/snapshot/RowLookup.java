@@ -13,12 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Executes {@link ReadRow}. It parses up to the row, and only checksums the rest of the file. */
+/**
+ * Executes {@link ReadRow}. It parses up to the last row, and only checksums the rest of the file.
+ */
 final class RowLookup {
   private static final SplitSizing SIZING = new SplitSizing(1, 2 << 20);
 
   private final ReadRow request;
-  private final List<@Nullable String> values = new ArrayList<>();
+  private final List<List<@Nullable String>> rows = new ArrayList<>();
   private long parsedRowCount;
 
   RowLookup(ReadRow request) {
@@ -39,27 +41,35 @@ final class RowLookup {
       // The file was well-formed when the snapshot was created.
       throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
     }
-    if (values.isEmpty()) {
+    if (hasPendingRows()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "%s has rowCount=%d, but the request has rowIndex=%d"
-              .formatted(request.file().formatId(), parsedRowCount, request.rowIndex()));
+              .formatted(
+                  request.file().formatId(), parsedRowCount, request.rowIndexes()[rows.size()]));
     }
-    return new ReadRow.Result(values);
+    return new ReadRow.Result(rows);
+  }
+
+  private boolean hasPendingRows() {
+    return rows.size() < request.rowIndexes().length;
   }
 
   private boolean searchSplit(ShardReader reader) {
     ShardReader.Split split = reader.readSplit();
-    if (split != null && values.isEmpty()) {
+    if (split != null && hasPendingRows()) {
       split.parse(this::searchBatch);
     }
     return split != null;
   }
 
   private void searchBatch(RowBatch batch) {
-    long batchRowIndex = request.rowIndex() - parsedRowCount;
+    long firstRowIndex = parsedRowCount;
     parsedRowCount += batch.getRowCount();
-    if (batchRowIndex >= 0 && batchRowIndex < batch.getRowCount()) {
+    while (hasPendingRows() && request.rowIndexes()[rows.size()] < parsedRowCount) {
+      long batchRowIndex = request.rowIndexes()[rows.size()] - firstRowIndex;
+      List<@Nullable String> values = new ArrayList<>();
+      rows.add(values);
       for (TableColumn column : request.schema().columns()) {
         values.add(
             column.unsupportedReason() == null

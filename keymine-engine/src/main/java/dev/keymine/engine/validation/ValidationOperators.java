@@ -2,10 +2,7 @@ package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.WorkerContext;
-import dev.keymine.engine.shuffle.worker.Exchange;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
-import dev.keymine.engine.validation.count.ViolationCounter;
-import dev.keymine.engine.validation.protocol.CountViolations;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.RequestRouter;
@@ -25,13 +22,6 @@ public final class ValidationOperators {
 
     router.register(StoreTask.class, tasks::storeTask);
     router.register(ValidateRows.class, this::validateRows);
-    router.register(CountViolations.class, this::countViolations);
-  }
-
-  private CountViolations.Reply countViolations(CountViolations request) {
-    Exchange exchange =
-        ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId());
-    return ViolationCounter.countViolations(exchange, request, context.getCompute(request.tag()));
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {

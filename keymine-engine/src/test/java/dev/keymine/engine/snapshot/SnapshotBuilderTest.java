@@ -306,9 +306,9 @@ class SnapshotBuilderTest {
                 ShardFile.ofLocalPath("a.csv"),
                 snapshot.schema(),
                 snapshot.shards().getFirst().checksum(),
-                rowIndex);
+                new long[] {rowIndex});
     for (int rowIndex : new int[] {0, 4096, 199_999}) {
-      assertThat(transport.call("w0", request.apply(rowIndex)).values())
+      assertThat(transport.call("w0", request.apply(rowIndex)).rows().getFirst())
           .containsExactly(String.valueOf(rowIndex), null);
     }
     assertRefused(

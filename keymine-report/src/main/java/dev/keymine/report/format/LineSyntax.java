@@ -81,7 +81,7 @@ interface LineSyntax {
 
     @Override
     public String formatLhsColumn(int column, boolean first) {
-      return (first ? "" : ", ") + formatName(column);
+      return (first ? "" : ", ") + Names.formatCsvName(columnNames.get(column));
     }
 
     @Override
@@ -91,20 +91,7 @@ interface LineSyntax {
 
     @Override
     public String formatRhsColumn(int column) {
-      return "\"" + formatName(column) + "\"\n";
-    }
-
-    /**
-     * A spreadsheet evaluates a field that starts with a sign, and converts one that starts with a
-     * digit, so such names appear as string literals. Semicolons are escaped because some locales
-     * split fields at them.
-     */
-    private String formatName(int column) {
-      String name = columnNames.get(column);
-      boolean startsAsText =
-          !name.isEmpty() && (Character.isLetter(name.charAt(0)) || name.charAt(0) == '_');
-      String text = startsAsText ? Names.formatName(name) : Names.quote(name);
-      return text.replace(";", "\\u003b").replace("\"", "\"\"");
+      return "\"" + Names.formatCsvName(columnNames.get(column)) + "\"\n";
     }
   }
 }

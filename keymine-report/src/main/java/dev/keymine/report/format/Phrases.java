@@ -24,7 +24,7 @@ public final class Phrases {
   }
 
   /** Says what a partial result lacks. */
-  static String describePartialResult(int checkedLevel) {
+  public static String describePartialResult(int checkedLevel) {
     return checkedLevel < 0
         ? "no level was fully checked, so items of any size may be missing."
         : "items with more than "

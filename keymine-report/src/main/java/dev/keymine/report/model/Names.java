@@ -24,6 +24,18 @@ public final class Names {
     return plain ? name : quote(name);
   }
 
+  /**
+   * Returns a name for a quoted CSV field. A spreadsheet evaluates a field that starts with a sign,
+   * and converts one that starts with a digit, so such names appear as string literals. Semicolons
+   * are escaped because some locales split fields at them.
+   */
+  public static String formatCsvName(String name) {
+    boolean startsAsText =
+        !name.isEmpty() && (Character.isLetter(name.charAt(0)) || name.charAt(0) == '_');
+    String text = startsAsText ? formatName(name) : quote(name);
+    return text.replace(";", "\\u003b").replace("\"", "\"\"");
+  }
+
   public static List<String> getNames(List<String> columnNames, int[] columns) {
     return Arrays.stream(columns).mapToObj(columnNames::get).toList();
   }

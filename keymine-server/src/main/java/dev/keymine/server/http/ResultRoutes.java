@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.ReportJson;
@@ -47,6 +48,18 @@ final class ResultRoutes {
   }
 
   List<Route> listRoutes() {
+    return Stream.concat(
+            listProfileRoutes().stream(),
+            new RuleRoutes(service, limiter, memory).listRoutes().stream())
+        .toList();
+  }
+
+  private ResultReader openResult(Exchange exchange, String jobId) {
+    RuleRoutes.requireType(service, exchange, jobId, JobType.PROFILE);
+    return ResultFile.open(service.getResultFile(exchange.getCaller(), jobId));
+  }
+
+  private List<Route> listProfileRoutes() {
     return List.of(
         Route.create(
             "GET",
@@ -67,9 +80,7 @@ final class ResultRoutes {
   private Route.Action withResult(ResultAction action) {
     Route.Action openResult =
         exchange -> {
-          try (ResultReader reader =
-              ResultFile.open(
-                  service.getResultFile(exchange.getCaller(), exchange.pathVariable()))) {
+          try (ResultReader reader = openResult(exchange, exchange.pathVariable())) {
             action.execute(exchange, reader);
           }
         };
@@ -121,8 +132,7 @@ final class ResultRoutes {
     String beforeId = exchange.query().getString("before");
     int limit = parseLimit(exchange.query(), DEFAULT_DIFF_LIMIT);
     JsonObject diff;
-    try (ResultReader before =
-        ResultFile.open(service.getResultFile(exchange.getCaller(), beforeId))) {
+    try (ResultReader before = openResult(exchange, beforeId)) {
       try (var _ =
           memory.reserveForComparison(
               exchange.getCaller().name(), estimateHeapBytes(before, after))) {

@@ -4,7 +4,7 @@ import dev.keymine.api.Explanation;
 import dev.keymine.api.JobProgress;
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.WorkerEngine;
-import dev.keymine.engine.check.Explainer;
+import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.job.JobListener;
@@ -20,6 +20,7 @@ import dev.keymine.server.protocol.IdentifyWorker;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.worker.CacheReconciler;
+import dev.keymine.server.worker.ComputedResult;
 import dev.keymine.server.worker.DriverHost;
 import dev.keymine.server.worker.JobRunner;
 import dev.keymine.server.worker.LeaderClient;
@@ -104,7 +105,8 @@ public final class WorkerNode implements AutoCloseable {
     computePool.complete(context.computePool());
     DriverHost driverHost =
         new DriverHost(
-            (specification, listener) -> runner.runJob(context, specification, listener),
+            (specification, listener) ->
+                ComputedResult.runJob(context, specification, listener, runner),
             leader,
             membership);
     RequestRouter router = new RequestRouter();
@@ -192,7 +194,7 @@ public final class WorkerNode implements AutoCloseable {
           @Override
           public void reportProgress(JobProgress progress) {}
         };
-    return Explainer.explain(
+    return RuleJob.explain(
         context,
         request.tag(),
         request.snapshot(),

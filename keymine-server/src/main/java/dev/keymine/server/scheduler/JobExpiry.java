@@ -78,6 +78,18 @@ public final class JobExpiry {
               System.currentTimeMillis()));
       return;
     }
+    if (job.submission().options().task() != null) {
+      log.submitCommand(
+          new Command.FailJob(
+              job.getDriverId(),
+              "limit_exceeded",
+              "The timeout passed before all rows were checked"
+                  + (unreachableShards.isEmpty()
+                      ? ""
+                      : "; " + unreachableShards.size() + " shards are unreachable"),
+              System.currentTimeMillis()));
+      return;
+    }
     Snapshot snapshot = state.getSnapshot(job.submission().snapshotName()).snapshot();
     JobOutcome outcome =
         new JobOutcome(

@@ -60,7 +60,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setUnreachableShards(summary.unreachableShards())
         .setKeyCount(summary.keyCount())
         .setDependencyCount(summary.dependencyCount())
-        .setResultChecksum(result == null ? null : summary.checksum())
+        .setResultChecksum(summary.checksum().isEmpty() ? null : summary.checksum())
         .setStatistics(summary.statistics())
         .setProgress(progress)
         .setDriverWorkerId(placement == null ? null : placement.workerId())

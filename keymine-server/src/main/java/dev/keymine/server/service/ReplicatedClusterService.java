@@ -6,6 +6,7 @@ import dev.keymine.api.JobCursor;
 import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
+import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RowAccess;
 import dev.keymine.api.SnapshotDefinition;
@@ -13,6 +14,7 @@ import dev.keymine.api.SnapshotView;
 import dev.keymine.api.UploadRequest;
 import dev.keymine.api.User;
 import dev.keymine.api.WorkerView;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.ReplicatedStore;
@@ -277,6 +279,12 @@ public final class ReplicatedClusterService implements ClusterService {
           ErrorCode.CONFLICT,
           "Job %s has no result: it is %s"
               .formatted(jobId, views.createView(job).state().name().toLowerCase(Locale.ROOT)));
+    }
+    JobSubmission submission = job.submission();
+    JobType type = submission.options().getType();
+    if (type == JobType.CHECK || type == JobType.VIOLATIONS) {
+      recordRowAccess(
+          caller, submission.snapshotName(), submission.snapshotId(), JsonObject.formatEnum(type));
     }
     return store.getFiles().getVerifiedPath(job.result().file());
   }

@@ -3,6 +3,7 @@ package dev.keymine.server.state;
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.auth.Identifiers;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.Arrays;
@@ -46,7 +47,7 @@ public record JobSubmission(
           "A list of columns has at most %d names, not %d"
               .formatted(TableSchema.MAX_COLUMN_COUNT, nameCount));
     }
-    int[] columns = options.selectColumns(snapshot.schema());
+    int[] columns = options.checkColumns(snapshot.schema());
     BitSet columnSet = new BitSet();
     Arrays.stream(columns).forEach(columnSet::set);
     String resultKey =
@@ -57,6 +58,14 @@ public record JobSubmission(
             Integer.toString(options.maxLhs() >= columns.length ? -1 : options.maxLhs()),
             Boolean.toString(options.keysOnly()),
             Boolean.toString(options.nullsDistinct()));
+    if (options.task() != null) {
+      // An approximate search has a default for maxLhs, so -1 differs from a large value.
+      resultKey +=
+          "/"
+              + options.maxLhs()
+              + "/"
+              + Identifiers.computeDigest(StateCodec.encodeValue(options.task()));
+    }
     return new JobSubmission(
         id,
         owner,

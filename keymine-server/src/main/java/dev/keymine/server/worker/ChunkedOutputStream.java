@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Collects bytes in memory as chunks that each fit a message. */
 final class ChunkedOutputStream extends OutputStream {
-  private static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 1 << 20;
 
   private final List<byte[]> chunks = new ArrayList<>();
   private final ByteArrayOutputStream lastChunk = new ByteArrayOutputStream();

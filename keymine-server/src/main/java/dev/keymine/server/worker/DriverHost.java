@@ -5,7 +5,6 @@ import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobListener;
-import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.server.protocol.DeliverResult;
@@ -15,7 +14,7 @@ import dev.keymine.server.protocol.FetchSpecification;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.ReportFailure;
-import dev.keymine.server.protocol.ResultSummary;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class DriverHost implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DriverHost.class.getName());
 
-  private final BiFunction<JobSpecification, JobListener, JobOutcome> runJob;
+  private final BiFunction<JobSpecification, JobListener, ComputedResult> runJob;
   private final LeaderClient leader;
   private final MembershipCache membership;
 
@@ -42,7 +41,7 @@ public final class DriverHost implements AutoCloseable {
   private List<Thread> stoppingThreads = List.of();
 
   public DriverHost(
-      BiFunction<JobSpecification, JobListener, JobOutcome> runJob,
+      BiFunction<JobSpecification, JobListener, ComputedResult> runJob,
       LeaderClient leader,
       MembershipCache membership) {
     this.runJob = runJob;
@@ -131,8 +130,13 @@ public final class DriverHost implements AutoCloseable {
         for (Thread predecessor : predecessors) {
           predecessor.join(Duration.ofSeconds(2));
         }
-        leader.callUntilAnswered(computeResult());
-      } catch (InterruptedException | RuntimeException | Error e) {
+        try (ComputedResult result = computeResult()) {
+          List<byte[]> chunks = result.chunks();
+          resultChunks = chunks;
+          leader.callUntilAnswered(
+              new DeliverResult(id, result.summary(), chunks.size(), chunks.getFirst()));
+        }
+      } catch (InterruptedException | IOException | RuntimeException | Error e) {
         resultChunks = List.of();
         reportFailure(KeymineException.from(e));
       } finally {
@@ -141,18 +145,14 @@ public final class DriverHost implements AutoCloseable {
     }
 
     /** Only the encoded result outlives this call, however long the delivery takes. */
-    private DeliverResult computeResult() {
+    private ComputedResult computeResult() {
       JobSpecification specification = leader.callUntilAnswered(new FetchSpecification(id));
       membership.applyChanges(
           leader.callUntilAnswered(new FetchMembership(membership.subscribe())));
       logEvent(Level.INFO, "driver started on snapshot " + specification.snapshot().name(), null);
-      JobOutcome outcome = runJob.apply(specification, this);
+      ComputedResult result = runJob.apply(specification, this);
       logEvent(Level.INFO, "search ended", null);
-      ChunkedOutputStream output = new ChunkedOutputStream();
-      ResultSummary summary = ResultSummary.writeResult(outcome, output);
-      List<byte[]> chunks = output.getChunks();
-      resultChunks = chunks;
-      return new DeliverResult(id, summary, chunks.size(), chunks.getFirst());
+      return result;
     }
 
     private void reportFailure(KeymineException failure) {

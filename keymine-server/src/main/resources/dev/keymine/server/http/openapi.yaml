@@ -248,6 +248,49 @@ paths:
             application/sql: {schema: {type: string}}
             application/yaml: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/report:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: getReport
+      summary: Get the report of a job of kind check or approximate; 409 for any other
+      parameters:
+        - name: format
+          in: query
+          description: junit is only for a check; csv, jsonl and contract are only for an approximate search
+          schema: {enum: [json, summary, junit, csv, jsonl, contract], default: json}
+        - {$ref: "#/components/parameters/Top"}
+      responses:
+        "200":
+          description: Chunked, as the result is
+          headers:
+            Keymine-Job-State: {schema: {enum: [complete, partial]}}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/CheckReport"}
+                  - {$ref: "#/components/schemas/ApproximateReport"}
+            text/plain: {schema: {type: string}}
+            text/csv: {schema: {type: string}}
+            application/xml: {schema: {type: string}}
+            application/x-ndjson: {schema: {type: string}}
+            application/yaml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/violations:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: downloadViolations
+      summary: Stream the rows that a job of kind violations has listed; 409 for any other
+      parameters:
+        - {name: format, in: query, schema: {enum: [csv, json], default: csv}}
+        - {name: limit, in: query, description: "Default: every row as CSV; 100, and at most 1000, as JSON", schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: The rows, by group
+          content:
+            text/csv: {schema: {type: string}}
+            application/json: {schema: {$ref: "#/components/schemas/Violations"}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/file:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
@@ -729,6 +772,111 @@ components:
         nulls: {enum: [equal, distinct], default: equal}
         priority: {enum: [low, normal, high], default: normal}
         reducers: {type: [integer, "null"], format: int64, minimum: 1}
+        contract:
+          description: Makes the job a check. A string is the contract's YAML text. Omitted in lists.
+          oneOf: [{$ref: "#/components/schemas/Contract"}, {type: string}]
+        violations:
+          type: object
+          description: Makes the job list the rows that violate this key or dependency
+          additionalProperties: false
+          required: [lhs]
+          properties:
+            lhs: {$ref: "#/components/schemas/Names"}
+            rhs: {type: [string, "null"]}
+        max_error: {$ref: "#/components/schemas/ErrorLimit", description: "Makes the search approximate, with a default max_lhs of 3"}
+    ErrorLimit:
+      description: The most rows to remove, as a count or as a percentage such as "0.1%"
+      oneOf: [{type: integer, format: int64, minimum: 0}, {type: string}]
+    Contract:
+      type: object
+      additionalProperties: false
+      properties:
+        min_rows: {type: integer, format: int64, minimum: 0}
+        nulls: {enum: [equal, distinct]}
+        not_null: {$ref: "#/components/schemas/Names"}
+        keys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [columns]
+            properties:
+              columns: {$ref: "#/components/schemas/Names"}
+              max_violations: {$ref: "#/components/schemas/ErrorLimit"}
+        dependencies:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [lhs, rhs]
+            properties:
+              lhs: {$ref: "#/components/schemas/Names"}
+              rhs: {$ref: "#/components/schemas/Names", description: Each column is a rule of its own}
+              max_violations: {$ref: "#/components/schemas/ErrorLimit"}
+    CheckReport:
+      type: object
+      additionalProperties: false
+      required: [kind, passed, row_count, checks]
+      properties:
+        kind: {enum: [check]}
+        passed: {type: boolean}
+        row_count: {type: integer, format: int64}
+        min_rows: {type: integer, format: int64}
+        checks:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              kind: {enum: [min_rows, not_null, key, fd]}
+              lhs: {$ref: "#/components/schemas/Names"}
+              rhs: {type: [string, "null"]}
+              passed: {type: boolean}
+              violation_count: {type: integer, format: int64, description: "The missing rows, the NULLs, or the fewest rows to remove"}
+              max_violations: {type: integer, format: int64}
+              violating_group_count: {type: [integer, "null"], format: int64}
+              witness: {$ref: "#/components/schemas/Explanation/properties/witness"}
+    ApproximateReport:
+      type: object
+      additionalProperties: false
+      required: [kind, row_count, max_violations, items]
+      properties:
+        kind: {enum: [approximate]}
+        row_count: {type: integer, format: int64}
+        nulls: {enum: [equal, distinct]}
+        max_violations: {type: integer, format: int64}
+        max_lhs: {type: integer, format: int64}
+        checked_level: {type: integer, format: int64, description: Below max_lhs in a partial result}
+        items:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              kind: {enum: [key, fd]}
+              lhs: {$ref: "#/components/schemas/Names"}
+              rhs: {type: [string, "null"]}
+              violation_count: {type: integer, format: int64, description: The fewest rows to remove}
+    Violations:
+      type: object
+      additionalProperties: false
+      properties:
+        kind: {enum: [violations]}
+        violating_group_count: {type: integer, format: int64}
+        removal_row_count: {type: integer, format: int64}
+        listed_row_count: {type: integer, format: int64, description: "All stored rows, whatever the limit"}
+        columns: {$ref: "#/components/schemas/Names"}
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              group: {type: integer, format: int64}
+              shard: {type: string}
+              row: {type: integer, format: int64}
+              keep: {type: boolean}
+              values: {type: array, items: {type: [string, "null"]}}
     Job:
       type: object
       additionalProperties: false
@@ -736,6 +884,7 @@ components:
                  dependency_count, result_checksum, stats, owner, options, progress]
       properties:
         id: {type: string}
+        kind: {enum: [profile, check, violations, approximate]}
         snapshot: {type: string}
         snapshot_id: {type: string, description: "Never reused, unlike the name"}
         state: {$ref: "#/components/schemas/JobState"}

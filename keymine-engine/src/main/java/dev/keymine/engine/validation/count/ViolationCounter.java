@@ -1,103 +1,90 @@
 package dev.keymine.engine.validation.count;
 
-import dev.keymine.common.Compute;
-import dev.keymine.common.Hashes;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.worker.Exchange;
+import dev.keymine.engine.validation.protocol.Candidate;
 import dev.keymine.engine.validation.protocol.CountViolations;
+import dev.keymine.engine.validation.protocol.CountViolations.Tally;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Executes {@link CountViolations}. */
-public final class ViolationCounter {
-  /** Records are boxed, at some hundred bytes each, about this many at a time. */
-  private static final int PARTITION_RECORD_COUNT = 1 << 10;
+/** Executes {@link CountViolations} on one partition. */
+final class ViolationCounter {
+  private final CountViolations request;
+  private final RecordLayout layout;
+  private final long[] records;
+  private final RowPartition partition;
+  private final RowPartition.Groups groups;
 
-  private static final int MAX_PARTITION_COUNT = 1 << 14;
-
-  private ViolationCounter() {}
-
-  public static CountViolations.Reply countViolations(
-      Exchange exchange, CountViolations request, Compute compute) {
-    int partitionCount =
-        Math.clamp(request.recordCount() / PARTITION_RECORD_COUNT, 1, MAX_PARTITION_COUNT);
-    long[][] partitions =
-        exchange.getPartitions(request.input(), request.recordCount(), partitionCount, compute);
-    CountViolations.Reply[] replies = new CountViolations.Reply[partitions.length];
-    compute.runAll(
-        partitions.length,
-        i -> {
-          Collection<CountViolations.Group> groups = collectGroups(partitions[i], request);
-          replies[i] =
-              request.spread()
-                  ? new CountViolations.Reply(0, 0, List.copyOf(groups))
-                  : CountViolations.Reply.summarizeGroups(groups);
-        });
-    if (request.spread()) {
-      return new CountViolations.Reply(
-          0, 0, Arrays.stream(replies).flatMap(reply -> reply.groups().stream()).toList());
+  private ViolationCounter(CountViolations request, long[] records) {
+    this.request = request;
+    this.records = records;
+    layout = request.input().layout();
+    long[] rowCounts = RowPartition.readField(layout, records, 0);
+    int[] weights = new int[rowCounts.length];
+    Arrays.setAll(weights, record -> (int) rowCounts[record]);
+    partition =
+        new RowPartition(
+            column -> RowPartition.readField(layout, records, layout.findField(column)),
+            weights,
+            request.nullsDistinct());
+    RowPartition.Groups refined = partition.groupAll();
+    for (int column : request.candidate().lhs()) {
+      refined = partition.refineGroups(refined, column, request.spread());
     }
-    return Arrays.stream(replies).reduce(CountViolations.Reply::add).orElseThrow();
+    groups = refined;
   }
 
-  private static Collection<CountViolations.Group> collectGroups(
-      long[] records, CountViolations request) {
-    RecordLayout layout = request.input().layout();
-    int wordCount = layout.getWordCount();
-    // A frequent LHS value makes its partition large, so records are chained by a hash of all
-    // codes.
-    int[] nextRecords = new int[(records.length - 1) / wordCount];
-    int[] firstRecords = new int[nextRecords.length / PARTITION_RECORD_COUNT + 1];
-    Arrays.fill(firstRecords, -1);
-    for (int record = 0; record < nextRecords.length; record++) {
-      long hash = 0;
-      for (int field = 1; field < layout.columnIndexes().length; field++) {
-        hash = Hashes.mixBits(hash + layout.readField(records, record * wordCount, field));
-      }
-      int chain = Math.floorMod(hash, firstRecords.length);
-      nextRecords[record] = firstRecords[chain];
-      firstRecords[chain] = record;
-    }
-    Map<List<Long>, CountViolations.Group> groups = new HashMap<>();
-    for (int firstRecord : firstRecords) {
-      mergeChain(records, nextRecords, firstRecord, request, groups);
-    }
-    return groups.values();
+  /** Returns the tally of each RHS. */
+  static List<Tally> countViolations(CountViolations request, long[] records) {
+    ViolationCounter counter = new ViolationCounter(request, records);
+    return Arrays.stream(request.candidate().rhs()).mapToObj(counter::countGroups).toList();
   }
 
-  private static void mergeChain(
-      long[] records,
-      int[] nextRecords,
-      int firstRecord,
-      CountViolations request,
-      Map<List<Long>, CountViolations.Group> groups) {
-    RecordLayout layout = request.input().layout();
-    int codeCount = layout.columnIndexes().length - 1;
-    Map<List<Long>, Long> rowCountsByCodes = new HashMap<>();
-    for (int record = firstRecord; record >= 0; record = nextRecords[record]) {
-      int start = record * layout.getWordCount();
-      Long[] codes = new Long[codeCount];
-      for (int i = 0; i < codeCount; i++) {
-        codes[i] = layout.readField(records, start, i + 1);
+  private Tally countGroups(int rhs) {
+    int[] ids = partition.findRhsIds(rhs);
+    List<CountViolations.Group> listed = new ArrayList<>();
+    long groupCount = 0;
+    long totalRemovalCount = 0;
+    long totalRowCount = 0;
+    for (int group = 0; group < groups.count(); group++) {
+      long removalCount = partition.countRemovals(groups, group, ids);
+      if (removalCount > 0 || request.spread()) {
+        long rowCount = partition.countRows(groups, group);
+        groupCount++;
+        totalRemovalCount += removalCount;
+        totalRowCount += rowCount;
+        if (listed.size() < request.groupLimit()) {
+          listed.add(describeGroup(group, rhs, rowCount, rowCount - removalCount));
+        }
       }
-      rowCountsByCodes.merge(List.of(codes), layout.readField(records, start, 0), Long::sum);
     }
-    boolean isKey = codeCount == request.lhsColumnCount();
-    rowCountsByCodes.forEach((codes, rowCount) -> {
-      List<Long> lhsCodes = List.copyOf(codes.subList(0, request.lhsColumnCount()));
-      long rhsCode = isKey ? EncodedShard.NULL_CODE : codes.getLast();
-      boolean rowsDiffer = isKey || (request.nullsDistinct() && rhsCode == EncodedShard.NULL_CODE);
-      if (!request.nullsDistinct() || !lhsCodes.contains(EncodedShard.NULL_CODE)) {
-        groups.merge(
-            lhsCodes,
-            new CountViolations.Group(
-                lhsCodes, rowCount, rowsDiffer ? 1 : rowCount, rhsCode, rhsCode),
-            CountViolations.Group::merge);
-      }
-    });
+    return new Tally(groupCount, totalRemovalCount, totalRowCount, listed);
+  }
+
+  private CountViolations.Group describeGroup(int group, int rhs, long rowCount, long keptCount) {
+    int keptRecord = partition.getKeptRecord();
+    long keptCode = readCode(keptRecord, rhs);
+    long otherCode = keptCode;
+    for (int i = groups.starts()[group];
+        i < groups.starts()[group + 1] && otherCode == keptCode;
+        i++) {
+      otherCode = readCode(groups.records()[i], rhs);
+    }
+    return new CountViolations.Group(
+        Arrays.stream(request.candidate().lhs())
+            .mapToObj(column -> readCode(keptRecord, column))
+            .toList(),
+        rowCount,
+        keptCount,
+        keptCode,
+        otherCode);
+  }
+
+  private long readCode(int record, int column) {
+    return column == Candidate.KEY
+        ? EncodedShard.NULL_CODE
+        : layout.readField(records, record * layout.getWordCount(), layout.findField(column));
   }
 }

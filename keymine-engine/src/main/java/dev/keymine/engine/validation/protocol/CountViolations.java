@@ -7,42 +7,46 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Asks a reducer to count the violations of one item. A record is a row count, the LHS and, unless
- * the item is a key, the RHS.
+ * Asks a reducer to count the violations of one candidate. A record is a row count, and then the
+ * candidate's columns.
  *
  * @param spread whether groups are spread over reducers by their RHS, so that all must be returned
+ * @param groupLimit the most violating groups to return for each RHS
  */
 public record CountViolations(
     JobTag tag,
     StreamInput input,
     long recordCount,
-    int lhsColumnCount,
+    Candidate candidate,
     boolean nullsDistinct,
-    boolean spread)
-    implements Request<CountViolations.Reply> {
+    boolean spread,
+    int groupLimit)
+    implements Request<List<CountViolations.Tally>> {
+
   /**
-   * The counts over whole groups.
+   * The counts of one RHS over whole groups.
    *
-   * @param groups every part of a group if the groups are spread, and otherwise a violating group
-   *     if any
+   * @param violatingRowCount all rows of the violating groups
+   * @param groups every part of a group if the groups are spread, and otherwise violating groups
    */
-  public record Reply(long violatingGroupCount, long removalRowCount, List<Group> groups) {
-    /** Counts {@code groups}, each of which is whole. */
-    public static Reply summarizeGroups(Collection<Group> groups) {
-      Reply total = new Reply(0, 0, List.of());
-      for (Group group : groups) {
-        if (group.rowCount > group.keptRowCount) {
-          total = total.add(new Reply(1, group.rowCount - group.keptRowCount, List.of(group)));
-        }
-      }
-      return total;
+  public record Tally(
+      long violatingGroupCount, long removalRowCount, long violatingRowCount, List<Group> groups) {
+    public static final Tally EMPTY = new Tally(0, 0, 0, List.of());
+
+    /** Counts a group that is whole. */
+    public static Tally ofGroup(Group group) {
+      return group.rowCount > group.keptRowCount
+          ? new Tally(1, group.rowCount - group.keptRowCount, group.rowCount, List.of(group))
+          : EMPTY;
     }
 
-    public Reply add(Reply other) {
-      return new Reply(
-          violatingGroupCount + other.violatingGroupCount,
-          removalRowCount + other.removalRowCount,
-          groups.isEmpty() ? other.groups : groups);
+    /** Adds up the tallies of different groups, and retains the first {@code groupLimit} groups. */
+    public static Tally addAll(Collection<Tally> tallies, int groupLimit) {
+      return new Tally(
+          tallies.stream().mapToLong(Tally::violatingGroupCount).sum(),
+          tallies.stream().mapToLong(Tally::removalRowCount).sum(),
+          tallies.stream().mapToLong(Tally::violatingRowCount).sum(),
+          tallies.stream().flatMap(tally -> tally.groups.stream()).limit(groupLimit).toList());
     }
   }
 
@@ -54,6 +58,7 @@ public record CountViolations(
    */
   public record Group(
       List<Long> lhsCodes, long rowCount, long keptRowCount, long keptRhsCode, long otherRhsCode) {
+
     /** Combines two parts of a group that have no RHS value in common. */
     public Group merge(Group other) {
       Group larger = other.keptRowCount > keptRowCount ? other : this;

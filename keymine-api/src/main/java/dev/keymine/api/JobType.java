@@ -1,0 +1,13 @@
+package dev.keymine.api;
+
+/** What a job computes. The API calls it the job's {@code kind}. */
+public enum JobType {
+  /** All minimal keys and dependencies. */
+  PROFILE,
+  /** A {@link RuleReport.Check} of a {@link Contract}. */
+  CHECK,
+  /** The rows that violate one {@link Rule}, as a {@link ViolationFile}. */
+  VIOLATIONS,
+  /** The minimal keys and dependencies that hold within an {@link ErrorLimit}. */
+  APPROXIMATE
+}

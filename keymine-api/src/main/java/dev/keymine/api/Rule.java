@@ -1,0 +1,40 @@
+package dev.keymine.api;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key or a dependency that a user states.
+ *
+ * @param rhs null for a key
+ */
+public record Rule(List<String> lhs, @Nullable String rhs, ErrorLimit maxViolations) {
+  public Rule(List<String> lhs, @Nullable String rhs) {
+    this(lhs, rhs, ErrorLimit.ZERO);
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if the rule is trivial or does not fit {@code schema}. */
+  public void checkColumns(TableSchema schema) {
+    if (lhs.size() > TableSchema.MAX_COLUMN_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A rule has at most %d columns, not %d"
+              .formatted(TableSchema.MAX_COLUMN_COUNT, lhs.size()));
+    }
+    JobOptions.findColumns(schema, lhs);
+    if (rhs != null) {
+      JobOptions.findColumns(schema, List.of(rhs));
+    }
+    if (rhs != null && lhs.contains(rhs)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The rhs '" + rhs + "' is also in the lhs, so the dependency is trivial");
+    }
+    if (lhs.isEmpty() && rhs == null) {
+      throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "A key needs at least one column");
+    }
+  }
+}

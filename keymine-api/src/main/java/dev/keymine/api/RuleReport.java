@@ -1,0 +1,50 @@
+package dev.keymine.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a {@link RuleTask}. All counts are exact. */
+public sealed interface RuleReport {
+  /**
+   * The check of a contract, in the contract's order.
+   *
+   * @param rules only those that failed have a witness
+   */
+  record Check(long rowCount, long minRowCount, List<NullCheck> notNull, List<RuleCheck> rules)
+      implements RuleReport {}
+
+  /** {@code witness} is the first row with a NULL, if there is one. */
+  record NullCheck(String column, long nullCount, List<Explanation.Row> witness) {}
+
+  /** {@code maxViolationCount} is the rule's limit on this table. */
+  record RuleCheck(Rule rule, long maxViolationCount, Explanation explanation) {
+    public boolean hasPassed() {
+      return explanation.removalRowCount() <= maxViolationCount;
+    }
+  }
+
+  /** The rows themselves are in a {@link ViolationFile}. */
+  record Violations(ViolationFile.Header header) implements RuleReport {}
+
+  /**
+   * The minimal items that hold after the removal of at most {@code maxViolationCount} rows.
+   *
+   * @param checkedLevel levels 0 to this one are fully checked; -1 for none
+   * @param items by level, and then in table order
+   */
+  record Approximate(
+      long rowCount,
+      boolean nullsDistinct,
+      long maxViolationCount,
+      int maxLhs,
+      int checkedLevel,
+      List<ApproximateItem> items)
+      implements RuleReport {}
+
+  /**
+   * A key, if {@code rhs} is null, or a dependency.
+   *
+   * @param violationCount the fewest rows whose removal makes it hold
+   */
+  record ApproximateItem(List<String> lhs, @Nullable String rhs, long violationCount) {}
+}

@@ -1,0 +1,111 @@
+package dev.keymine.cli.result;
+
+import dev.keymine.api.ViolationFile;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.parquet.ParquetRows;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.format.ViolationCsv;
+import dev.keymine.report.format.Phrases;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a {@link ViolationFile} to the format that the name of the output file selects. */
+public final class ViolationOutput {
+
+  private ViolationOutput() {}
+
+  /** Refuses a file that cannot be written, or whose name selects no format. */
+  public static void checkFile(Path file) {
+    OptionChecks.require(
+        file.toString().endsWith(".csv") || isParquet(file),
+        "--output must end in .csv or .parquet: " + file);
+    OutputFile.checkWritable("--output", file);
+  }
+
+  /** Returns the writer of the stored listing of a job. */
+  public static OutputFile.ContentWriter createDownload(ApiClient client, String jobId) {
+    return new RemoteResult(client, jobId)::writeFile;
+  }
+
+  /**
+   * Converts what {@code source} writes, and reports its counts.
+   *
+   * @param file null for CSV on standard output
+   */
+  public static void writeRows(
+      OutputFile.ContentWriter source, @Nullable Path file, ProcessEnvironment environment)
+      throws IOException {
+    // The file is private to the user, and is deleted even if the process is killed.
+    try (FileChannel listing =
+        FileChannel.open(
+            Files.createTempFile("keymine-", ".violations"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      source.writeContent(Channels.newOutputStream(listing));
+      ViolationFile rows = new ViolationFile(Channels.newInputStream(listing.position(0)));
+      if (file == null) {
+        ViolationCsv.writeRows(rows, Long.MAX_VALUE, environment.standardOutput());
+      } else if (isParquet(file)) {
+        OutputFile.writeFile(file, output -> writeParquet(rows, output));
+      } else {
+        OutputFile.writeFile(file, output -> ViolationCsv.writeRows(rows, Long.MAX_VALUE, output));
+      }
+      ViolationFile.Header header = rows.getHeader();
+      environment.printMessage(
+          "%s in %s; removing %s makes the rule hold"
+              .formatted(
+                  Phrases.formatCount(header.rowCount(), "row", "rows"),
+                  Phrases.formatCount(
+                      header.violatingGroupCount(), "violating group", "violating groups"),
+                  Phrases.formatCount(header.removalRowCount())));
+    }
+  }
+
+  private static boolean isParquet(Path file) {
+    return file.toString().endsWith(".parquet");
+  }
+
+  private static void writeParquet(ViolationFile rows, OutputStream output) throws IOException {
+    List<String> names = ViolationCsv.listColumns(rows.getHeader().columns());
+    List<Type> fields = new ArrayList<>();
+    for (String name : names) {
+      fields.add(
+          switch (fields.size()) {
+            case 0, 2 -> Types.required(PrimitiveTypeName.INT64).named(name);
+            case 3 -> Types.required(PrimitiveTypeName.BOOLEAN).named(name);
+            default ->
+                Types.optional(PrimitiveTypeName.BINARY)
+                    .as(LogicalTypeAnnotation.stringType())
+                    .named(name);
+          });
+    }
+    try (ParquetWriter<@Nullable Object[]> writer =
+        ParquetRows.openWriter(output, new MessageType("row", fields))) {
+      for (long i = 0; i < rows.getHeader().rowCount(); i++) {
+        ViolationFile.Row row = rows.readRow();
+        List<@Nullable Object> values =
+            new ArrayList<>(
+                List.of(row.group(), Binary.fromString(row.shard()), row.row(), row.keep()));
+        row.values().forEach(value -> values.add(value == null ? null : Binary.fromString(value)));
+        writer.write(values.toArray());
+      }
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.client.json.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code check}, {@code violations} and {@code --max-error}, on files and on a cluster. */
+class RuleCommandsTest {
+  private static final String CONTRACT =
+      """
+      min_rows: 5
+      not_null: [id]
+      keys:
+        - columns: [id]
+        - {columns: [weight], max_violations: 70%}
+      dependencies:
+        - {lhs: [postcode], rhs: ["city, state"]}
+      """;
+
+  @TempDir static Path directory;
+  private static ClusterFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = ClusterFixture.start(directory);
+    for (String name : List.of("before", "after")) {
+      fixture
+          .runCommand("snapshot", "create", name, "--path", name, "--expect-shards", 2)
+          .assertSuccess();
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksAContractAndNamesTheRow(boolean onCluster) throws IOException {
+    Path contract =
+        Files.writeString(
+            directory.resolve("contract.yml"), "\uFEFF" + CONTRACT.replace("\n", "\r\n"));
+    Path junit = directory.resolve("check.xml");
+    assertThat(runOnTable("check", onCluster, "before", "--contract", contract).assertSuccess())
+        .contains(
+            "passed  key (weight): 3 rows to remove from 1 group; max_violations is 3",
+            "Passed: 5 rules on 5 rows");
+
+    CommandResult failed =
+        runOnTable("check", onCluster, "after", "--contract", contract, "--junit", junit);
+    assertThat(failed.exitStatus()).isEqualTo(4);
+    assertThat(failed.output())
+        .contains(
+            "FAILED  (postcode) -> \"city, state\": 1 row to remove",
+            "Failed: 1 of 5 rules on 6 rows")
+        .containsPattern("row 3 of .*1.csv: postcode=\"100\", \"city, state\"=\"Bergen\"");
+    assertThat(junit)
+        .content()
+        .contains("tests=\"5\" failures=\"1\"", "row 3 of")
+        .doesNotContain("Bergen");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsEveryRowOfTheViolatingGroups(boolean onCluster) {
+    String csv =
+        runOnTable("violations", onCluster, "after", "--lhs", "postcode", "--rhs", "city, state")
+            .assertSuccess();
+    assertThat(csv.replaceAll("\"[^\",]*(\\d)\\.csv\"", "shard$1").lines())
+        .containsExactly(
+            "_group,_shard,_row,_keep,id,postcode,\"city, state\",weight",
+            "1,shard0,1,true,\"1\",\"100\",\"Oslo\",\"5\"",
+            "1,shard0,2,true,\"2\",\"100\",\"Oslo\",\"6\"",
+            "1,shard1,3,false,\"6\",\"100\",\"Bergen\",\"5\"");
+
+    Path parquet = directory.resolve("rows.parquet");
+    runOnTable("violations", onCluster, "after", "--lhs", "postcode", "--output", parquet)
+        .assertSuccess();
+    JsonObject explanation =
+        fixture.runCommand("explain", parquet, "--lhs", "_group,_keep", "--json").parseOutput();
+    assertThat(explanation.getLong("row_count")).isEqualTo(5);
+    assertThat(explanation.getObjects("witness").getLast().getObject("values"))
+        .containsEntry("_keep", "false")
+        .containsEntry("city, state", "Bergen");
+  }
+
+  @Test
+  void storesRuleJobsAndAnswersRepeatedOnes() throws IOException {
+    String id =
+        fixture
+            .runCommand("job", "submit", "after", "--max-error", 1, "--max-lhs", 1, "--wait")
+            .assertSuccess()
+            .strip();
+    String items = fixture.runCommand("job", "result", id, "--format", "csv").assertSuccess();
+    assertThat(items)
+        .contains(
+            "fd,\"\",0,\"weight\",1\n",
+            "key,\"id\",1,,0\n",
+            "fd,\"postcode\",1,\"\"\"city, state\"\"\",1\n")
+        .isEqualTo(
+            runOnTable(
+                    "profile", false, "after", "--max-error", 1, "--max-lhs", 1, "--format", "csv")
+                .assertSuccess());
+    assertThat(fixture.runCommand("job", "status", id, "--json").parseOutput())
+        .containsEntry("kind", "approximate")
+        .containsEntry("state", "complete");
+    assertThat(
+            fixture
+                .runCommand("job", "submit", "after", "--max-error", 1, "--max-lhs", 1, "--wait")
+                .error())
+        .contains(id);
+    fixture.runCommand("job", "diff", id, id).assertFailure(2, "is of kind 'approximate'");
+
+    String exactId =
+        fixture
+            .runCommand("job", "submit", "after", "--max-lhs", 1, "--wait")
+            .assertSuccess()
+            .strip();
+    assertThat(fixture.runCommand("job", "result", exactId, "--format", "canonical").output())
+        .doesNotContain("FD 1->2");
+
+    Path contract = Files.writeString(directory.resolve("strict.yml"), "min_rows: 7");
+    String checkId =
+        runOnTable("check", true, "after", "--contract", contract)
+            .error()
+            .replaceAll("(?s).*Job (\\w+).*", "$1");
+    CommandResult stored = fixture.runCommand("job", "result", checkId);
+    assertThat(stored.output()).contains("FAILED  min_rows 7: the table has 6 rows");
+    assertThat(stored.exitStatus()).isEqualTo(4);
+  }
+
+  @Test
+  void treatsNamesAndValuesAsText() throws IOException {
+    Path table =
+        Files.writeString(directory.resolve("text.csv"), "no,_row\n1,=1+1\n1,-5\n1,\n1,\"\"\n");
+    Path contract =
+        Files.writeString(
+            directory.resolve("text.yml"), "keys:\n  - columns: [no]\ndependencies:\n");
+    assertThat(fixture.runCommand("check", table, "--header", "--contract", contract).exitStatus())
+        .isEqualTo(4);
+    assertThat(fixture.runCommand("violations", table, "--header", "--lhs", "no").assertSuccess())
+        .startsWith("_group,_shard,__row,_keep,no,_row\n")
+        .contains("\"'=1+1\"\n", ",\"-5\"\n", "false,\"1\",\n", "false,\"1\",\"\"\n");
+    fixture
+        .runCommand("violations", table, "--lhs", "no", "--output", table)
+        .assertFailure(2, "--output");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "key: [{columns: [id]}]|Unknown field 'key'",
+        "keys: [{columns: [absent]}]|Unknown column 'absent'",
+        "keys: [{columns: [id], max_violations: -1}]|neither a row count",
+        "dependencies: [{lhs: [id]}]|lacks the field 'rhs'",
+        "dependencies: [{lhs: [id], rhs: [id]}]|trivial",
+        "{not_null: [id], not_null: [weight]}|duplicate key",
+        "keys: []|has no rule",
+        "keys: [|not valid YAML",
+      })
+  void refusesAMalformedContract(String text, String expectedMessage) throws IOException {
+    Path contract = Files.writeString(directory.resolve("malformed.yml"), text);
+    CommandResult result = runOnTable("check", true, "after", "--contract", contract);
+    assertThat(result.error()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(2);
+  }
+
+  private static CommandResult runOnTable(
+      String command, boolean onCluster, String table, Object... options) {
+    List<Object> arguments = new ArrayList<>(List.of(command));
+    arguments.addAll(
+        onCluster
+            ? List.of("--snapshot", table)
+            : List.of(directory + "/data/*/" + table + "/*.csv"));
+    arguments.addAll(List.of(options));
+    return fixture.runCommand(arguments.toArray());
+  }
+}

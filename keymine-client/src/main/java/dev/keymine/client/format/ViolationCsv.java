@@ -1,0 +1,67 @@
+package dev.keymine.client.format;
+
+import dev.keymine.api.ViolationFile;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a {@link ViolationFile} as CSV. NULL is an empty field, and all text is quoted. */
+public final class ViolationCsv {
+  private static final List<String> POSITION_COLUMNS = List.of("_group", "_shard", "_row", "_keep");
+
+  /** Text that a spreadsheet would evaluate, or would be taken for such text once it is marked. */
+  private static final Pattern FORMULA =
+      Pattern.compile("'*(?![+-][0-9.]+([eE][+-]?[0-9]+)?\\z)[=+\\-@\t\r]");
+
+  private ViolationCsv() {}
+
+  /** Returns the output's columns. One of the first four gets more underscores if it is taken. */
+  public static List<String> listColumns(List<String> tableColumns) {
+    List<String> columns = new ArrayList<>();
+    for (String name : POSITION_COLUMNS) {
+      String unusedName = name;
+      while (tableColumns.contains(unusedName)) {
+        unusedName = "_" + unusedName;
+      }
+      columns.add(unusedName);
+    }
+    columns.addAll(tableColumns);
+    return columns;
+  }
+
+  /** Writes up to {@code rowLimit} rows, and flushes {@code output} without closing it. */
+  public static void writeRows(ViolationFile file, long rowLimit, OutputStream output)
+      throws IOException {
+    Writer writer =
+        new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8), 1 << 16);
+    writer.write(
+        listColumns(file.getHeader().columns()).stream()
+            .map(name -> name.matches("\\w+") ? name : formatValue(name))
+            .collect(Collectors.joining(",", "", "\n")));
+    for (long i = 0; i < Math.min(rowLimit, file.getHeader().rowCount()); i++) {
+      ViolationFile.Row row = file.readRow();
+      writer.write(
+          row.group() + "," + formatValue(row.shard()) + "," + row.row() + "," + row.keep());
+      for (String value : row.values()) {
+        writer.write("," + formatValue(value));
+      }
+      writer.write('\n');
+    }
+    writer.flush();
+  }
+
+  /** Puts an apostrophe before a formula, so that it stays text in a spreadsheet. */
+  private static String formatValue(@Nullable String value) {
+    return value == null
+        ? ""
+        : (FORMULA.matcher(value).lookingAt() ? "\"'" : "\"") + value.replace("\"", "\"\"") + '"';
+  }
+}

@@ -1,0 +1,173 @@
+package dev.keymine.engine.check;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.engine.validation.protocol.Candidate;
+import dev.keymine.engine.validation.protocol.CountRemovals;
+import dev.keymine.engine.validation.protocol.CountViolations.Tally;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Refutes or counts the candidates of an approximate search, on ever more rows. The removals in any
+ * subset of the rows are a lower bound, so most candidates never see most rows.
+ */
+final class CandidateCounter {
+  /** The first steps read this many rows for each one that may be removed. */
+  private static final int ROWS_PER_REMOVAL = 32;
+
+  private static final int MIN_STEP_ROW_COUNT = 1 << 15;
+  private static final int STEP_GROWTH_FACTOR = 4;
+  private static final int MIN_BUCKET_COUNT = 1 << 8;
+  private static final int MAX_BUCKET_COUNT = 1 << 14;
+
+  /** A bucket is counted by one thread, so it has at most this many times the heavy row count. */
+  private static final int MAX_BUCKET_FACTOR = 16;
+
+  /** The share of the rows from which counts are extrapolated to choose the kind of shuffle. */
+  private static final double PILOT_SHARE = 1.0 / 64;
+
+  /** What a row costs in a shuffle apart from its codes, as bytes of network. */
+  private static final int ROW_OVERHEAD_BYTES = 6;
+
+  private final ClusterSession session;
+  private final RuleCounter rules;
+  private final long limit;
+  private final double firstRowCount;
+
+  CandidateCounter(ClusterSession session, RuleCounter rules, long limit) {
+    this.session = session;
+    this.rules = rules;
+    this.limit = limit;
+    firstRowCount =
+        Math.max(
+            (double) ROWS_PER_REMOVAL * limit,
+            Math.min(MIN_STEP_ROW_COUNT, session.config.sampleRowCount()));
+  }
+
+  /** Drops the items that some rows of each worker refute, without a shuffle. */
+  void refuteLocally(List<CandidateCounts> candidates) {
+    int senderCount = session.table.holders.getShardIndexesByWorker().size();
+    // Twice a worker's share of the limit refutes an item that is violated evenly.
+    CountRemovals task =
+        CandidateCounts.createTask(
+            candidates, Math.min(limit, 2 * limit / senderCount), session.options.nullsDistinct());
+    List<long[][]> replies =
+        session.table.callShardHolders(shardIndexes ->
+            new CountRemovals.OnShards(
+                session.tag,
+                session.table.getEncoding().id(),
+                shardIndexes,
+                (long) Math.ceil(firstRowCount / senderCount),
+                task));
+    CandidateCounts.addReplies(candidates, replies, limit);
+    candidates.forEach(CandidateCounts::clearCounts);
+  }
+
+  /**
+   * Refutes or exactly counts candidates whose LHS starts with the same column. Each step shuffles
+   * further buckets of that column, with only the columns that open items need.
+   */
+  void countByPivot(List<CandidateCounts> candidates) {
+    ShuffleKey key =
+        GroupShuffler.createKey(
+            session, new int[] {candidates.getFirst().getCandidate().lhs()[0]}, 0);
+    int bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
+    double[] rowCounts = rules.sample.estimateBucketRowCounts(key, List.of(), bucketCount);
+    double maxBucketRowCount = getMaxBucketRowCount(candidates, bucketCount);
+    boolean skewed = Arrays.stream(rowCounts).anyMatch(rowCount -> rowCount > maxBucketRowCount);
+    List<CandidateCounts> open = candidates;
+    double countedRowCount = 0;
+    for (int bucket = 0; bucket < bucketCount && !open.isEmpty(); ) {
+      double share = countedRowCount / session.rowCount;
+      boolean expectsRefutation =
+          open.stream().anyMatch(each -> each.getMaxCount() > share * limit);
+      boolean settled = share >= PILOT_SHARE && !expectsRefutation;
+      if (settled && (skewed || isNarrowCheaper(open, 1 - share))) {
+        countExactly(open);
+        return;
+      }
+      double targetRowCount =
+          settled
+              ? Double.POSITIVE_INFINITY
+              : Math.max(firstRowCount, STEP_GROWTH_FACTOR * countedRowCount);
+      double[] stepRowCounts = new double[bucketCount];
+      do {
+        stepRowCounts[bucket] = rowCounts[bucket] > maxBucketRowCount ? 0 : rowCounts[bucket];
+        countedRowCount += stepRowCounts[bucket++];
+      } while (bucket < bucketCount && countedRowCount < targetRowCount);
+      countBuckets(open, key, stepRowCounts);
+      open = CandidateCounts.selectOpen(open);
+    }
+    if (skewed) {
+      countExactly(open);
+    }
+  }
+
+  /** Counts each candidate by itself on all rows, whatever their skew. */
+  void countExactly(List<CandidateCounts> candidates) {
+    List<List<Tally>> tallies =
+        rules.countViolations(candidates.stream().map(CandidateCounts::getCandidate).toList(), 0);
+    for (int i = 0; i < tallies.size(); i++) {
+      candidates
+          .get(i)
+          .replaceCounts(
+              tallies.get(i).stream().mapToLong(Tally::removalRowCount).toArray(), limit);
+    }
+  }
+
+  private double getMaxBucketRowCount(List<CandidateCounts> candidates, int bucketCount) {
+    double rowBytes =
+        CountRemovals.BYTES_PER_ROW
+            + Integer.BYTES * createLayout(candidates).columnIndexes().length;
+    return Math.min(
+        rules.shuffler.getMemoryCapacityBytes() / session.workers.getMaxThreadCount() / rowBytes,
+        Math.max(
+            (double) MAX_BUCKET_FACTOR * session.config.minHeavyRowCount(),
+            (double) MAX_BUCKET_FACTOR * session.rowCount / bucketCount));
+  }
+
+  private boolean isNarrowCheaper(List<CandidateCounts> candidates, double remainingShare) {
+    double narrowBytes = 0;
+    for (CandidateCounts each : candidates) {
+      Candidate candidate = each.getCandidate();
+      int[] rhs = candidate.includesKey() ? new int[0] : candidate.rhs();
+      narrowBytes += ROW_OVERHEAD_BYTES + Arrays.stream(session.table.getCodeBits(rhs)).sum() / 8.0;
+    }
+    return narrowBytes
+        < remainingShare * 2 * (createLayout(candidates).getByteCount() + ROW_OVERHEAD_BYTES);
+  }
+
+  private void countBuckets(List<CandidateCounts> candidates, ShuffleKey key, double[] rowCounts) {
+    RecordLayout layout = createLayout(candidates);
+    double rowCount = Arrays.stream(rowCounts).sum();
+    boolean nullsDistinct = session.options.nullsDistinct();
+    session.statistics.addCount("approximate_steps", 1);
+    rules.shuffler.shuffleRows(
+        new ShufflePlan(
+            List.of(new StreamPlan(key, layout, List.of(), nullsDistinct, null)),
+            Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
+            rules.shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
+        null,
+        wave -> {
+          CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);
+          List<long[][]> replies =
+              wave.callAllReducers(part ->
+                  new CountRemovals.OnReducer(
+                      session.tag, part.getInput(0), part.getRecordCount(0), task));
+          CandidateCounts.addReplies(candidates, replies, limit);
+        });
+  }
+
+  private RecordLayout createLayout(List<CandidateCounts> candidates) {
+    int[] columns =
+        candidates.stream()
+            .flatMapToInt(each -> Arrays.stream(each.getCandidate().listColumns()))
+            .distinct()
+            .toArray();
+    return RecordLayout.create(0, columns, session.table.getCodeBits(columns));
+  }
+}

@@ -1,0 +1,174 @@
+package dev.keymine.engine.check;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.engine.validation.protocol.Candidate;
+import dev.keymine.engine.validation.protocol.CountViolations;
+import dev.keymine.engine.validation.protocol.CountViolations.Tally;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Shuffles the groups of one left-hand side, and counts their violations under any skew. */
+final class GroupShuffler {
+  private static final int MIN_BUCKET_COUNT = 1 << 10;
+  private static final int MAX_BUCKET_COUNT = 1 << 16;
+
+  /** A bucket is heavy if it has this many times the mean row count. */
+  private static final int HEAVY_FACTOR = 64;
+
+  /** The driver combines every value of the heavy buckets, so few others may share them. */
+  private static final int MAX_SPREAD_LIGHT_VALUE_COUNT = 512;
+
+  private final ClusterSession session;
+  private final Shuffler shuffler;
+  private final RowSample sample;
+  private final int bucketCount;
+
+  GroupShuffler(ClusterSession session, Shuffler shuffler, RowSample sample) {
+    this.session = session;
+    this.shuffler = shuffler;
+    this.sample = sample;
+    bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
+  }
+
+  /**
+   * Returns the tally of each RHS.
+   *
+   * @param groupFilter selects whole groups, among them all that violate the candidate
+   */
+  List<Tally> countViolations(Candidate candidate, List<BucketFilter> groupFilter, int groupLimit) {
+    RecordLayout layout = createLayout(candidate);
+    double rowBytes = estimateRowBytes(candidate);
+    List<List<Tally>> parts = new ArrayList<>();
+    List<BucketFilter> scope = new ArrayList<>(groupFilter);
+    double heavyRowCount;
+    // Each pass has its own hash, and so separates further values from the heavy ones.
+    double lightValueBound = (double) session.rowCount;
+    double maxLightRowCount =
+        Math.max(
+            (double) session.config.minHeavyRowCount(),
+            (double) HEAVY_FACTOR * session.rowCount / bucketCount);
+    do {
+      ShuffleKey lhsKey = createKey(session, candidate.lhs(), scope.size());
+      double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, scope, bucketCount);
+      boolean[] heavy = new boolean[bucketCount];
+      int heavyCount = 0;
+      heavyRowCount = 0;
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        heavy[bucket] = bucketBytes[bucket] > maxLightRowCount;
+        heavyCount += heavy[bucket] ? 1 : 0;
+        heavyRowCount += heavy[bucket] ? bucketBytes[bucket] : 0;
+        bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
+      }
+      StreamPlan stream = new StreamPlan(lhsKey, layout, List.copyOf(scope), false, null);
+      parts.addAll(shuffleStream(stream, bucketBytes, candidate, false, groupLimit));
+      scope.add(new BucketFilter(lhsKey, heavy));
+      lightValueBound *= (double) heavyCount / bucketCount;
+    } while (lightValueBound > MAX_SPREAD_LIGHT_VALUE_COUNT);
+
+    List<Tally> totals = new ArrayList<>();
+    for (int rhs : candidate.rhs()) {
+      List<Tally> tallies = new ArrayList<>();
+      parts.forEach(part -> tallies.add(part.get(totals.size())));
+      if (heavyRowCount > 0) {
+        tallies.addAll(
+            countHeavyGroups(
+                new Candidate(candidate.lhs(), new int[] {rhs}), scope, heavyRowCount));
+      }
+      totals.add(Tally.addAll(tallies, groupLimit));
+    }
+    return totals;
+  }
+
+  /** Returns a key that routes rows by {@code columnIndexes}, with a hash for each seed index. */
+  static ShuffleKey createKey(ClusterSession session, int[] columnIndexes, int seedIndex) {
+    return new ShuffleKey(
+        columnIndexes,
+        session.table.getCodeBits(columnIndexes),
+        session.context.config().hashBits(),
+        Hashes.mixBits(seedIndex + 1L));
+  }
+
+  /** Spreads each heavy LHS value over the reducers by its RHS, and combines its parts. */
+  private List<Tally> countHeavyGroups(Candidate item, List<BucketFilter> scope, double rowCount) {
+    session.statistics.addCount("heavy_counts", 1);
+    double[] bucketBytes = new double[bucketCount];
+    Arrays.fill(bucketBytes, rowCount * estimateRowBytes(item) / bucketCount);
+    StreamPlan stream =
+        new StreamPlan(
+            createKey(session, item.listColumns(), scope.size()),
+            createLayout(item),
+            scope,
+            false,
+            null);
+    Map<List<Long>, CountViolations.Group> groups = new LinkedHashMap<>();
+    for (List<Tally> part : shuffleStream(stream, bucketBytes, item, true, Integer.MAX_VALUE)) {
+      for (CountViolations.Group group : part.getFirst().groups()) {
+        groups.merge(group.lhsCodes(), group, CountViolations.Group::merge);
+      }
+    }
+    return groups.values().stream().map(Tally::ofGroup).toList();
+  }
+
+  private List<List<Tally>> shuffleStream(
+      StreamPlan stream,
+      double[] bucketBytes,
+      Candidate candidate,
+      boolean spread,
+      int groupLimit) {
+    List<List<Tally>> replies = new ArrayList<>();
+    double totalBytes = Arrays.stream(bucketBytes).sum();
+    int reducerCount =
+        shuffler.chooseReducerCount(totalBytes / estimateRowBytes(candidate), totalBytes);
+    shuffler.shuffleRows(
+        new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
+        null,
+        wave ->
+            replies.addAll(
+                wave.callAllReducers(part ->
+                    new CountViolations(
+                        session.tag,
+                        part.getInput(0),
+                        part.getRecordCount(0),
+                        candidate,
+                        session.options.nullsDistinct(),
+                        spread,
+                        groupLimit))));
+    return replies;
+  }
+
+  /** Senders merge the equal rows of a chunk, and each needless wave would scan the whole table. */
+  private double estimateRowBytes(Candidate candidate) {
+    int[] columns = candidate.listColumns();
+    double distinctCount =
+        Arrays.stream(session.table.getCodeBits(columns)).sum() > Long.SIZE
+            ? EncodedShard.MIN_CHUNK_ROW_COUNT
+            : sample.countValues(columns).estimateDistinctCount(session.rowCount);
+    return createLayout(candidate).getPlannedBytes()
+        * Math.min(1, distinctCount / EncodedShard.MIN_CHUNK_ROW_COUNT);
+  }
+
+  private RecordLayout createLayout(Candidate candidate) {
+    int[] columns = candidate.listColumns();
+    return RecordLayout.create(
+        0,
+        IntStream.concat(IntStream.of(RecordLayout.ROW_COUNT_COLUMN), Arrays.stream(columns))
+            .toArray(),
+        IntStream.concat(
+                IntStream.of(RecordLayout.ROW_COUNT_BITS),
+                Arrays.stream(session.table.getCodeBits(columns)))
+            .toArray());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keymine.engine.check;
+
+import dev.keymine.api.Explanation;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.TableColumn;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values of rows from the shard files. */
+record RowReader(ClusterSession session) {
+
+  /** Reads some rows, with one pass over each of their shards. */
+  Map<FindRows.RowId, Explanation.Row> describeRows(Collection<FindRows.RowId> rows) {
+    Map<Integer, SortedSet<Long>> rowIndexesByShard = new TreeMap<>();
+    rows.forEach(row ->
+        rowIndexesByShard
+            .computeIfAbsent(row.shardIndex(), _ -> new TreeSet<>())
+            .add(row.rowIndex()));
+    Map<FindRows.RowId, Explanation.Row> described = new ConcurrentHashMap<>();
+    runReads(
+        List.copyOf(rowIndexesByShard.entrySet()),
+        shard -> describeShardRows(shard.getKey(), shard.getValue(), described));
+    return described;
+  }
+
+  /**
+   * Runs {@code read}, which calls {@link #readRows}, for each of {@code inputs} concurrently. It
+   * waits for a worker that is down, and fails for a file that has changed.
+   */
+  <T> void runReads(List<T> inputs, Consumer<T> read) {
+    Set<Integer> pendingIndexes =
+        new ConcurrentSkipListSet<>(IntStream.range(0, inputs.size()).boxed().toList());
+    Optional<KeymineException> changedFile =
+        session.table.retryAttempt(() -> {
+          try {
+            Futures.runForEach(
+                List.copyOf(pendingIndexes),
+                session.context.config().getCallConcurrency(),
+                index -> {
+                  read.accept(inputs.get(index));
+                  pendingIndexes.remove(index);
+                });
+            return Optional.empty();
+          } catch (KeymineException e) {
+            if (e.getCause() instanceof ShardsUnreachableException unreachable) {
+              throw unreachable;
+            }
+            if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+              throw e;
+            }
+            return Optional.of(e);
+          }
+        });
+    if (changedFile.isPresent()) {
+      throw changedFile.get();
+    }
+  }
+
+  private void describeShardRows(
+      int shardIndex, SortedSet<Long> rowIndexSet, Map<FindRows.RowId, Explanation.Row> described) {
+    long[] rowIndexes = rowIndexSet.stream().mapToLong(Long::longValue).toArray();
+    List<List<@Nullable String>> rows = readRows(shardIndex, rowIndexes);
+    for (int i = 0; i < rowIndexes.length; i++) {
+      Map<String, @Nullable String> values = new LinkedHashMap<>();
+      for (TableColumn column : session.snapshot.schema().columns()) {
+        values.put(column.name(), rows.get(i).get(values.size()));
+      }
+      described.put(
+          new FindRows.RowId(shardIndex, rowIndexes[i]),
+          new Explanation.Row(
+              session.snapshot.shards().get(shardIndex).id(), rowIndexes[i] + 1, values));
+    }
+  }
+
+  /**
+   * Reads the ascending {@code rowIndexes} of a shard in one pass, from the first copy that is
+   * reachable and unchanged.
+   */
+  List<List<@Nullable String>> readRows(int shardIndex, long[] rowIndexes) {
+    Shard shard = session.snapshot.shards().get(shardIndex);
+    // Any worker can read a shared file, and the one that holds its codes is known to be alive.
+    List<ShardLocation> locations =
+        shard.file() == null
+            ? shard.locations()
+            : shard
+                .withWorkers(List.of(session.table.getEncoding().shardWorkerIds().get(shardIndex)))
+                .locations();
+    List<String> failures = new ArrayList<>();
+    boolean mayReturn = false;
+    for (ShardLocation location : locations) {
+      try {
+        return session
+            .client
+            .getTransport()
+            .call(
+                location.workerId(),
+                new ReadRow(
+                    session.tag,
+                    shard.getFileAt(location.path()),
+                    session.snapshot.schema(),
+                    shard.checksum(),
+                    rowIndexes))
+            .rows();
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+          throw e;
+        }
+        failures.add(e.getMessage());
+        mayReturn |= e.getCode() == ErrorCode.UNAVAILABLE;
+      }
+    }
+    throw new KeymineException(
+        ErrorCode.SHARD_UNAVAILABLE,
+        "Shard " + shard.id() + " has no readable copy: " + failures,
+        mayReturn ? new ShardsUnreachableException(List.of(shard.id())) : null);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keymine.engine.check;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.shuffle.driver.Frequencies;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.validation.driver.FingerprintCheck;
+import dev.keymine.engine.validation.driver.FingerprintShuffler;
+import dev.keymine.engine.validation.driver.KeyEstimate;
+import dev.keymine.engine.validation.protocol.Candidate;
+import dev.keymine.engine.validation.protocol.CountViolations.Tally;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Counts the violations of given rules exactly. All rules first go through fingerprint checks
+ * together, which prove those that hold. Of the others, only the groups with a conflicting
+ * fingerprint are shuffled, unless there are too many of them.
+ */
+final class RuleCounter {
+  /** A filter has this many buckets for each conflict, so that it selects few other groups. */
+  private static final long BUCKETS_PER_CONFLICT = 4096;
+
+  private static final int MAX_FILTER_BUCKET_COUNT = 1 << 20;
+  private static final long SAMPLE_MEMORY_DIVISOR = 4;
+
+  final Shuffler shuffler;
+  final RowSample sample;
+  private final ClusterSession session;
+  private final FingerprintShuffler fingerprints;
+  private final GroupShuffler groups;
+
+  /** Prepares for rules on the table columns {@code columnIndexes}, which must not be empty. */
+  RuleCounter(ClusterSession session, int[] columnIndexes, long memoryBytes) {
+    this.session = session;
+    shuffler = new Shuffler(session, () -> {});
+    sample = RowSample.collectSample(session, columnIndexes, memoryBytes / SAMPLE_MEMORY_DIVISOR);
+    fingerprints = new FingerprintShuffler(session, shuffler);
+    groups = new GroupShuffler(session, shuffler, sample);
+  }
+
+  /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */
+  List<List<Tally>> countViolations(List<Candidate> candidates, int groupLimit) {
+    session.statistics.countCandidates(candidates.size());
+    FingerprintCheck[] checks = new FingerprintCheck[candidates.size()];
+    session.compute.runAll(checks.length, i -> checks[i] = planCheck(candidates.get(i)));
+    fingerprints.runChecks(List.of(checks), _ -> {});
+    List<List<Tally>> tallies = new ArrayList<>();
+    for (FingerprintCheck check : checks) {
+      Candidate candidate = candidates.get(tallies.size());
+      if (check.isVerified()) {
+        tallies.add(Collections.nCopies(candidate.rhs().length, Tally.EMPTY));
+      } else {
+        session.statistics.addCount(check.hasOverflowed() ? "full_counts" : "conflict_counts", 1);
+        tallies.add(
+            groups.countViolations(
+                candidate,
+                check.hasOverflowed() ? List.of() : List.of(createFilter(check)),
+                groupLimit));
+      }
+    }
+    return tallies;
+  }
+
+  /** Every violation of a dependency also violates its LHS as a key. */
+  private FingerprintCheck planCheck(Candidate candidate) {
+    Frequencies frequencies = sample.countValues(candidate.lhs());
+    return fingerprints.createCheck(
+        createFingerprint(candidate.lhs()),
+        candidate.includesKey() ? new int[0] : candidate.rhs(),
+        new KeyEstimate(
+            frequencies.estimateDistinctCount(session.rowCount),
+            sample.getRowCount(),
+            sample.getRowCount() - frequencies.distinctCount()),
+        /* doubtful= */ candidate.includesKey() && frequencies.pairCount() > 0);
+  }
+
+  /** Its seed differs from those of {@link GroupShuffler}, whose buckets must be independent. */
+  private ShuffleKey createFingerprint(int[] lhs) {
+    int[] codeBits = session.table.getCodeBits(lhs);
+    int bits = Math.min(Arrays.stream(codeBits).sum(), session.context.config().hashBits());
+    return new ShuffleKey(lhs, codeBits, bits, Hashes.mixBits(-1));
+  }
+
+  private static BucketFilter createFilter(FingerprintCheck check) {
+    long[] keys = check.listConflictingKeys(Integer.MAX_VALUE);
+    ShuffleKey key = check.getPlan().key();
+    boolean[] selected =
+        new boolean[Math.clamp(keys.length * BUCKETS_PER_CONFLICT, 1, MAX_FILTER_BUCKET_COUNT)];
+    for (long value : keys) {
+      selected[key.getBucket(value, selected.length)] = true;
+    }
+    return new BucketFilter(key, selected);
+  }
+}

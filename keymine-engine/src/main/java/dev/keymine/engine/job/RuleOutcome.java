@@ -1,0 +1,14 @@
+package dev.keymine.engine.job;
+
+import dev.keymine.api.JobStatistics;
+import dev.keymine.api.PartialReason;
+import dev.keymine.api.RuleReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a job with a {@code RuleTask} ended.
+ *
+ * @param partialReason null unless an approximate search stopped before its last level
+ */
+public record RuleOutcome(
+    @Nullable PartialReason partialReason, RuleReport report, JobStatistics statistics) {}

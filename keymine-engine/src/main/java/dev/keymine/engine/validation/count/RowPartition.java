@@ -1,0 +1,210 @@
+package dev.keymine.engine.validation.count;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.validation.protocol.Candidate;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups some records by their codes, and counts the rows that must go for a rule to hold. Each
+ * column is first renumbered densely, so that all counters are arrays. Not thread-safe.
+ */
+final class RowPartition {
+  private final int recordCount;
+  private final IntFunction<long[]> readCodes;
+  private final int[] weights;
+  private final boolean nullsDistinct;
+  private final Map<Integer, int[]> idsByColumn = new HashMap<>();
+
+  /** By id; all zero between calls. */
+  private final long[] counters;
+
+  private final int[] seenIds;
+  private int keptRecord;
+
+  /** Group {@code g} is {@code records[starts[g]]} up to {@code records[starts[g + 1]]}. */
+  record Groups(int[] records, int[] starts, int count) {}
+
+  /**
+   * Creates a partition.
+   *
+   * @param readCodes returns an array that starts with the codes of a table column
+   * @param weights the rows that each record stands for
+   */
+  RowPartition(IntFunction<long[]> readCodes, int[] weights, boolean nullsDistinct) {
+    this.recordCount = weights.length;
+    this.readCodes = readCodes;
+    this.weights = weights;
+    this.nullsDistinct = nullsDistinct;
+    counters = new long[recordCount + 1];
+    seenIds = new int[recordCount];
+  }
+
+  /** Returns one field of word-aligned records, which are followed by a word of padding. */
+  static long[] readField(RecordLayout layout, long[] records, int field) {
+    int wordCount = layout.getWordCount();
+    int offset = layout.offsets()[field];
+    long mask = RecordLayout.createMask(layout.getCodeBits(field));
+    long[] codes = new long[countRecords(layout, records)];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = RecordLayout.readBits(records, i * wordCount, offset) & mask;
+    }
+    return codes;
+  }
+
+  static int countRecords(RecordLayout layout, long[] records) {
+    return (records.length - 1) / layout.getWordCount();
+  }
+
+  /** Returns the groups of the empty LHS. */
+  Groups groupAll() {
+    int[] records = new int[recordCount];
+    Arrays.setAll(records, record -> record);
+    return new Groups(records, new int[] {0, recordCount}, Math.min(1, recordCount));
+  }
+
+  /**
+   * Splits each group by {@code column}.
+   *
+   * @param keepsSingleRows whether a group of one row, which violates nothing, is retained
+   */
+  Groups refineGroups(Groups groups, int column, boolean keepsSingleRows) {
+    int[] ids = getIds(column);
+    int[] source = groups.records;
+    int[] records = new int[groups.starts[groups.count]];
+    int[] starts = new int[records.length + 1];
+    int count = 0;
+    for (int group = 0; group < groups.count; group++) {
+      int start = groups.starts[group];
+      int end = groups.starts[group + 1];
+      // The upper half of a counter holds the records, and its lowest bit says that they stay.
+      int seenCount = 0;
+      for (int i = start; i < end; i++) {
+        int id = ids[source[i]];
+        long counter = counters[id];
+        seenIds[seenCount] = id;
+        seenCount += counter == 0 ? 1 : 0;
+        counters[id] =
+            (counter + (1L << 32))
+                | (counter != 0 || weights[source[i]] > 1 || keepsSingleRows ? 1 : 0);
+      }
+      // A counter becomes one more than the next write position, or 0.
+      for (int i = 0; i < seenCount; i++) {
+        int id = seenIds[i];
+        long counter = counters[id];
+        counters[id] = 0;
+        if ((counter & 1) != 0 && !equalsNothing(id)) {
+          counters[id] = starts[count] + 1L;
+          starts[count + 1] = starts[count] + (int) (counter >>> 32);
+          count++;
+        }
+      }
+      for (int i = start; i < end; i++) {
+        int id = ids[source[i]];
+        if (counters[id] != 0) {
+          records[(int) counters[id]++ - 1] = source[i];
+        }
+      }
+      for (int i = 0; i < seenCount; i++) {
+        counters[seenIds[i]] = 0;
+      }
+    }
+    return new Groups(records, starts, count);
+  }
+
+  /** Returns the rows to remove from all groups, or some count above {@code limit}. */
+  long countRemovals(Groups groups, int rhs, long limit) {
+    int[] ids = findRhsIds(rhs);
+    long removalCount = 0;
+    for (int group = 0; group < groups.count && removalCount <= limit; group++) {
+      removalCount += countRemovals(groups, group, ids);
+    }
+    return removalCount;
+  }
+
+  /** Returns the argument {@code ids} for a right-hand side, which is null for a key. */
+  int @Nullable [] findRhsIds(int rhs) {
+    return rhs == Candidate.KEY ? null : getIds(rhs);
+  }
+
+  /** Returns the rows to remove from one group, and sets {@link #getKeptRecord}. */
+  long countRemovals(Groups groups, int group, int @Nullable [] ids) {
+    int[] records = groups.records;
+    int start = groups.starts[group];
+    int end = groups.starts[group + 1];
+    keptRecord = records[start];
+    if (ids == null) {
+      return countRows(groups, group) - 1;
+    }
+    long rowCount = 0;
+    long keptCount = 1;
+    for (int i = start; i < end; i++) {
+      int id = ids[records[i]];
+      rowCount += weights[records[i]];
+      counters[id] += weights[records[i]];
+      if (counters[id] > keptCount && !equalsNothing(id)) {
+        keptCount = counters[id];
+        keptRecord = records[i];
+      }
+    }
+    for (int i = start; i < end; i++) {
+      counters[ids[records[i]]] = 0;
+    }
+    return rowCount - keptCount;
+  }
+
+  /** Returns a record with the most frequent RHS of the group that was counted last. */
+  int getKeptRecord() {
+    return keptRecord;
+  }
+
+  long countRows(Groups groups, int group) {
+    long rowCount = 0;
+    for (int i = groups.starts[group]; i < groups.starts[group + 1]; i++) {
+      rowCount += weights[groups.records[i]];
+    }
+    return rowCount;
+  }
+
+  private boolean equalsNothing(int id) {
+    return nullsDistinct && id == EncodedShard.NULL_CODE;
+  }
+
+  private int[] getIds(int column) {
+    return idsByColumn.computeIfAbsent(column, _ -> renumberCodes(readCodes.apply(column)));
+  }
+
+  /** Returns ids of at most {@code recordCount} that are equal where the codes are; NULL stays. */
+  private int[] renumberCodes(long[] codes) {
+    int[] ids = new int[recordCount];
+    long maxCode = 0;
+    for (int record = 0; record < recordCount; record++) {
+      ids[record] = (int) codes[record];
+      maxCode = Math.max(maxCode, codes[record]);
+    }
+    if (maxCode <= recordCount) {
+      return ids;
+    }
+    // An id is one more than the first record with its code.
+    int[] slots = new int[Integer.highestOneBit(recordCount) * 4];
+    for (int record = 0; record < recordCount; record++) {
+      long code = codes[record];
+      if (code != EncodedShard.NULL_CODE) {
+        int slot = (int) ((code * Hashes.MULTIPLIER) >>> 32) & (slots.length - 1);
+        while (slots[slot] != 0 && codes[slots[slot] - 1] != code) {
+          slot = (slot + 1) & (slots.length - 1);
+        }
+        if (slots[slot] == 0) {
+          slots[slot] = record + 1;
+        }
+        ids[record] = slots[slot];
+      }
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.keymine.server.http;
+
+import dev.keymine.api.JobType;
+import dev.keymine.api.JobView;
+import dev.keymine.api.ViolationFile;
+import dev.keymine.client.format.ReportFormat;
+import dev.keymine.client.format.ViolationCsv;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.client.json.ReportJson;
+import dev.keymine.client.json.RuleReportJson;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.report.rank.Summary;
+import dev.keymine.server.service.ClusterService;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Serves the reports of checks and approximate searches, and the listings of violations. */
+record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory memory) {
+  /** The heap that a parsed report takes for each byte of its JSON text. */
+  private static final int HEAP_BYTES_PER_BYTE = 16;
+
+  private static final int DEFAULT_JSON_ROW_LIMIT = 100;
+  private static final int MAX_JSON_ROW_LIMIT = 1000;
+
+  private enum ListingFormat {
+    CSV,
+    JSON
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.create(
+            "GET",
+            "/jobs/{id}/report",
+            exchange -> limiter.execute(this::sendReport, exchange),
+            "format",
+            "top"),
+        Route.create(
+            "GET",
+            "/jobs/{id}/violations",
+            exchange -> limiter.execute(this::sendViolations, exchange),
+            "format",
+            "limit"));
+  }
+
+  /** Returns the job, or throws {@code CONFLICT} unless it has one of {@code types}. */
+  static JobView requireType(
+      ClusterService service, Exchange exchange, String jobId, JobType... types) {
+    JobView job = service.getJob(exchange.getCaller(), jobId);
+    JobType type = job.options().getType();
+    if (!List.of(types).contains(type)) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Job %s is of kind '%s', whose result is at /jobs/{id}/%s"
+              .formatted(
+                  jobId,
+                  JsonObject.formatEnum(type),
+                  type == JobType.PROFILE
+                      ? "result"
+                      : type == JobType.VIOLATIONS ? "violations" : "report"));
+    }
+    return job;
+  }
+
+  private void sendReport(Exchange exchange) throws IOException {
+    JobView job =
+        requireType(service, exchange, exchange.pathVariable(), JobType.CHECK, JobType.APPROXIMATE);
+    ReportFormat format =
+        ReportFormat.parse(
+            Objects.requireNonNullElse(exchange.query().findString("format"), "json"),
+            job.options().getType());
+    int top = (int) exchange.query().getLong("top", 0, Summary.MAX_TOP, 0);
+    Path file = service.getResultFile(exchange.getCaller(), job.id());
+    exchange.response().getHeaders().put("Keymine-Job-State", JsonObject.formatEnum(job.state()));
+    if (format == ReportFormat.JSON) {
+      exchange.sendStream(Exchange.JSON_TYPE, output -> Files.copy(file, output));
+      return;
+    }
+    long heapBytes = Files.size(file) * HEAP_BYTES_PER_BYTE;
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try (ResultMemory.Reservation reservation =
+        memory.reserveForComparison(exchange.getCaller().name(), heapBytes)) {
+      if (reservation.sizeBytes() < heapBytes) {
+        throw new KeymineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "The report is too large to format here; use format=json or 'keymine job result'");
+      }
+      format.writeReport(JsonObject.parse(Files.readAllBytes(file)), top, text);
+    }
+    exchange.sendStream(format.getMediaType(), text::writeTo);
+  }
+
+  private void sendViolations(Exchange exchange) throws IOException {
+    JobView job = requireType(service, exchange, exchange.pathVariable(), JobType.VIOLATIONS);
+    boolean json = exchange.query().findEnum("format", ListingFormat.class) == ListingFormat.JSON;
+    long limit =
+        json
+            ? exchange.query().getLong("limit", 0, MAX_JSON_ROW_LIMIT, DEFAULT_JSON_ROW_LIMIT)
+            : exchange.query().getLong("limit", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+    try (InputStream input =
+        Files.newInputStream(service.getResultFile(exchange.getCaller(), job.id()))) {
+      ViolationFile file = new ViolationFile(input);
+      if (!json) {
+        exchange.sendStream(
+            "text/csv; charset=utf-8", output -> ViolationCsv.writeRows(file, limit, output));
+        return;
+      }
+      List<JsonObject> rows = new ArrayList<>();
+      while (rows.size() < Math.min(limit, file.getHeader().rowCount())) {
+        rows.add(ReportJson.encodeRecord(file.readRow()));
+      }
+      exchange.sendJson(RuleReportJson.encodeHeader(file.getHeader()).set("rows", rows));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.keymine.server.worker;
+
+import dev.keymine.api.RuleReport;
+import dev.keymine.client.format.ReportFormat;
+import dev.keymine.client.json.RuleReportJson;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.check.RuleJob;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.RuleOutcome;
+import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.server.protocol.ResultSummary;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.AbstractList;
+import java.util.List;
+
+/**
+ * The file that a driver delivers, and its summary. Closing it deletes the scratch file, if any.
+ *
+ * @param chunks at least one, and each fits a message
+ */
+public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeable storage)
+    implements Closeable {
+  /** The largest listing of violations, of which every coordinator stores a copy. */
+  private static final long MAX_LISTING_BYTES = 2L << 30;
+
+  /** Runs the job of {@code specification}, with {@code runner} if it is an exact profile. */
+  public static ComputedResult runJob(
+      WorkerContext context,
+      JobSpecification specification,
+      JobListener listener,
+      JobRunner runner) {
+    if (specification.options().task() == null) {
+      ChunkedOutputStream output = new ChunkedOutputStream();
+      ResultSummary summary =
+          ResultSummary.writeResult(runner.runJob(context, specification, listener), output);
+      return new ComputedResult(summary, output.getChunks(), output);
+    }
+    try {
+      ScratchFile file = new ScratchFile(context.config().cacheDirectory());
+      try {
+        return new ComputedResult(
+            runRuleJob(context, specification, listener, file), new FileChunks(file), file);
+      } catch (IOException | RuntimeException | Error e) {
+        file.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    storage.close();
+  }
+
+  private static ResultSummary runRuleJob(
+      WorkerContext context, JobSpecification specification, JobListener listener, ScratchFile file)
+      throws IOException {
+    RuleOutcome outcome =
+        RuleJob.runJob(
+            context,
+            specification,
+            listener,
+            SearchConfig.DEFAULT,
+            new RuleJob.RowOutput(file, MAX_LISTING_BYTES),
+            /* waitsForShards= */ true);
+    if (!(outcome.report() instanceof RuleReport.Violations)) {
+      ReportFormat.JSON.writeReport(RuleReportJson.encodeReport(outcome.report()), 0, file);
+    }
+    int checkedLevel = -1;
+    long keyCount = 0;
+    long itemCount = 0;
+    if (outcome.report() instanceof RuleReport.Approximate report) {
+      checkedLevel = report.checkedLevel();
+      keyCount = report.items().stream().filter(item -> item.rhs() == null).count();
+      itemCount = report.items().size();
+    }
+
+    return new ResultSummary(
+        outcome.partialReason(),
+        List.of(),
+        checkedLevel,
+        keyCount,
+        itemCount - keyCount,
+        /* checksum= */ "",
+        outcome.statistics());
+  }
+
+  /** Reads each chunk when it is requested. */
+  private static final class FileChunks extends AbstractList<byte[]> {
+    private final ScratchFile file;
+
+    FileChunks(ScratchFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public int size() {
+      return Math.toIntExact(Math.ceilDiv(file.getSizeBytes(), ChunkedOutputStream.CHUNK_BYTES));
+    }
+
+    @Override
+    public byte[] get(int index) {
+      long offset = (long) index * ChunkedOutputStream.CHUNK_BYTES;
+      try {
+        return file.readBytes(
+            offset, (int) Math.min(ChunkedOutputStream.CHUNK_BYTES, file.getSizeBytes() - offset));
+      } catch (IOException e) {
+        throw new KeymineException(ErrorCode.STATE_LOST, "Cannot read result chunk " + index, e);
+      }
+    }
+  }
+}
