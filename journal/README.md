@@ -33,6 +33,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [many-workers](many-workers.md) | A thousand workers |
 | | [leader-overload](leader-overload.md) | Keeping the leader responsive under bursts |
 | Clients | [api-client](api-client.md) | The HTTP API and its client |
+| | [service](service.md) | Readers, sign-out, uploads, backups, certificates, a paused leader |
 | | [startup](startup.md) | Startup time and JVM options |
 | Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |

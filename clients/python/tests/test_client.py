@@ -54,6 +54,36 @@ def test_applies_job_options(client: keymine.Client) -> None:
     assert refusal.value.code == "timeout"
 
 
+def test_checks_a_contract(client: keymine.Client, tmp_path: Path) -> None:
+    report = client.check(
+        ORDERS,
+        {"min_rows": 5, "not_null": ["città, name"], "keys": [{"columns": ["order"]}]},
+    )
+    assert not report
+    counts = {failure.kind: failure.violation_count for failure in report.failures}
+    assert counts == {"not_null": 2, "key": 2}
+    first, second = next(check.witness for check in report.checks if check.kind == "key")
+    assert first.values["order"] == second.values["order"]
+    assert first.number != second.number
+
+    contract = tmp_path / "contract.yaml"
+    contract.write_text("keys:\n  - columns: [order, line]\n")
+    assert client.check(ORDERS, contract)
+
+
+def test_lists_violations_and_audits_their_reader(
+    client: keymine.Client, cluster: Cluster, tmp_path: Path
+) -> None:
+    violations = client.violations(ORDERS, ["line"], "città, name")
+    assert (violations.group_count, violations.removal_row_count, violations.row_count) == (2, 2, 5)
+    rows = {row.number: row for row in violations.fetch_rows(10)}
+    assert [rows[number].keep for number in (1, 3, 5)] == [True, False, True]
+    assert rows[3].values == {"order": "2", "line": "1", "città, name": None}
+    violations.save_csv(tmp_path / "rows.csv")
+    assert sorted(pandas.read_csv(tmp_path / "rows.csv")["_row"]) == [1, 2, 3, 4, 5]
+    assert "violations" in cluster.run_admin_command("audit", "--user", "ana")
+
+
 def test_never_profiles_a_replaced_snapshot(client: keymine.Client, tmp_path: Path) -> None:
     file = tmp_path / "pairs.csv"
     file.write_text("a|b\n1|1\n2|1\n")

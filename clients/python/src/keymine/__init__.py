@@ -3,6 +3,20 @@
 from keymine.client import Client, connect
 from keymine.errors import KeymineError
 from keymine.results import Dependency, Profile
+from keymine.rules import CheckReport, Row, RuleCheck, ViolatingRow, Violations
 from keymine.tables import Snapshot, Table
 
-__all__ = ["Client", "Dependency", "KeymineError", "Profile", "Snapshot", "Table", "connect"]
+__all__ = [
+    "CheckReport",
+    "Client",
+    "Dependency",
+    "KeymineError",
+    "Profile",
+    "Row",
+    "RuleCheck",
+    "Snapshot",
+    "Table",
+    "ViolatingRow",
+    "Violations",
+    "connect",
+]

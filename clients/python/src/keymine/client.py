@@ -4,13 +4,15 @@ import contextlib
 import json
 import os
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import Literal
 
 from keymine.config import load_config
 from keymine.errors import KeymineError
 from keymine.results import Profile
+from keymine.rules import CheckReport, Violations, fetch_check_report
 from keymine.tables import LocalTable, Snapshot, Table, open_table_file
 from keymine.transport import JsonObject, Request, Transport
 
@@ -94,18 +96,34 @@ class Client:
             "nulls": nulls,
             "timeout_millis": _convert_to_millis(timeout),
         }
-        job = self._run_job(table, {"options": options})
-        if job["state"] == "partial" and job["reason"] != "max_lhs" and not allow_partial:
-            raise KeymineError(
-                job["reason"],
-                f"Job {job['id']} is partial ({job['reason']}); allow_partial=True accepts that",
-            )
-        return Profile(self._transport, job)
+        return Profile(self._transport, self._run_job(table, options, allow_partial))
 
-    def _run_job(self, table: Table, fields: JsonObject) -> JsonObject:
+    def check(
+        self, table: Table, contract: Mapping[str, object] | str | os.PathLike[str]
+    ) -> CheckReport:
+        """Checks every rule of ``contract``, a mapping or the path of a YAML file, on all rows."""
+        rules = (
+            dict(contract)
+            if isinstance(contract, Mapping)
+            else Path(contract).read_text(encoding="utf-8-sig")
+        )
+        job = self._run_job(table, {"contract": rules})
+        return fetch_check_report(self._transport, job["id"])
+
+    def violations(
+        self, table: Table, lhs: Sequence[str], rhs: str | None = None, *, nulls: Nulls = "equal"
+    ) -> Violations:
+        """Lists the rows that violate the key ``lhs``, or the dependency of ``rhs`` on it."""
+        options = {"violations": {"lhs": _list_names(lhs), "rhs": rhs}, "nulls": nulls}
+        return Violations(self._transport, self._run_job(table, options)["id"])
+
+    def _run_job(
+        self, table: Table, options: JsonObject, allow_partial: bool = False
+    ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
         with self._open_snapshot(table) as snapshot:
-            body = fields | {
+            body = {
+                "options": options,
                 "snapshot": snapshot.name,
                 "snapshot_id": snapshot.id,
                 "request_id": uuid.uuid4().hex,
@@ -121,6 +139,8 @@ class Client:
         if job["state"] not in ("complete", "partial"):
             message = job["message"] or f"Job {job['id']} is {job['state']}"
             raise KeymineError(job["reason"] or job["state"], message)
+        if job["state"] == "partial" and job["reason"] != "max_lhs" and not allow_partial:
+            raise KeymineError(job["reason"], f"Job {job['id']} is partial ({job['reason']})")
         return job
 
     @contextlib.contextmanager

@@ -52,7 +52,7 @@ function createCsvFields() {
   const createChoice = (name, values) =>
     createField(OPTION_LABELS[`--${name.replace('_', '-')}`], createSelect(name, listNameOptions(values)));
   return html('div', {class: 'fields'},
-      createInput('delimiter', {placeholder: 'detect; or a character, or tab'}),
+      createInput('delimiter', {placeholder: 'detect (e.g. ; or tab)'}),
       createField('First row', createSelect('header', [['', 'detect'], ['true', 'column names'], ['false', 'data']])),
       createInput('encoding', {placeholder: 'UTF-8'}),
       createChoice('quote', ['auto', 'double', 'none']),

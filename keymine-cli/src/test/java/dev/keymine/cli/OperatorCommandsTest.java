@@ -133,10 +133,24 @@ class OperatorCommandsTest {
     assertThat(cluster.runCommand("job", "list").assertSuccess())
         .hasLineCount(3)
         .contains(jobIds.subList(3, 5));
+    // A newer job of another kind does not displace the last profile.
+    cluster
+        .runCommand(
+            "violations",
+            "--snapshot",
+            "after",
+            "--lhs",
+            "postcode",
+            "--output",
+            cluster.cluster().getClientConfigFile().resolveSibling("rows.csv"))
+        .assertSuccess();
+    assertThat(cluster.runCommand("prune", "--older-than", "1ms", "--keep-last", 1).assertSuccess())
+        .isEmpty();
     // A remaining job of another user retains its snapshot.
     assertThat(
             cluster.runCommand("prune", "--older-than", "1ms", "--owner", "admin").assertSuccess())
-        .hasLineCount(1)
+        .hasLineCount(2)
+        .doesNotContain("snapshot")
         .contains(jobIds.get(3));
   }
 

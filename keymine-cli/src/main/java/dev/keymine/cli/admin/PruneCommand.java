@@ -47,7 +47,7 @@ public final class PruneCommand extends ClientCommand {
       names = "--keep-last",
       paramLabel = "N",
       description =
-          "Keep each owner's N newest snapshots, and N newest jobs with a result. Default: 0.")
+          "Keep each owner's N newest snapshots, and N newest results of each kind of job. Default: 0.")
   int keptCount;
 
   @Option(
@@ -93,7 +93,9 @@ public final class PruneCommand extends ClientCommand {
       boolean isKept =
           isCandidate
               && hasUsableResult(job)
-              && countsByOwner.merge(job.getString("owner"), 1, Integer::sum) <= keptCount;
+              && countsByOwner.merge(
+                      job.getString("owner") + "/" + job.getString("kind"), 1, Integer::sum)
+                  <= keptCount;
       if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {
         if (!dryRun) {
           client.send(ApiRequest.create("DELETE", "jobs", job.getString("id")));

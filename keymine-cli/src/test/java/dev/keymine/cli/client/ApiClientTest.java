@@ -112,6 +112,23 @@ class ApiClientTest {
   }
 
   @Test
+  void leavesAPausedCoordinatorForItsSuccessorWithoutTryingOthers() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      List<String> followerPaths = new CopyOnWriteArrayList<>();
+      String follower =
+          startServer(exchange -> {
+            followerPaths.add(exchange.getRequestURI().getPath());
+            sendJson(exchange, 200, "{\"leader\":false}");
+          });
+      String leader = startServer(exchange -> sendJson(exchange, 200, "{\"leader\":true}"));
+      ApiClient client =
+          createClient("http://127.0.0.1:" + paused.getLocalPort(), follower, leader);
+      assertThat(client.send(ApiRequest.create("GET", "user"))).containsEntry("leader", true);
+      assertThat(followerPaths).containsOnly("/health");
+    }
+  }
+
+  @Test
   void abandonsAPausedCoordinatorDuringTheTlsHandshake() throws IOException {
     try (ServerSocket paused = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));

@@ -1,0 +1,107 @@
+"""The results of checks, and of listings of violations."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from keymine.transport import JsonObject, Request, Transport
+
+
+@dataclass(frozen=True)
+class Row:
+    """A row of the table. ``number`` counts from 1 in its shard; a value of None is NULL."""
+
+    shard: str
+    number: int
+    values: dict[str, str | None]
+
+
+@dataclass(frozen=True)
+class RuleCheck:
+    """One rule. ``violation_count`` is the missing rows, the NULLs, or the rows to remove."""
+
+    kind: Literal["min_rows", "not_null", "key", "fd"]
+    lhs: tuple[str, ...]
+    rhs: str | None
+    passed: bool
+    violation_count: int
+    witness: tuple[Row, ...]
+
+
+@dataclass(frozen=True)
+class CheckReport:
+    """The outcome of a contract. It is true only if every rule passed."""
+
+    job_id: str
+    passed: bool
+    row_count: int
+    checks: tuple[RuleCheck, ...]
+
+    @property
+    def failures(self) -> list[RuleCheck]:
+        return [check for check in self.checks if not check.passed]
+
+    def __bool__(self) -> bool:
+        return self.passed
+
+
+@dataclass(frozen=True)
+class ViolatingRow(Row):
+    """A row of a violating group. Removing those without ``keep`` makes the rule hold."""
+
+    group: int
+    keep: bool
+
+
+class Violations:
+    """The rows that violate a key or a dependency. They stay on the cluster until they are read."""
+
+    def __init__(self, transport: Transport, job_id: str) -> None:
+        self._transport = transport
+        self.job_id = job_id
+        listing = self._fetch_listing(0)
+        self.group_count: int = listing["violating_group_count"]
+        self.removal_row_count: int = listing["removal_row_count"]
+        self.row_count: int = listing["listed_row_count"]
+
+    def fetch_rows(self, limit: int) -> list[ViolatingRow]:
+        """Returns the first ``limit`` rows, at most 1,000."""
+        listing = self._fetch_listing(limit)
+        return [
+            ViolatingRow(
+                row["shard"],
+                row["row"],
+                dict(zip(listing["columns"], row["values"], strict=True)),
+                row["group"],
+                row["keep"],
+            )
+            for row in listing["rows"]
+        ]
+
+    def save_csv(self, path: str | os.PathLike[str]) -> None:
+        """Streams all rows to ``path``."""
+        request = Request("GET", ("jobs", self.job_id, "violations"))
+        self._transport.download_file(request, Path(path))
+
+    def _fetch_listing(self, limit: int) -> JsonObject:
+        query = {"format": "json", "limit": limit}
+        return self._transport.fetch_json(
+            Request("GET", ("jobs", self.job_id, "violations"), query)
+        )
+
+
+def fetch_check_report(transport: Transport, job_id: str) -> CheckReport:
+    report = transport.fetch_json(Request("GET", ("jobs", job_id, "report")))
+    checks = tuple(
+        RuleCheck(
+            check["kind"],
+            tuple(check["lhs"]),
+            check["rhs"],
+            check["passed"],
+            check["violation_count"],
+            tuple(Row(row["shard"], row["row"], row["values"]) for row in check["witness"]),
+        )
+        for check in report["checks"]
+    )
+    return CheckReport(job_id, report["passed"], report["row_count"], checks)
