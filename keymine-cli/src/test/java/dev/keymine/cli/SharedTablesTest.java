@@ -123,6 +123,41 @@ class SharedTablesTest {
   }
 
   @Test
+  void dividesALargeCsvObjectUnlessARangeWouldEndInAQuotedField() {
+    String padding = "x".repeat(5000);
+    for (String text : List.of(padding, '"' + ("a," + "x".repeat(97) + "\n").repeat(50) + '"')) {
+      String name = text.equals(padding) ? "divided" : "undivided";
+      minio.putObject(
+          name + ".csv",
+          IntStream.range(0, 36_000)
+              .mapToObj(id -> id + "," + text + "\n")
+              .collect(Collectors.joining("", "id,text\n", "last,row\n")));
+      JsonObject snapshot = createSnapshot(name, name + ".csv", "--quote", "double").parseOutput();
+      assertThat(snapshot.getLong("row_count")).isEqualTo(36_001);
+      assertThat(countShardsByWorker(snapshot)).hasSize(text.equals(padding) ? 2 : 1);
+      assertThat(runJob(name, "canonical")).isEqualTo("FD 0->1\nUCC 0\n");
+      minio.deleteObject(name + ".csv");
+    }
+  }
+
+  @Test
+  void countsEqualObjectsOnlyAsTheUserSays() {
+    minio.putObject("copies/a.csv", "id\n1\n");
+    minio.putObject("copies/b.csv", "id\n1\n");
+    createSnapshot("copies", "copies").assertFailure(2, "have equal content");
+    assertThat(
+            createSnapshot("once", "copies", "--equal-files", "replicas")
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(1);
+    assertThat(
+            createSnapshot("twice", "copies", "--equal-files", "distinct")
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(2);
+  }
+
+  @Test
   void refusesAPartOfATableAndAnAbsentPrefix() {
     createSnapshot("part", "tables/delta_history/region=north").assertFailure(2, "a Delta table");
     createSnapshot("part", "tables/iceberg_history/data/*").assertFailure(2, "an Iceberg table");

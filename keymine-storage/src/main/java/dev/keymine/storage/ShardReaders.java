@@ -2,12 +2,14 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.CsvRanges;
 import dev.keymine.storage.csv.CsvSchemaInference;
 import dev.keymine.storage.csv.CsvShardReader;
 import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.lake.DeletingShardReader;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.ParquetShardReader;
+import dev.keymine.storage.parquet.RowGroups;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
@@ -36,7 +38,21 @@ public final class ShardReaders {
       return DeletingShardReader.open(
           storage.withS3Endpoint(shard.s3Endpoint()), shard, schema.columns(), sizing);
     }
-    return openFile(storage.openFile(shard), shard, schema, sizing);
+    DataFile file = storage.openFile(shard);
+    boolean isCsvRange = schema.format() == TableSchema.Format.CSV && !shard.coversWholeFile();
+    return openFile(isCsvRange ? CsvRanges.openRange(file, shard) : file, shard, schema, sizing);
+  }
+
+  /**
+   * Divides a whole file into ranges of about {@code minBytes} or more. If a range of a CSV file is
+   * refused as invalid, the file must be read whole; see {@link CsvRanges}.
+   */
+  public static List<ShardFile> divideFile(
+      Storage storage, ShardFile whole, TableSchema schema, long minBytes) {
+    DataFile file = storage.openFile(whole);
+    return schema.format() == TableSchema.Format.PARQUET
+        ? RowGroups.divideFile(file, whole, minBytes)
+        : CsvRanges.divideFile(file, whole, Objects.requireNonNull(schema.csvDialect()), minBytes);
   }
 
   /** Opens all of a local file. */

@@ -70,17 +70,25 @@ final class ShardGrouping {
 
   /** Applies {@code equalFiles} to the objects of a listing, which need no replicas. */
   static List<Shard> removeCopies(List<Shard> shards, EqualFiles equalFiles) {
-    Map<String, Shard> shardsByChecksum = new HashMap<>();
-    List<Shard> kept = new ArrayList<>();
+    Map<String, List<Shard>> rangesByPath = new LinkedHashMap<>();
     for (Shard shard : shards) {
-      Shard original =
-          shard.rowCount() == 0 ? null : shardsByChecksum.putIfAbsent(shard.checksum(), shard);
-      if (original == null || equalFiles == EqualFiles.DISTINCT) {
-        kept.add(shard);
-      } else if (equalFiles == EqualFiles.REFUSE) {
-        throw createEqualFilesError(original.id(), shard.id());
-      }
+      rangesByPath
+          .computeIfAbsent(shard.locations().getFirst().path(), _ -> new ArrayList<>())
+          .add(shard);
     }
+    Map<List<String>, String> pathsByContent = new HashMap<>();
+    List<Shard> kept = new ArrayList<>();
+    rangesByPath.forEach((path, ranges) -> {
+      String original =
+          ranges.stream().allMatch(range -> range.rowCount() == 0)
+              ? null
+              : pathsByContent.putIfAbsent(ranges.stream().map(Shard::checksum).toList(), path);
+      if (original == null || equalFiles == EqualFiles.DISTINCT) {
+        kept.addAll(ranges);
+      } else if (equalFiles == EqualFiles.REFUSE) {
+        throw createEqualFilesError(original, path);
+      }
+    });
     return kept;
   }
 

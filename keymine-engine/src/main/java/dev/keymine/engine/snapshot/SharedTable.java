@@ -131,7 +131,7 @@ public final class SharedTable {
     checkOptions(options);
     SnapshotFiles.checkShardCount(definition, plan.files().size());
     TableSchema schema = plan.schema() != null ? plan.schema() : inferSchema();
-    List<Shard> shards = new SharedScan(workers, tag, schema).scanFiles(divideFiles(schema));
+    List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
     return new Snapshot(
         SnapshotBuilder.createSnapshotId(),
         definition.name(),
@@ -141,6 +141,22 @@ public final class SharedTable {
             : shards,
         new SnapshotSource(
             plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds));
+  }
+
+  private List<Shard> scanFiles(SharedScan scan, TableSchema schema) {
+    List<ShardFile> parts = divideFiles(schema);
+    try {
+      return scan.scanFiles(parts);
+    } catch (KeymineException e) {
+      // A range of a CSV file can end inside a quoted field. Whole files also give true line
+      // numbers.
+      if (e.getCode() != ErrorCode.INVALID_INPUT
+          || schema.format() != TableSchema.Format.CSV
+          || parts.size() == plan.files().size()) {
+        throw e;
+      }
+      return scan.scanFiles(plan.files());
+    }
   }
 
   private void checkOptions(TableOptions options) {
@@ -181,13 +197,11 @@ public final class SharedTable {
     List<ShardFile> parts = new ArrayList<>();
     List<ShardFile> largeFiles = new ArrayList<>();
     for (ShardFile file : plan.files()) {
-      boolean large =
-          schema.format() == TableSchema.Format.PARQUET
-              && file.file().sizeBytes() > MIN_RANGE_BYTES * 3 / 2;
+      boolean large = file.file().sizeBytes() > MIN_RANGE_BYTES * 3 / 2;
       (large ? largeFiles : parts).add(file);
     }
     for (DivideFiles.Result result :
-        workers.mapFiles(largeFiles, run -> new DivideFiles(run, MIN_RANGE_BYTES))) {
+        workers.mapFiles(largeFiles, run -> new DivideFiles(run, schema, MIN_RANGE_BYTES))) {
       parts.addAll(result.parts());
     }
     InputErrors.checkFileCount(parts.size());

@@ -7,10 +7,10 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.Checksum;
-import dev.keymine.storage.parquet.RowGroups;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSource;
@@ -94,7 +94,8 @@ public final class SnapshotOperators {
             request.files(),
             SnapshotBuilder.MAX_CONCURRENT_SCANS_PER_WORKER,
             file ->
-                RowGroups.divideFile(context.getStorage().openFile(file), file, request.minBytes()))
+                ShardReaders.divideFile(
+                    context.getStorage(), file, request.schema(), request.minBytes()))
         .forEach(parts::addAll);
     return new DivideFiles.Result(parts);
   }

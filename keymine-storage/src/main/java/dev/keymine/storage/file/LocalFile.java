@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Objects;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file of the local file system. */
@@ -51,9 +52,18 @@ public record LocalFile(Path path) implements DataFile {
   }
 
   @Override
-  public InputStream openStream() {
+  public InputStream openStream(long startOffset, long endOffset) {
     try {
-      return new FileInputStream(path.toFile());
+      FileInputStream input = new FileInputStream(path.toFile());
+      if (startOffset > 0) {
+        input.getChannel().position(startOffset);
+      }
+      return endOffset == Long.MAX_VALUE
+          ? input
+          : BoundedInputStream.builder()
+              .setInputStream(input)
+              .setMaxCount(endOffset - startOffset)
+              .get();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(this, e);
     }

@@ -51,10 +51,11 @@ final class S3File implements DataFile {
   }
 
   @Override
-  public InputStream openStream() {
+  public InputStream openStream(long startOffset, long endOffset) {
+    long lastOffset = Math.min(endOffset, file.sizeBytes());
     return tailOffset == 0
-        ? new ByteArrayInputStream(getTail())
-        : new S3InputStream(store.endpoint(), file, 0, file.sizeBytes(), EDGE_BYTES);
+        ? new ByteArrayInputStream(getTail(), (int) startOffset, (int) (lastOffset - startOffset))
+        : new S3InputStream(store.endpoint(), file, startOffset, lastOffset, EDGE_BYTES);
   }
 
   @Override

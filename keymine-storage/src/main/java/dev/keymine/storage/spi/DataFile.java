@@ -27,8 +27,15 @@ public interface DataFile {
   /** Returns a value that differs from an earlier one if the file was written or replaced. */
   Object getVersion();
 
-  /** Opens a sequential stream, whose reads may also throw {@code IOException}. */
-  InputStream openStream();
+  /**
+   * Opens a sequential stream, whose reads may also throw {@code IOException}. {@code endOffset}
+   * may lie beyond the end of the file.
+   */
+  InputStream openStream(long startOffset, long endOffset);
+
+  default InputStream openStream() {
+    return openStream(0, Long.MAX_VALUE);
+  }
 
   Channel openChannel();
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a shard consists of: a range of one file, less the rows that its table has deleted.
  *
- * @param startOffset with {@code endOffset}, selects the Parquet row groups that start in the range
+ * @param startOffset with {@code endOffset}, selects lines of CSV, or the Parquet row groups that
+ *     start in the range
  * @param constants the partition values that a table format records for the file
  * @param s3Endpoint the URL of the object store, or null for the worker's default
  */

@@ -104,7 +104,7 @@ public final class StagingArea implements AutoCloseable {
       for (Entry entry : entries) {
         if (!entry.obsolete
             && !entry.shard.store().isDamaged()
-            && entry.file.equals(file)
+            && entry.file.formatId().equals(path)
             && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
             && isSameFile(entry.shard.file(), expected)
             && entry.schema.columns().equals(schema.columns())
