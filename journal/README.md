@@ -16,6 +16,8 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [pair-filtering](pair-filtering.md) | Filtering row pairs |
 | | [join-validation](join-validation.md) | Hash joins instead of the prefix trie |
 | | [validation-memory](validation-memory.md) | Bounding the memory of the search |
+| | [recursive-joins](recursive-joins.md) | Joins on skewed and correlated columns |
+| | [bands](bands.md) | Bands of levels, lanes, pilots and near-dependencies |
 | | [overlapping-waves](overlapping-waves.md) | Overlapping waves, stragglers and checkpoints |
 | | [engine-limits](engine-limits.md) | The engine under faults, skew and small heaps |
 | | [one-process-speed](one-process-speed.md) | Correlated columns and the cold JIT |

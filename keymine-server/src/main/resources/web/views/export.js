@@ -30,7 +30,7 @@ export function createDownloadButton(job, label, readQuery) {
     }
     const segments = ['jobs', job.id, 'result'];
     const {format, ...filter} = query;
-    const fileName = `${job.snapshot}${job.state === 'partial' ? '-partial' : ''}-${format}.${FILE_EXTENSIONS[format]}`;
+    const fileName = `${job.snapshot}${job.state === 'complete' ? '' : '-partial'}-${format}.${FILE_EXTENSIONS[format]}`;
     if (RANKED_FORMATS.some(([name]) => name === format)) {
       await saveToFile(segments, query, fileName);
     } else {

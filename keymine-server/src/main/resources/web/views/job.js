@@ -4,7 +4,7 @@ import {html, patchChildren, setChildren} from '../dom.js';
 import {escapeInvisible, formatBytes, formatCount, formatDuration, formatLevels, formatLink, formatQuantity, formatTime} from '../format.js';
 import {formatError, startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
-import {createExportPanel} from './export.js';
+import {createDownloadButton, createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
 import {createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
 import {createSummaryPanel} from './summary.js';
@@ -59,6 +59,7 @@ function createStatus(job, user) {
     createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
     isActive(job) && job.state !== 'held' && createCard(null, createProgress(job)),
     createStateNotice(job),
+    job.interim_levels.length > 0 && createInterimCard(job),
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],
       [`Keys${suffix}`, formatCount(counts.key_count)],
@@ -67,6 +68,13 @@ function createStatus(job, user) {
       ['Time', formatDuration(job.stats.elapsed_seconds)],
       ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
   ];
+}
+
+function createInterimCard(job) {
+  return createCard('Interim result',
+      html('p', {}, `Levels ${formatLevels(job.interim_levels)} are whole, and every listed item holds on all rows.`),
+      createDownloadButton(job, 'Download summary', () => ({format: 'summary', interim: true})), ' ',
+      createDownloadButton(job, 'Download CSV', () => ({format: 'csv', interim: true})));
 }
 
 function describeOptions({options, reused_job: reusedJob}) {
@@ -89,7 +97,7 @@ function createStateNotice(job) {
     case 'failed':
       return createNotice('error', formatError(job.message ?? job.reason));
     case 'cancelled':
-      return createNotice('warning', 'The job was cancelled and has no result.');
+      return createNotice('warning', `The job was cancelled and has no ${job.interim_levels.length > 0 ? 'final ' : ''}result.`);
     case 'held':
       return createNotice('warning', 'The job resumes when its shards return.', shardText, html('p', {}, formatError(job.message ?? '')));
     case 'partial':

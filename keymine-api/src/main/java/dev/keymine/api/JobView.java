@@ -28,6 +28,7 @@ public record JobView(
     @Nullable String message,
     int queuePosition,
     int checkedLevel,
+    int interimLevel,
     List<String> unreachableShards,
     long keyCount,
     long dependencyCount,
@@ -59,6 +60,7 @@ public record JobView(
     private List<String> unreachableShards = List.of();
     private long keyCount;
     private long dependencyCount;
+    private int interimLevel = -1;
     private @Nullable String resultChecksum;
     private @Nullable JobStatistics statistics;
     private @Nullable JobProgress progress;
@@ -136,6 +138,12 @@ public record JobView(
       return this;
     }
 
+    /** Sets the deepest whole level of the interim result of a job without a final one, or -1. */
+    public Builder setInterimLevel(int interimLevel) {
+      this.interimLevel = interimLevel;
+      return this;
+    }
+
     public Builder setResultChecksum(@Nullable String resultChecksum) {
       this.resultChecksum = resultChecksum;
       return this;
@@ -193,6 +201,7 @@ public record JobView(
           message,
           queuePosition,
           checkedLevel,
+          interimLevel,
           unreachableShards,
           keyCount,
           dependencyCount,

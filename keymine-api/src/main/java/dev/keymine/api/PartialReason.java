@@ -12,7 +12,10 @@ public enum PartialReason {
   /** A worker's memory pool stayed too small for the job. */
   OUT_OF_MEMORY,
   /** A worker's cache directory is full. */
-  DISK_FULL;
+  DISK_FULL,
+
+  /** The search has not ended: this is an interim result, or that of an interrupted command. */
+  INTERRUPTED;
 
   /** Returns the name in the API and in stored jobs, such as {@code max_lhs}. */
   public String getApiName() {

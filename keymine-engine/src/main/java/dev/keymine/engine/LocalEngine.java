@@ -132,14 +132,21 @@ public final class LocalEngine implements AutoCloseable {
   /** Runs a job, whose driver is on the first worker, with other than the default thresholds. */
   public JobOutcome runJob(
       Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress, SearchConfig config) {
-    return runDriver(snapshot, options, createListener(progress, /* ranked= */ true), config);
+    return runDriver(
+        snapshot, options, createListener(progress, _ -> {}, /* ranked= */ true), config);
   }
 
-  /** Runs a job whose result will only be listed, and so has no statistics for ranking. */
-  public JobOutcome runUnrankedJob(
-      Snapshot snapshot, JobOptions options, Consumer<JobProgress> progress) {
+  /**
+   * Runs a job. Unless {@code ranked}, its result lacks the statistics by which items are ranked.
+   */
+  public JobOutcome runJob(
+      Snapshot snapshot,
+      JobOptions options,
+      Consumer<JobProgress> progress,
+      Consumer<JobOutcome> interimResults,
+      boolean ranked) {
     return runDriver(
-        snapshot, options, createListener(progress, /* ranked= */ false), SearchConfig.DEFAULT);
+        snapshot, options, createListener(progress, interimResults, ranked), SearchConfig.DEFAULT);
   }
 
   /**
@@ -157,7 +164,7 @@ public final class LocalEngine implements AutoCloseable {
         workers.getFirst().getContext(),
         new JobSpecification(
             createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes),
-        createListener(progress, /* ranked= */ false),
+        createListener(progress, _ -> {}, /* ranked= */ false),
         config,
         new RuleJob.RowOutput(rowOutput, Long.MAX_VALUE),
         /* waitsForShards= */ false);
@@ -172,7 +179,7 @@ public final class LocalEngine implements AutoCloseable {
         lhs,
         rhs,
         nullsDistinct,
-        createListener(_ -> {}, /* ranked= */ false));
+        createListener(_ -> {}, _ -> {}, /* ranked= */ false));
   }
 
   public List<WorkerEngine> getWorkers() {
@@ -202,7 +209,8 @@ public final class LocalEngine implements AutoCloseable {
         JobOptions.Priority.NORMAL);
   }
 
-  private JobListener createListener(Consumer<JobProgress> progress, boolean ranked) {
+  private JobListener createListener(
+      Consumer<JobProgress> progress, Consumer<JobOutcome> interimResults, boolean ranked) {
     return new JobListener() {
       @Override
       public List<WorkerCapacity> listLiveWorkers() {
@@ -216,6 +224,11 @@ public final class LocalEngine implements AutoCloseable {
       @Override
       public void reportProgress(JobProgress update) {
         progress.accept(update);
+      }
+
+      @Override
+      public void reportInterimResult(JobOutcome outcome) {
+        interimResults.accept(outcome);
       }
 
       @Override

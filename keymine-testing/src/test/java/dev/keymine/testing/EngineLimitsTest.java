@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,36 @@ class EngineLimitsTest {
     assertThat(outcome.statistics().counters().get("later_waves")).isPositive();
     assertThat(outcome.statistics().phases())
         .allMatch(phase -> phase.peakMemoryBytes() <= memoryBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void decidesANearDependencyOnItsConflictingRows(long maxSingleBandKeyCount) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    StringBuilder text = new StringBuilder("city,state,a,b,c,d,e,f,g,h\n");
+    for (int row = 0; row < 30_000; row++) {
+      // Two of the 40 cities lie in two states each.
+      int city = random.nextInt(40);
+      text.append(city).append(',').append(city < 2 && random.nextInt(50) == 0 ? 9 : city % 8);
+      for (int column = 0; column < 8; column++) {
+        text.append(',').append(random.nextInt(6 + 4 * column));
+      }
+      text.append('\n');
+    }
+    Path file = Files.writeString(root.resolve("cities.csv"), text);
+    SearchConfig config =
+        SearchConfig.builder()
+            .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+            .setMinPilotBytes(1024)
+            .setMinHeavyRowCount(64)
+            .setMaxSingleBandKeyCount(maxSingleBandKeyCount)
+            .build();
+
+    Map<String, Long> counters =
+        runAndCompare(List.of(file), 4, 64 * MEBIBYTE, config).statistics().counters();
+
+    assertThat(counters).containsEntry("near_dependencies", 1L);
+    assertThat(counters.get("bands") > 1).isEqualTo(maxSingleBandKeyCount == 0);
   }
 
   @Test

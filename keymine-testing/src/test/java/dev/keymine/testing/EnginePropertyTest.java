@@ -39,7 +39,7 @@ class EnginePropertyTest {
 
   @ParameterizedTest
   @CsvSource({
-    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds relayed_waves backups_won",
+    "WIDE, wide_shuffles heavy_splits later_waves split_batches capped_rounds concurrent_parts pilot_shuffles relayed_waves backups_won",
     "NARROW, narrow_checks suspect_checks later_waves split_batches relayed_waves backups_won",
     "CHEAPEST, wide_shuffles narrow_checks prefetched_waves retained_tables"
   })

@@ -77,6 +77,7 @@ record EngineScenario(
             .setMinHeavyRowCount(chooseElement(random, 2L, 4L, 16L, defaults.minHeavyRowCount()))
             .setMaxConflictCount(chooseElement(random, 1, 4, defaults.maxConflictCount()))
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
+            .setMaxSingleBandKeyCount(batchSize == 16 ? 0 : defaults.maxSingleBandKeyCount())
             .setShuffleMode(mode)
             .setValidation(
                 new ValidationLimits(

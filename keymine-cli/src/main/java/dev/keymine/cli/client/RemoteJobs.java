@@ -49,6 +49,10 @@ public record RemoteJobs(ApiClient client) {
     }
   }
 
+  public static boolean hasInterimResult(JsonObject job) {
+    return !job.getList("interim_levels").isEmpty();
+  }
+
   public static boolean hasResult(JsonObject job) {
     return List.of("complete", "partial").contains(job.getString("state"));
   }

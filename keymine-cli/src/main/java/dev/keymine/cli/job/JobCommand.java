@@ -146,9 +146,22 @@ public final class JobCommand {
   static final class Result extends SingleJobCommand {
     @Mixin final QueryOptions query = new QueryOptions();
 
+    @Option(
+        names = "--interim",
+        description =
+            "Print the whole levels so far of a running, cancelled or failed job, and exit with 3.")
+    boolean interim;
+
     @Override
     protected int execute(ApiClient client) throws IOException {
       JsonObject job = new RemoteJobs(client).getJob(jobId);
+      if (interim && RemoteJobs.hasInterimResult(job)) {
+        query.printResult(
+            new RemoteResult(client, jobId, /* interim= */ true),
+            job.getString("snapshot"),
+            getEnvironment());
+        return new JobReporter(getEnvironment()).reportInterimResult(job);
+      }
       int verdict = RemoteJobs.hasResult(job) ? printResult(client, job) : ExitStatus.SUCCESS;
       return Math.max(verdict, new JobReporter(getEnvironment()).reportOutcome(job));
     }

@@ -63,7 +63,7 @@ final class LocalTable implements AutoCloseable {
   }
 
   /** Runs a job. It fails where a cluster would hold it, since no replica can return here. */
-  JobOutcome runJob(JobOptions options, boolean ranked) {
+  JobOutcome runJob(JobOptions options, boolean ranked, Consumer<JobOutcome> interimResults) {
     Thread driverThread = Thread.currentThread();
     AtomicReference<List<String>> changedFiles = new AtomicReference<>();
     Consumer<JobProgress> listener =
@@ -75,9 +75,7 @@ final class LocalTable implements AutoCloseable {
           }
         };
     try {
-      return ranked
-          ? engine.runJob(snapshot, options, listener)
-          : engine.runUnrankedJob(snapshot, options, listener);
+      return engine.runJob(snapshot, options, listener, interimResults, ranked);
     } catch (KeymineException failure) {
       if (changedFiles.get() == null) {
         throw failure;

@@ -134,12 +134,22 @@ public final class ProfileCommand extends BaseCommand {
   private int profileInProcess(JobOptions options, JobReporter reporter) throws IOException {
     long startMillis = System.currentTimeMillis();
     JobOutcome outcome;
-    try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter)) {
+    try (LocalTable table = LocalTable.open(arguments.getPatterns(), inputOptions, reporter);
+        InterruptHandler handler =
+            InterruptHandler.install(
+                interim -> reportOutcome(interim, options, startMillis, reporter))) {
       outcome =
           table.runJob(
               options.reduceTimeout(System.currentTimeMillis() - startMillis),
-              output.needsRanking());
+              output.needsRanking(),
+              handler::setInterimOutcome);
     }
+    return reportOutcome(outcome, options, startMillis, reporter);
+  }
+
+  private int reportOutcome(
+      JobOutcome outcome, JobOptions options, long startMillis, JobReporter reporter)
+      throws IOException {
     long finishMillis = System.currentTimeMillis();
     reporter.eraseLine();
     Path statisticsFile = arguments.getStatisticsFile();

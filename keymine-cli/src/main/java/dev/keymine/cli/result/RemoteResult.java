@@ -8,8 +8,16 @@ import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.model.ItemFilter;
 import java.io.OutputStream;
 
-/** The stored result of a job on a cluster. */
-public record RemoteResult(ApiClient client, String jobId) implements ResultSource {
+/**
+ * The stored result of a job on a cluster; with {@code interim}, the latest one of an unfinished
+ * job.
+ */
+public record RemoteResult(ApiClient client, String jobId, boolean interim)
+    implements ResultSource {
+  public RemoteResult(ApiClient client, String jobId) {
+    this(client, jobId, /* interim= */ false);
+  }
+
   @Override
   public void writeFormat(ResultFormat format, FormatOptions options, OutputStream output) {
     client.downloadResponse(
@@ -22,7 +30,7 @@ public record RemoteResult(ApiClient client, String jobId) implements ResultSour
 
   @Override
   public void writeFile(OutputStream output) {
-    client.downloadResponse(ApiRequest.create("GET", "jobs", jobId, "file"), output);
+    client.downloadResponse(createRequest("file"), output);
   }
 
   @Override
@@ -35,13 +43,17 @@ public record RemoteResult(ApiClient client, String jobId) implements ResultSour
 
   @Override
   public JsonObject readSummary(int top) {
-    return client.send(
-        ApiRequest.create("GET", "jobs", jobId, "summary").withParameter("top", top));
+    return client.send(createRequest("summary").withParameter("top", top));
+  }
+
+  private ApiRequest createRequest(String resource) {
+    return ApiRequest.create("GET", "jobs", jobId, resource)
+        .withParameter("interim", interim ? "true" : null);
   }
 
   private ApiRequest createRequest(String resource, ItemFilter filter) {
     ApiRequest request =
-        ApiRequest.create("GET", "jobs", jobId, resource)
+        createRequest(resource)
             .withParameter("kind", filter.kind())
             .withParameter("min_level", filter.minLevel())
             .withParameter("max_level", filter.maxLevel())

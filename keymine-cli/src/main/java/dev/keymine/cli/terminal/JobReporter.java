@@ -3,6 +3,7 @@ package dev.keymine.cli.terminal;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
+import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JobJson;
@@ -113,10 +114,27 @@ public final class JobReporter implements AutoCloseable {
             .orElse(ExitStatus.FAILURE);
       }
       default -> {
-        environment.printMessage(subject + " is " + job.getString("state") + " and has no result");
+        environment.printMessage(
+            subject
+                + " is "
+                + job.getString("state")
+                + " and has no result"
+                + (RemoteJobs.hasInterimResult(job)
+                    ? "; 'job result --interim' prints its whole levels"
+                    : ""));
         yield ExitStatus.FAILURE;
       }
     };
+  }
+
+  /** Says that the printed result was an interim one, and returns the exit status for it. */
+  public synchronized int reportInterimResult(JsonObject job) {
+    printMessage(
+        "Interim result of a %s job; levels fully checked: at least %s"
+            .formatted(
+                job.getString("state"),
+                JobText.formatLevels(job.getList("interim_levels").size() - 1)));
+    return ExitStatus.PARTIAL;
   }
 
   /** Prints {@code text} on a line of its own. */

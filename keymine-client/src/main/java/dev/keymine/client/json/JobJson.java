@@ -27,6 +27,7 @@ public final class JobJson {
         .set("reason", job.reason())
         .set("message", job.message())
         .set("levels_checked", listLevels(job.checkedLevel()))
+        .set("interim_levels", listLevels(job.interimLevel()))
         .set("unreachable_shards", job.unreachableShards())
         .set("key_count", job.keyCount())
         .set("dependency_count", job.dependencyCount())

@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
  * other, and a set of them is a key once no two rows are expected to agree on it.
  */
 final class BandPlanner {
-  private static final double MAX_SINGLE_BAND_KEY_COUNT = 5e6;
 
   /** Each band has at least this many times the keys of the one before. */
   private static final double BAND_GROWTH = 3;
@@ -26,6 +25,7 @@ final class BandPlanner {
   private static final int PROBE_WORK = 1 << 22;
 
   private final SearchSpace space;
+  private final long maxSingleBandKeyCount;
   private final double keyBits;
   private final int[] columns;
 
@@ -35,7 +35,8 @@ final class BandPlanner {
   /** By level, the estimated keys of at most that many columns. */
   private final double[] keyCounts;
 
-  BandPlanner(SearchSpace space, long rowCount) {
+  BandPlanner(SearchSpace space, long rowCount, long maxSingleBandKeyCount) {
+    this.maxSingleBandKeyCount = maxSingleBandKeyCount;
     this.space = space;
     keyBits = Math.log(rowCount * (rowCount - 1.0) / 2) / Math.log(2);
     columns = space.getRepeatingColumns().toArray();
@@ -66,7 +67,7 @@ final class BandPlanner {
   /** Returns the last level of the band after {@code checkedLevel}, at most {@code targetLevel}. */
   int chooseLevel(int checkedLevel, int targetLevel) {
     double targetCount = estimateKeyCount(targetLevel);
-    if (targetCount <= MAX_SINGLE_BAND_KEY_COUNT) {
+    if (targetCount <= (double) maxSingleBandKeyCount) {
       return targetLevel;
     }
     int level = checkedLevel + 1;

@@ -1,9 +1,11 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.api.PartialReason;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
@@ -27,13 +29,10 @@ import org.jspecify.annotations.Nullable;
  * memory are its levels finished one at a time.
  */
 final class LatticeSearch {
-  /** The share of the time left after level 1 after which whole levels are secured. */
-  private static final double ALL_LEVELS_TIME_SHARE = 0.3;
-
   /**
-   * The share of the time left after level 1 after which a search that was mostly done is resumed.
+   * A band of several levels runs undisturbed for this share of the time that is left at its start.
    */
-  private static final double SINGLE_LEVEL_TIME_SHARE = 0.5;
+  private static final double UNDISTURBED_TIME_SHARE = 0.75;
 
   private final ClusterSession session;
   private final Shuffler shuffler;
@@ -57,7 +56,12 @@ final class LatticeSearch {
   private List<LhsStatistics> lhsStatistics = List.of();
 
   private boolean allLevelsTooLarge;
+  private boolean singleLevelsOnly;
   private int deepestBandLevel;
+  private int reportedLevel;
+
+  /** An estimate for the current band, or -1. */
+  private double remainingBandSeconds = -1;
 
   LatticeSearch(ClusterSession session, JobSpecification specification) {
     this.session = session;
@@ -91,7 +95,7 @@ final class LatticeSearch {
     return getCheckedLevel() == targetLevel;
   }
 
-  /** Returns the verified items. The search must have stopped. */
+  /** Returns the verified items. No other thread may be searching. */
   ProfileResult getResult() {
     List<ColumnStatistics> columns = new ArrayList<>();
     Encoding encoding = session.table.findEncoding();
@@ -169,6 +173,7 @@ final class LatticeSearch {
   }
 
   private void searchLevels(RowSample sample) {
+    reportInterimResult();
     BandSearch bands = new BandSearch(session, sample, shuffler);
     try {
       searchBasis(sample);
@@ -194,18 +199,22 @@ final class LatticeSearch {
     BandPlanner planner =
         pivots.getValidatedLevel() >= targetLevel
             ? null
-            : new BandPlanner(Objects.requireNonNull(state).space, session.rowCount);
+            : new BandPlanner(
+                Objects.requireNonNull(state).space,
+                session.rowCount,
+                session.config.maxSingleBandKeyCount());
 
     while (!hasReachedTarget()) {
+      reportInterimResult();
       int checkedLevel = getCheckedLevel();
       int level =
-          allLevelsTooLarge
+          allLevelsTooLarge || singleLevelsOnly
               ? checkedLevel + 1
               : planner == null ? targetLevel : planner.chooseLevel(checkedLevel, targetLevel);
-      if (timeoutNanos == 0 || level == checkedLevel + 1 || level < targetLevel) {
+      if (timeoutNanos == 0 || level == checkedLevel + 1) {
         searchBand(level, bands);
       } else {
-        searchWithinTimeout(bands);
+        searchWithinTimeout(level, bands);
       }
     }
   }
@@ -218,52 +227,49 @@ final class LatticeSearch {
         .searchBasis(targetLevel, regions -> new BasisSearch(session, known, validator, regions));
   }
 
-  private void searchSingleLevels(BandSearch bands) {
-    while (!hasReachedTarget()) {
-      searchBand(getCheckedLevel() + 1, bands);
+  /** Searches a band, but leaves the last of the time to single levels if it would end too late. */
+  private void searchWithinTimeout(int level, BandSearch bands) {
+    Duration undisturbed = Duration.ofNanos((long) (UNDISTURBED_TIME_SHARE * getRemainingNanos()));
+    if (!Deadlines.runWithin(undisturbed, () -> searchBand(level, bands))) {
+      singleLevelsOnly =
+          remainingBandSeconds < 0 || remainingBandSeconds * 1e9 > getRemainingNanos();
+      if (!singleLevelsOnly) {
+        searchBand(level, bands);
+      }
     }
   }
 
-  /** Searches all remaining levels together, unless the time is better spent on single levels. */
-  private void searchWithinTimeout(BandSearch bands) {
-    long searchStartNanos = System.nanoTime();
-    if (runUntil(searchStartNanos, ALL_LEVELS_TIME_SHARE, () -> searchBand(targetLevel, bands))) {
-      return;
-    }
-    PivotResults pivots = Objects.requireNonNull(results);
-    // The first half of the pivots is usually cheap, so mostly done means past two thirds of them.
-    if (pivots.getStoredLevel(pivots.getPivotCount() * 2 / 3) < targetLevel) {
-      searchSingleLevels(bands);
-      return;
-    }
-    runUntil(searchStartNanos, SINGLE_LEVEL_TIME_SHARE, () -> searchSingleLevels(bands));
-    searchBand(targetLevel, bands);
+  private long getRemainingNanos() {
+    return startNanos + timeoutNanos - System.nanoTime();
   }
 
-  /** Runs {@code work} until a share of the time that was left at {@code fromNanos} has passed. */
-  private boolean runUntil(long fromNanos, double timeShare, Runnable work) {
-    long availableNanos = startNanos + timeoutNanos - fromNanos;
-    return Deadlines.runWithin(
-        Duration.ofNanos(fromNanos + (long) (timeShare * availableNanos) - System.nanoTime()),
-        work);
+  private void reportInterimResult() {
+    if (getCheckedLevel() <= reportedLevel) {
+      return;
+    }
+    reportedLevel = getCheckedLevel();
+    session.listener.reportInterimResult(
+        new JobOutcome(
+            PartialReason.INTERRUPTED, List.of(), getResult(), session.statistics.getStatistics()));
   }
 
   private void searchBand(int level, BandSearch bands) {
     PivotResults pivots = Objects.requireNonNull(results);
     deepestBandLevel = Math.max(deepestBandLevel, level);
     long bandStartNanos = System.nanoTime();
-    long[] lastNanos = {bandStartNanos};
-    double[] recentSeconds = {0};
+    BandProgress progress =
+        new BandProgress(Objects.requireNonNull(state).space, pivots.listUnstoredPivots(level));
+    remainingBandSeconds = -1;
     bands.searchBand(
         Objects.requireNonNull(state),
         pivots,
         level,
         pivot -> {
           saveProgress();
-          recentSeconds[0] += ((System.nanoTime() - lastNanos[0]) / 1e9 - recentSeconds[0]) / 4;
-          lastNanos[0] = System.nanoTime();
-          double remainingSeconds =
-              level == targetLevel ? recentSeconds[0] * (pivots.getPivotCount() - pivot) : -1;
+          remainingBandSeconds =
+              progress.estimateRemainingSeconds(
+                  pivot, pivots.getItemCount(pivot), (System.nanoTime() - bandStartNanos) / 1e9);
+          double remainingSeconds = level == targetLevel ? remainingBandSeconds : -1;
           session.statistics.setSearchProgress(
               new JobStatisticsCollector.SearchProgress(
                   pivot,

@@ -78,6 +78,11 @@ final class PivotResults {
     return Arrays.stream(validatedLevels).min().orElseThrow();
   }
 
+  /** Returns how many left-hand sides are stored for {@code pivot}. */
+  int getItemCount(int pivot) {
+    return items[pivot].size();
+  }
+
   boolean isValidated(int pivot, int level) {
     return validatedLevels[pivot] >= level;
   }

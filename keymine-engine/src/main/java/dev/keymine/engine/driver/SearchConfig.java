@@ -14,7 +14,9 @@ import java.time.Duration;
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
  *     followed up
- * @param minPilotBytes a narrow shuffle of this size tries a small wave first
+ * @param minPilotBytes a shuffle of this size tries a small wave first, and a table of this size
+ *     searches several regions at once
+ * @param maxSingleBandKeyCount with more estimated keys than this, the levels are searched in bands
  * @param maxInlineCandidateCount the most copies of candidates that the driver itself sends in one
  *     round
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
@@ -31,6 +33,7 @@ public record SearchConfig(
     ShuffleMode shuffleMode,
     ValidationLimits validation,
     Duration checkpointInterval,
+    long maxSingleBandKeyCount,
     int maxInlineCandidateCount,
     Duration stragglerMargin) {
   public static final SearchConfig DEFAULT = builder().build();
@@ -64,6 +67,7 @@ public record SearchConfig(
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
     private ValidationLimits validation = ValidationLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
+    private long maxSingleBandKeyCount = 5_000_000;
     private int maxInlineCandidateCount = 1 << 16;
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
@@ -124,6 +128,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setMaxSingleBandKeyCount(long maxSingleBandKeyCount) {
+      this.maxSingleBandKeyCount = maxSingleBandKeyCount;
+      return this;
+    }
+
     public Builder setMaxInlineCandidateCount(int maxInlineCandidateCount) {
       this.maxInlineCandidateCount = maxInlineCandidateCount;
       return this;
@@ -147,6 +156,7 @@ public record SearchConfig(
           shuffleMode,
           validation,
           checkpointInterval,
+          maxSingleBandKeyCount,
           maxInlineCandidateCount,
           stragglerMargin);
     }

@@ -10,6 +10,9 @@ public interface JobListener {
 
   void reportProgress(JobProgress progress);
 
+  /** Receives the whole levels so far, each time there are more of them and the search goes on. */
+  default void reportInterimResult(JobOutcome outcome) {}
+
   /** Returns whether the result needs the statistics by which summaries and exports rank items. */
   default boolean needsRanking() {
     return true;

@@ -56,7 +56,7 @@ final class ResultRoutes {
 
   private ResultReader openResult(Exchange exchange, String jobId) {
     RuleRoutes.requireType(service, exchange, jobId, JobType.PROFILE);
-    return ResultFile.open(service.getResultFile(exchange.getCaller(), jobId));
+    return ResultFile.open(getRequestedFile(exchange, jobId));
   }
 
   private List<Route> listProfileRoutes() {
@@ -65,16 +65,20 @@ final class ResultRoutes {
             "GET",
             "/jobs/{id}/result",
             withResult(this::sendFormat),
-            addFilterNames("format", "table", "top")),
+            addFilterNames("format", "table", "top", "interim")),
         Route.create(
             "GET",
             "/jobs/{id}/items",
             withResult(ResultRoutes::sendPage),
-            addFilterNames("offset", "limit")),
-        Route.create("GET", "/jobs/{id}/summary", withResult(ResultRoutes::sendSummary), "top"),
+            addFilterNames("offset", "limit", "interim")),
+        Route.create(
+            "GET", "/jobs/{id}/summary", withResult(ResultRoutes::sendSummary), "top", "interim"),
         Route.create("GET", "/jobs/{id}/diff", withResult(this::sendDiff), "before", "limit"),
         Route.create(
-            "GET", "/jobs/{id}/file", exchange -> limiter.execute(this::sendFile, exchange)));
+            "GET",
+            "/jobs/{id}/file",
+            exchange -> limiter.execute(this::sendFile, exchange),
+            "interim"));
   }
 
   private Route.Action withResult(ResultAction action) {
@@ -85,6 +89,12 @@ final class ResultRoutes {
           }
         };
     return exchange -> limiter.execute(openResult, exchange);
+  }
+
+  private Path getRequestedFile(Exchange exchange, String jobId) {
+    return exchange.query().getBoolean("interim")
+        ? service.getLatestResultFile(exchange.getCaller(), jobId)
+        : service.getResultFile(exchange.getCaller(), jobId);
   }
 
   private void sendFormat(Exchange exchange, ResultReader reader) throws IOException {
@@ -112,7 +122,7 @@ final class ResultRoutes {
   }
 
   private void sendFile(Exchange exchange) throws IOException {
-    Path file = service.getResultFile(exchange.getCaller(), exchange.pathVariable());
+    Path file = getRequestedFile(exchange, exchange.pathVariable());
     exchange.sendStream("application/octet-stream", output -> Files.copy(file, output));
   }
 

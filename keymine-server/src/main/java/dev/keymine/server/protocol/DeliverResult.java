@@ -6,7 +6,9 @@ import dev.keymine.rpc.Request;
 /**
  * Asks the leader to store and commit the result file of {@code driver}. The leader fetches the
  * chunks after the first with {@link ReadResultChunk}.
+ *
+ * @param deliveryIndex tells the driver's interim results and its last one apart
  */
 public record DeliverResult(
-    DriverId driver, ResultSummary summary, int chunkCount, byte[] firstChunk)
+    DriverId driver, int deliveryIndex, ResultSummary summary, int chunkCount, byte[] firstChunk)
     implements Request<Acknowledgement> {}

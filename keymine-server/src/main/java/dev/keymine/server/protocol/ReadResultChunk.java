@@ -3,7 +3,7 @@ package dev.keymine.server.protocol;
 import dev.keymine.rpc.Request;
 
 /** Reads a part of the result file that {@code driver} is delivering. */
-public record ReadResultChunk(DriverId driver, int chunkIndex)
+public record ReadResultChunk(DriverId driver, int deliveryIndex, int chunkIndex)
     implements Request<ReadResultChunk.Reply> {
   /** The bytes of the chunk. */
   public record Reply(byte[] data) {}

@@ -25,7 +25,8 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
   public JobView createView(JobRecord job) {
     JobSubmission submission = job.submission();
     JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
-    StoredResult result = job.state().isFinal() ? job.result() : null;
+    StoredResult result = job.findFinalResult();
+    StoredResult interimResult = result == null ? job.result() : null;
     ResultSummary summary = result == null ? summarizeProgress(job, progress) : result.summary();
     JobState shownState =
         job.state().isFinal() || summary.unreachableShards().isEmpty()
@@ -57,6 +58,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
                 ? positions.getOrDefault(job.getId(), positions.size() + 1)
                 : 0)
         .setCheckedLevel(summary.checkedLevel())
+        .setInterimLevel(interimResult == null ? -1 : interimResult.summary().checkedLevel())
         .setUnreachableShards(summary.unreachableShards())
         .setKeyCount(summary.keyCount())
         .setDependencyCount(summary.dependencyCount())

@@ -125,7 +125,10 @@ public final class WorkerRequests {
         output -> {
           output.write(request.firstChunk());
           for (int i = 1; i < request.chunkCount(); i++) {
-            output.write(transport.call(workerId, new ReadResultChunk(driver, i)).data());
+            output.write(
+                transport
+                    .call(workerId, new ReadResultChunk(driver, request.deliveryIndex(), i))
+                    .data());
           }
         });
     return Acknowledgement.INSTANCE;

@@ -120,6 +120,9 @@ public interface ClusterService {
    */
   Path getResultFile(User caller, String jobId);
 
+  /** The same, but for a job in any other state its latest interim result, if it has one. */
+  Path getLatestResultFile(User caller, String jobId);
+
   /**
    * Checks a key ({@code rhs} is null) or a dependency on all rows.
    *

@@ -49,6 +49,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,10 +272,21 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public Path getResultFile(User caller, String jobId) {
+    return selectResultFile(caller, jobId, JobRecord::findFinalResult);
+  }
+
+  @Override
+  public Path getLatestResultFile(User caller, String jobId) {
+    return selectResultFile(caller, jobId, JobRecord::result);
+  }
+
+  private Path selectResultFile(
+      User caller, String jobId, Function<JobRecord, @Nullable StoredResult> selectResult) {
     JobViews views = awaitCurrentState().jobViews();
     JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
     checkReader(caller, job.submission());
-    if (!job.state().isFinal() || job.result() == null) {
+    StoredResult result = selectResult.apply(job);
+    if (result == null) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "Job %s has no result: it is %s"
@@ -286,7 +298,7 @@ public final class ReplicatedClusterService implements ClusterService {
       recordRowAccess(
           caller, submission.snapshotName(), submission.snapshotId(), JsonObject.formatEnum(type));
     }
-    return store.getFiles().getVerifiedPath(job.result().file());
+    return store.getFiles().getVerifiedPath(result.file());
   }
 
   @Override

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason the API name of a {@link PartialReason} or an {@code ErrorCode}, or {@link
  *     #DRIVER_LOST_REASON}
- * @param result for a job that is not final, the partial result of an earlier driver, which becomes
- *     the job's result if the timeout passes while it has no driver
+ * @param result for a job that is neither complete nor partial, its latest interim result, which
+ *     becomes the job's result if the timeout passes while it has no driver
  */
 public record JobRecord(
     JobSubmission submission,
@@ -60,6 +60,22 @@ public record JobRecord(
         0);
   }
 
+  /**
+   * Keeps {@code interimResult} if it has more levels. A new driver reports the first ones again.
+   */
+  JobRecord offerInterimResult(StoredResult interimResult) {
+    return result != null
+            && result.summary().checkedLevel() >= interimResult.summary().checkedLevel()
+        ? this
+        : new JobRecord(
+            submission, state, execution, interimResult, reason, message, finishTimeMillis);
+  }
+
+  /** Returns the result of a complete or partial job, and otherwise null. */
+  public @Nullable StoredResult findFinalResult() {
+    return state == JobState.COMPLETE || state == JobState.PARTIAL ? result : null;
+  }
+
   JobRecord finishJob(StoredResult finalResult, long timeMillis) {
     PartialReason partialReason = finalResult.summary().partialReason();
     JobState target = partialReason == null ? JobState.COMPLETE : JobState.PARTIAL;
@@ -69,11 +85,11 @@ public record JobRecord(
 
   JobRecord failJob(String failureReason, String failureMessage, long timeMillis) {
     return new JobRecord(
-        submission, JobState.FAILED, execution, null, failureReason, failureMessage, timeMillis);
+        submission, JobState.FAILED, execution, result, failureReason, failureMessage, timeMillis);
   }
 
   JobRecord cancel(long timeMillis) {
-    return new JobRecord(submission, JobState.CANCELLED, execution, null, null, null, timeMillis);
+    return new JobRecord(submission, JobState.CANCELLED, execution, result, null, null, timeMillis);
   }
 
   /** Returns the job with a copy of its result in {@code file}. */

@@ -166,10 +166,18 @@ public final class JobTable {
 
   /**
    * Finishes the job of {@code driver}, and the queued jobs that would compute the same result. A
-   * driver that exhausted a small share of memory is instead replaced by one with a large share.
+   * driver that exhausted a small share of memory is instead replaced by one with a large share,
+   * and an interim result is only kept.
    */
   void commitResult(DriverId driver, StoredResult result, long timeMillis) {
     JobRecord job = getCurrentJob(driver);
+    if (result.isInterim()) {
+      // The state stays, so no index changes.
+      JobRecord updated = job.offerInterimResult(result);
+      jobs.put(job.getId(), updated);
+      activeJobs.put(job.getId(), updated);
+      return;
+    }
     if (result.isLimitedByMemory()
         && job.state() == JobState.RUNNING
         && !job.getPlacement().large()) {

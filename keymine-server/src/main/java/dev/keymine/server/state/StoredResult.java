@@ -15,6 +15,11 @@ public record StoredResult(String producerJobId, FileReference file, ResultSumma
     return summary.partialReason() == null || summary.partialReason() == PartialReason.MAX_LHS;
   }
 
+  /** Returns whether the driver goes on after this result. */
+  boolean isInterim() {
+    return summary.partialReason() == PartialReason.INTERRUPTED;
+  }
+
   boolean isLimitedByMemory() {
     return summary.partialReason() == PartialReason.RESULT_TOO_LARGE
         || summary.partialReason() == PartialReason.OUT_OF_MEMORY;

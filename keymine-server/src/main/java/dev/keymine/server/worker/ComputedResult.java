@@ -8,6 +8,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.engine.runtime.ScratchFile;
@@ -36,10 +37,7 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
       JobListener listener,
       JobRunner runner) {
     if (specification.options().task() == null) {
-      ChunkedOutputStream output = new ChunkedOutputStream();
-      ResultSummary summary =
-          ResultSummary.writeResult(runner.runJob(context, specification, listener), output);
-      return new ComputedResult(summary, output.getChunks(), output);
+      return encodeOutcome(runner.runJob(context, specification, listener));
     }
     try {
       ScratchFile file = new ScratchFile(context.config().cacheDirectory());
@@ -53,6 +51,12 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static ComputedResult encodeOutcome(JobOutcome outcome) {
+    ChunkedOutputStream output = new ChunkedOutputStream();
+    ResultSummary summary = ResultSummary.writeResult(outcome, output);
+    return new ComputedResult(summary, output.getChunks(), output);
   }
 
   @Override

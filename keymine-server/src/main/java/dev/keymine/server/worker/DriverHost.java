@@ -5,6 +5,7 @@ import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobListener;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.server.protocol.DeliverResult;
@@ -21,6 +22,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs the drivers that the leader assigns to this worker, and delivers their outcomes. */
 public final class DriverHost implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DriverHost.class.getName());
+
+  /** A job that ends sooner stores no interim result. */
+  private static final Duration INTERIM_DELAY = Duration.ofSeconds(5);
 
   private final BiFunction<JobSpecification, JobListener, ComputedResult> runJob;
   private final LeaderClient leader;
@@ -80,7 +89,8 @@ public final class DriverHost implements AutoCloseable {
 
   public synchronized ReadResultChunk.Reply readResultChunk(ReadResultChunk request) {
     Driver driver = drivers.get(request.driver());
-    List<byte[]> chunks = driver == null ? List.of() : driver.resultChunks;
+    Delivery delivery = driver == null ? Delivery.NONE : driver.delivery;
+    List<byte[]> chunks = delivery.index == request.deliveryIndex() ? delivery.chunks : List.of();
     if (request.chunkIndex() >= chunks.size()) {
       throw new KeymineException(
           ErrorCode.UNAVAILABLE,
@@ -94,13 +104,23 @@ public final class DriverHost implements AutoCloseable {
     applyAssignments(List.of(), Long.MAX_VALUE);
   }
 
+  /** A result file that the leader may be fetching. */
+  private record Delivery(int index, List<byte[]> chunks) {
+    static final Delivery NONE = new Delivery(0, List.of());
+  }
+
   private final class Driver implements JobListener {
     final DriverId id;
     final long stateVersion;
     final Thread thread;
     volatile boolean withdrawn;
     volatile @Nullable JobProgress progress;
-    volatile List<byte[]> resultChunks = List.of();
+    volatile Delivery delivery = Delivery.NONE;
+
+    private final AtomicInteger deliveryCount = new AtomicInteger();
+
+    /** At most the latest one. */
+    private final BlockingQueue<JobOutcome> interimOutcomes = new LinkedBlockingQueue<>();
 
     Driver(DriverId id, long stateVersion, List<Thread> predecessors) {
       this.id = id;
@@ -120,6 +140,12 @@ public final class DriverHost implements AutoCloseable {
     }
 
     @Override
+    public void reportInterimResult(JobOutcome outcome) {
+      interimOutcomes.clear();
+      interimOutcomes.add(outcome);
+    }
+
+    @Override
     public boolean removesCheckpoints() {
       return true;
     }
@@ -130,17 +156,9 @@ public final class DriverHost implements AutoCloseable {
         for (Thread predecessor : predecessors) {
           predecessor.join(Duration.ofSeconds(2));
         }
-        try (ComputedResult result = computeResult()) {
-          List<byte[]> chunks = result.chunks();
-          resultChunks = chunks;
-          leader.callUntilAnswered(
-              new DeliverResult(id, result.summary(), chunks.size(), chunks.getFirst()));
-        }
+        deliverResult(computeResult());
       } catch (InterruptedException | IOException | RuntimeException | Error e) {
-        resultChunks = List.of();
         reportFailure(KeymineException.from(e));
-      } finally {
-        resultChunks = List.of();
       }
     }
 
@@ -150,9 +168,51 @@ public final class DriverHost implements AutoCloseable {
       membership.applyChanges(
           leader.callUntilAnswered(new FetchMembership(membership.subscribe())));
       logEvent(Level.INFO, "driver started on snapshot " + specification.snapshot().name(), null);
-      ComputedResult result = runJob.apply(specification, this);
-      logEvent(Level.INFO, "search ended", null);
-      return result;
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        executor.execute(this::deliverInterimResults);
+        try {
+          ComputedResult result = runJob.apply(specification, this);
+          logEvent(Level.INFO, "search ended", null);
+          return result;
+        } finally {
+          executor.shutdownNow();
+          interimOutcomes.clear();
+        }
+      }
+    }
+
+    /**
+     * Runs until an interrupt. A result that cannot be stored is dropped, since later ones have its
+     * items.
+     */
+    private void deliverInterimResults() {
+      try {
+        Thread.sleep(INTERIM_DELAY);
+        while (true) {
+          try {
+            deliverResult(ComputedResult.encodeOutcome(interimOutcomes.take()));
+          } catch (IOException | KeymineException e) {
+            logEvent(
+                Level.INFO,
+                "interim result not stored: " + KeymineException.from(e).getCode(),
+                null);
+          }
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    private void deliverResult(ComputedResult result) throws IOException {
+      try (result) {
+        List<byte[]> chunks = result.chunks();
+        int index = deliveryCount.incrementAndGet();
+        delivery = new Delivery(index, chunks);
+        leader.callUntilAnswered(
+            new DeliverResult(id, index, result.summary(), chunks.size(), chunks.getFirst()));
+      } finally {
+        delivery = Delivery.NONE;
+      }
     }
 
     private void reportFailure(KeymineException failure) {

@@ -224,6 +224,7 @@ paths:
       operationId: downloadResult
       summary: Stream the result of a complete or partial job; 409 in any other state
       parameters:
+        - {$ref: "#/components/parameters/Interim"}
         - name: format
           in: query
           description: Only canonical, jsonl and csv take a filter
@@ -296,6 +297,8 @@ paths:
     get:
       operationId: downloadResultFile
       summary: Download the whole result in the binary form that `keymine result` reads
+      parameters:
+        - {$ref: "#/components/parameters/Interim"}
       responses:
         "200":
           description: Chunked, as the result is
@@ -307,6 +310,7 @@ paths:
       operationId: listItems
       summary: Get a page of the items, by level and with keys first within a level
       parameters:
+        - {$ref: "#/components/parameters/Interim"}
         - {name: offset, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0, maximum: 10000, default: 100}}
         - {$ref: "#/components/parameters/Kind"}
@@ -326,6 +330,7 @@ paths:
       operationId: getSummary
       summary: Get the top-ranked keys and dependencies
       parameters:
+        - {$ref: "#/components/parameters/Interim"}
         - {$ref: "#/components/parameters/Top"}
       responses:
         "200":
@@ -576,6 +581,7 @@ components:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     Top: {name: top, in: query, description: Top-ranked items; 0 is the format's default, schema: {type: integer, format: int64, minimum: 0, maximum: 1000}}
+    Interim: {name: interim, in: query, description: "For a job that is neither complete nor partial, read its interim_levels instead of answering 409", schema: {type: boolean, default: false}}
     Kind: {name: kind, in: query, schema: {enum: [key, fd]}}
     MinLevel: {name: min_level, in: query, description: The smallest LHS size, schema: {type: integer, format: int64, minimum: 0}}
     MaxLevel: {name: max_level, in: query, description: The largest LHS size, schema: {type: integer, format: int64, minimum: 0}}
@@ -894,6 +900,7 @@ components:
             Of a partial job, max_lhs, timeout, result_too_large, out_of_memory or disk_full.
             Of a failed job, an error code or driver_lost.
         message: {type: [string, "null"], description: Why the job failed or is held; or that it was answered from a stored result}
+        interim_levels: {type: array, description: "The whole levels that interim=true reads while the job runs, and after a cancel or a failure", items: {type: integer, format: int64}}
         levels_checked: {type: array, items: {type: integer, format: int64}}
         unreachable_shards: {$ref: "#/components/schemas/Names"}
         key_count: {type: integer, format: int64}

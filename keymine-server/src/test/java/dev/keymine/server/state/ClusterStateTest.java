@@ -141,6 +141,24 @@ class ClusterStateTest {
   }
 
   @Test
+  void keepsTheInterimResultOfACancelledJobWithoutReusingIt() {
+    StoredResult interim = createResult("j1", PartialReason.INTERRUPTED);
+    DriverId driver = submitAndStart("j1", false);
+    apply(new Command.CommitResult(driver, interim, 1));
+    apply(
+        new Command.CommitResult(driver, createResult("same-level", PartialReason.INTERRUPTED), 2));
+    assertThat(getJob("j1").state()).isEqualTo(JobState.RUNNING);
+    assertThat(getJob("j1").findFinalResult()).isNull();
+
+    apply(new Command.CancelJob(ANA, "j1", 3));
+    assertThat(getJob("j1").state()).isEqualTo(JobState.CANCELLED);
+    assertThat(getJob("j1").findFinalResult()).isNull();
+    assertThat(state.getReferencedFiles()).containsExactly(interim.file());
+    apply(createSubmit("j2", "ana", null, JobOptions.DEFAULT));
+    assertThat(getJob("j2").state()).isEqualTo(JobState.QUEUED);
+  }
+
+  @Test
   void failsAJobThatKeepsLosingItsDriver() {
     apply(createSubmit("j1", "ana", null, JobOptions.DEFAULT));
     for (int i = 0; i < JobTable.MAX_LOST_DRIVER_COUNT; i++) {
