@@ -7,6 +7,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 |---|---|---|
 | Input | [csv-reader](csv-reader.md) | CSV reader |
 | | [parquet-reader](parquet-reader.md) | Parquet reader |
+| | [sources](sources.md) | Delta, Iceberg and S3 tables |
 | Encoding | [encoding-staging](encoding-staging.md) | Staging and digit templates |
 | | [encoding-dictionaries](encoding-dictionaries.md) | Partitioned dictionaries |
 | | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |

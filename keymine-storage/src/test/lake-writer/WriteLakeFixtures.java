@@ -89,6 +89,8 @@ public final class WriteLakeFixtures {
             .getOrCreate();
     writeDeltaHistory();
     writeDeltaTypes();
+    writeDeltaWidened();
+    writeIcebergTypes();
     writeIcebergHistory();
     writeIcebergVectors();
     writeIcebergMigrated();
@@ -127,6 +129,33 @@ public final class WriteLakeFixtures {
             + " 'delta.enableDeletionVectors' = true) AS " + TYPED_ROWS);
     spark.sql("DELETE FROM " + table + " WHERE id IN (1, 4)");
     saveDeltaRows("delta_types");
+  }
+
+  /** The files store the timestamps, as INT96, and their types are older than the table's. */
+  private static void writeDeltaWidened() throws IOException {
+    String table = "delta.`" + root.resolve("delta_widened") + "`";
+    spark.sql(
+        "CREATE TABLE " + table + " USING delta TBLPROPERTIES ('delta.enableTypeWidening' = true,"
+            + " 'delta.feature.timestampNtz' = 'supported') AS SELECT *, i AS j FROM (" + TYPED_ROWS + ")");
+    for (String change :
+        List.of("id TYPE DECIMAL(22, 2)", "i TYPE DOUBLE", "j TYPE DECIMAL(12, 2)", "day TYPE TIMESTAMP_NTZ", "small TYPE DECIMAL(7, 4)")) {
+      spark.sql("ALTER TABLE " + table + " ALTER COLUMN " + change);
+    }
+    spark.sql("INSERT INTO " + table + " SELECT * FROM " + table + " WHERE id < 3");
+    saveDeltaRows("delta_widened");
+  }
+
+  /** Later files store the values that earlier ones have as partitions. */
+  private static void writeIcebergTypes() throws Exception {
+    String name = "iceberg_types";
+    String rows = "SELECT *, instant + MAKE_INTERVAL(0, CAST(id AS INT)) AS created FROM (" + TYPED_ROWS + ")";
+    spark.sql(
+        "CREATE TABLE lake." + name + " USING iceberg" + TYPED_PARTITIONS.replace(")", ", months(created))") + " AS " + rows);
+    for (String column : List.of("instant", "wall_time", "small", "large", "ratio", "flag")) {
+      spark.sql("ALTER TABLE lake." + name + " DROP PARTITION FIELD " + column);
+    }
+    spark.sql("INSERT INTO lake." + name + " " + rows + " WHERE id < 2");
+    saveIcebergRows(name);
   }
 
   /** Drops, adds, renames and widens columns. */

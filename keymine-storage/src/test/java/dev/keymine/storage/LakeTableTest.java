@@ -66,6 +66,8 @@ class LakeTableTest {
       strings = {
         "delta_history",
         "delta_types",
+        "delta_widened",
+        "iceberg_types",
         "iceberg_history",
         "iceberg_vectors",
         "iceberg_migrated"
@@ -104,6 +106,7 @@ class LakeTableTest {
         "delta_types|instant IS NULL|0 3 6",
         "delta_types|instant > '2026-03-01 10:00:00' AND (flag = false OR large < -1)|5 7",
         "delta_history|area IN ('south', 'west')|41",
+        "iceberg_types|created_month >= '2026-09' AND day = '2026-03-02'|7",
         "iceberg_migrated|day IS NULL OR i BETWEEN 0 AND 4|1 20 3 5 7"
       })
   void selectsPartitionsByValue(String table, String where, String expectedIds) {
@@ -200,6 +203,24 @@ class LakeTableTest {
         .hasMessageContaining("pass the path of the metadata file");
     assertThat(readLines(directory, current, null, null))
         .isEqualTo(readLines(LAKE, "iceberg_vectors", null, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"format-version\":3|\"format-version\":9|version 9",
+        "\"properties\":{|\"properties\":{\"encryption.key-id\":\"k\",|'encryption' is not supported"
+      },
+      quoteCharacter = '`')
+  void refusesAnUnsupportedIcebergFeatureByName(String original, String replacement, String message)
+      throws IOException {
+    copyTable("iceberg_vectors");
+    Path metadata =
+        directory.resolve(
+            Objects.requireNonNull(planTable(directory, "t", null, null).metadataPath()));
+    Files.writeString(metadata, Files.readString(metadata).replace(original, replacement));
+    assertThatThrownBy(() -> planTable(directory, "t", null, null)).hasMessageContaining(message);
   }
 
   private List<String> listContentIds(long version) {
