@@ -72,6 +72,7 @@ class OperatorCommandsTest {
                   .assertSuccess())
           .isEqualTo(result);
       runAs(target, token, "job", "result", jobIds.getFirst()).assertSuccess();
+      assertThat(target.runCommand("audit", "--user", "admin").assertSuccess()).contains("backup");
       // Only the explanation with a witness had row values.
       assertThat(
               target

@@ -387,6 +387,8 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public ContentWriter prepareBackup(User caller) {
     Permissions.checkAdmin(caller);
+    // The results of checks and violations hold row values.
+    recordRowAccess(caller, "*", "*", "backup");
     return new BackupOperations(state, awaitCurrentState().log()).prepareBackup();
   }
 
