@@ -32,6 +32,9 @@ final class FullRowValidator {
    */
   private static final int MIN_BUCKET_COUNT = 2048;
 
+  /** On a single worker a byte is only copied, which costs this share of sending it. */
+  private static final double LOCAL_BYTE_COST = 0.125;
+
   private static final int WITNESSES_PER_CANDIDATE = 4;
 
   /**
@@ -129,7 +132,20 @@ final class FullRowValidator {
         route,
         new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null,
-        rowCount * (stream.layout().getByteCount() + 2 * FingerprintValidator.ROW_OVERHEAD_BYTES));
+        rowCount * estimateRowCostBytes(stream.layout().getByteCount()));
+  }
+
+  /** Returns the cost of a shuffle of all rows by {@code route}, without planning it. */
+  double estimateCostBytes(ColumnSet route) {
+    return session.rowCount
+        * estimateRowCostBytes(streams.createLayout(streams.getWideColumns(route)).getByteCount());
+  }
+
+  /** Returns the cost of a wide record, in the unit of {@link Check#costBytes}. */
+  private double estimateRowCostBytes(int recordBytes) {
+    return session.workers.listReducerIds().size() > 1
+        ? recordBytes + 2 * FingerprintValidator.ROW_OVERHEAD_BYTES
+        : LOCAL_BYTE_COST * recordBytes + 4 * FingerprintValidator.ROW_OVERHEAD_BYTES;
   }
 
   /**

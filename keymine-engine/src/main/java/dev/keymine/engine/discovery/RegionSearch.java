@@ -218,7 +218,7 @@ final class RegionSearch {
           open == null
               ? null
               : narrow.planChecks(
-                  open, checks, open.isEmpty() ? 0 : narrow.estimateWideBytes(region.required()));
+                  open, checks, open.isEmpty() ? 0 : wide.estimateCostBytes(region.required()));
       if (early == null) {
         return;
       }

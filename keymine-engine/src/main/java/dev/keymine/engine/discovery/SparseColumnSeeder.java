@@ -17,8 +17,8 @@ final class SparseColumnSeeder {
   /** Two rows agree on a sparse column with a chance of over 70%. */
   private static final double MAX_SELECTIVITY_BITS = 0.5;
 
-  /** Fewer left-hand sides are left to the narrow shuffles. */
-  private static final int MIN_OPEN_LHS_COUNT = 8;
+  /** With fewer columns on either side, a few narrow shuffles refute the same. */
+  private static final int MIN_OPEN_COLUMN_COUNT = 8;
 
   private static final int MAX_ROW_COUNT = 1 << 20;
 
@@ -35,13 +35,13 @@ final class SparseColumnSeeder {
     }
     ColumnSet openRhs = state.space.getEmptySet();
     int openLhsCount = 0;
-    for (int bit : sparse.size() < MIN_OPEN_LHS_COUNT ? new int[0] : sparse.toArray()) {
+    for (int bit : sparse.size() < MIN_OPEN_COLUMN_COUNT ? new int[0] : sparse.toArray()) {
       ColumnSet rhs =
           state.cover.findUnrefuted(state.space.getEmptySet().with(bit)).intersect(sparse);
       openRhs = openRhs.union(rhs);
       openLhsCount += rhs.isEmpty() ? 0 : 1;
     }
-    if (openLhsCount >= MIN_OPEN_LHS_COUNT) {
+    if (Math.min(openLhsCount, openRhs.size()) >= MIN_OPEN_COLUMN_COUNT) {
       List<FindWitnesses.Query> queries = new ArrayList<>();
       for (int bit : openRhs.toArray()) {
         queries.add(new FindWitnesses.Query(state.space.getEmptySet(), bit, sparse.without(bit)));
