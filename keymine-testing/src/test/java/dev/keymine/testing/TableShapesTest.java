@@ -98,7 +98,7 @@ class TableShapesTest {
             400,
             _ ->
                 createRow(
-                    16, _ -> random.nextInt(40) == 0 ? null : random.nextInt(5) == 0 ? "1" : "0"));
+                    18, _ -> random.nextInt(40) == 0 ? null : random.nextInt(5) == 0 ? "1" : "0"));
 
     JobOutcome outcome = runJob(table, 2, nullsDistinct);
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds maximal agree sets to the cover before any region is enumerated (dualize and advance).
@@ -20,7 +21,15 @@ import java.util.SplittableRandom;
  */
 final class MaximalWitnessSearch {
   /** A lattice of fewer columns is small enough to enumerate whole. */
-  private static final int MIN_COLUMN_COUNT = 13;
+  private static final int MIN_COLUMN_COUNT = 17;
+
+  /** On this many rows, the shuffles that are saved pay for a smaller lattice too. */
+  private static final int MIN_LARGE_ROW_COUNT = 1 << 20;
+
+  private static final int MIN_LARGE_COLUMN_COUNT = 13;
+
+  /** Draws prefer columns below this selectivity, whose candidates are the long and many ones. */
+  private static final double MAX_PREFERRED_SELECTIVITY_BITS = 4;
 
   private static final int SMALL_PILOT_ROW_COUNT = 1 << 14;
   private static final int LARGE_PILOT_ROW_COUNT = 1 << 17;
@@ -29,7 +38,8 @@ final class MaximalWitnessSearch {
   /** Each round reads the rows again, which costs as much as several queries. */
   private static final int MIN_ROUND_QUERY_COUNT = 16;
 
-  private static final int MAX_ROUND_COUNT = 64;
+  /** A one-hot variable takes up to one round for each of its columns. */
+  private static final int MIN_ROUND_LIMIT = 64;
 
   /** An RHS is given up after this many queries in a row without a close pair. */
   private static final int MAX_MISS_COUNT = 3;
@@ -47,6 +57,7 @@ final class MaximalWitnessSearch {
   private final SearchState state;
   private final WitnessClient client;
   private final ColumnSet columns;
+  private final ColumnSet preferredColumns;
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** By bit, the other columns that determine it. */
@@ -77,11 +88,16 @@ final class MaximalWitnessSearch {
     columns = client.columns;
     determinants =
         new ArrayList<>(Collections.nCopies(state.space.getBitCount(), state.space.getEmptySet()));
+    ColumnSet preferred = state.space.getEmptySet();
     for (int bit : columns.toArray()) {
+      if (state.space.selectivityBits()[bit] < MAX_PREFERRED_SELECTIVITY_BITS) {
+        preferred = preferred.with(bit);
+      }
       for (int determined : state.space.weights().closures().get(bit).without(bit).toArray()) {
         determinants.set(determined, determinants.get(determined).with(bit));
       }
     }
+    preferredColumns = preferred;
     // Every pair differs in a unique column, so the key bit stands for those too.
     for (int bit : state.cover.getRhs().minus(state.space.uniqueColumns()).toArray()) {
       targets.add(new Target(bit));
@@ -101,7 +117,8 @@ final class MaximalWitnessSearch {
 
   /** Returns whether close pairs were found. */
   boolean addWitnesses() {
-    if (columns.size() < MIN_COLUMN_COUNT) {
+    if (columns.size()
+        < (session.rowCount < MIN_LARGE_ROW_COUNT ? MIN_COLUMN_COUNT : MIN_LARGE_COLUMN_COUNT)) {
       return false;
     }
     int pilotRowCount = expectsClosePairs() ? LARGE_PILOT_ROW_COUNT : SMALL_PILOT_ROW_COUNT;
@@ -110,7 +127,9 @@ final class MaximalWitnessSearch {
     }
     // The other rows may refute what the pilot's rows satisfy.
     targets.forEach(target -> target.unrefutedLhsList.clear());
-    for (int round = 0; round < MAX_ROUND_COUNT && !targets.isEmpty(); round++) {
+    for (int round = 0;
+        round < Math.max(MIN_ROUND_LIMIT, columns.size()) && !targets.isEmpty();
+        round++) {
       runRound(drawQueries(Math.max(MIN_ROUND_QUERY_COUNT, targets.size())), Integer.MAX_VALUE);
       targets.removeIf(target -> target.missCount >= MAX_MISS_COUNT);
     }
@@ -151,7 +170,7 @@ final class MaximalWitnessSearch {
           usable = usable.without(earlier.toArray()[random.nextInt(earlier.size())]);
         }
       }
-      ColumnSet lhs = CandidateSampler.drawLhs(state.cover, usable, target.rhsBit, random);
+      ColumnSet lhs = drawLhs(usable, target.rhsBit);
       if (lhs != null) {
         avoided.add(lhs);
         draws.add(new Draw(target, new FindWitnesses.Query(lhs, target.rhsBit, allowed)));
@@ -159,6 +178,14 @@ final class MaximalWitnessSearch {
       }
     }
     return false;
+  }
+
+  private @Nullable ColumnSet drawLhs(ColumnSet usable, int rhsBit) {
+    ColumnSet preferred = usable.intersect(preferredColumns);
+    ColumnSet lhs = CandidateSampler.drawLhs(state.cover, preferred, rhsBit, random);
+    return lhs != null || preferred.equals(usable)
+        ? lhs
+        : CandidateSampler.drawLhs(state.cover, usable, rhsBit, random);
   }
 
   /** Returns whether a close pair was found. */
