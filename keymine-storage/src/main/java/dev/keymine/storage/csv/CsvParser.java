@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses chunks into batches of field offsets. One thread uses an instance at a time. */
 final class CsvParser implements RowBatch {
   /** A batch's offsets and text together fit in an L2 cache of 1 MiB. */
-  private static final int BATCH_FIELD_COUNT = 32 << 10;
+  private static final int BATCH_FIELD_COUNT = Integer.getInteger("batch", 16 << 10);
 
   private static final int MIN_BATCH_ROW_COUNT = 64;
   private static final int MAX_BATCH_ROW_COUNT = 4096;

@@ -39,36 +39,11 @@ public final class ShardStager {
   private final BlockStore store;
   private final MemoryAccount tableMemory;
   private final Map<Integer, StagedColumn> columns = new HashMap<>();
-  private final Queue<StagingBuffers> idleBuffers = new ConcurrentLinkedQueue<>();
+  private final Queue<BatchStager> idleStagers = new ConcurrentLinkedQueue<>();
   private final Map<Integer, List<StagedRows>> rowRangesBySplit =
       Collections.synchronizedMap(new TreeMap<>());
   private final LongAdder computeNanos = new LongAdder();
   private final Object readLock = new Object();
-
-  /** Joins the batches of one split into row ranges. */
-  private final class RowRangeBuilder {
-    final List<StagedRows> finishedRanges = new ArrayList<>();
-    private final List<StagedBlock[]> batches = new ArrayList<>();
-    private final int maxRowCount;
-
-    RowRangeBuilder(int maxRowCount) {
-      this.maxRowCount = maxRowCount;
-    }
-
-    void addBatch(StagedBlock[] blocks) {
-      if (StagedRows.countRows(batches) + blocks[0].rowCount() > maxRowCount) {
-        finishRun();
-      }
-      batches.add(blocks);
-    }
-
-    void finishRun() {
-      if (!batches.isEmpty()) {
-        finishedRanges.add(StagedRows.storeBlocks(batches, store));
-        batches.clear();
-      }
-    }
-  }
 
   ShardStager(
       TableSchema schema,
@@ -101,6 +76,7 @@ public final class ShardStager {
                 Futures.callWithPermits(splitPermits, 1, () -> stageNextSplit(reader, compute));
           }
         });
+    idleStagers.forEach(BatchStager::publishStatistics);
     List<StagedRows> rowRanges = new ArrayList<>();
     rowRangesBySplit.values().forEach(rowRanges::addAll);
     long rowCount = 0;
@@ -130,74 +106,23 @@ public final class ShardStager {
       return false;
     }
     // A small shard's runs are no larger than its chunks.
-    RowRangeBuilder rowRanges =
-        new RowRangeBuilder(
-            split.getIndex() < TARGET_CHUNK_COUNT
-                ? EncodedShard.MIN_CHUNK_ROW_COUNT
-                : MAX_BLOCK_ROW_COUNT);
+    int maxRangeRowCount =
+        split.getIndex() < TARGET_CHUNK_COUNT
+            ? EncodedShard.MIN_CHUNK_ROW_COUNT
+            : MAX_BLOCK_ROW_COUNT;
     compute.runAll(
         1,
         _ -> {
           long startNanos = System.nanoTime();
-          split.parse(batch -> stageBatch(batch, rowRanges));
-          rowRanges.finishRun();
+          BatchStager stager = idleStagers.poll();
+          if (stager == null) {
+            stager = new BatchStager(schema, columns, store);
+          }
+          rowRangesBySplit.put(split.getIndex(), stager.stageSplit(split, maxRangeRowCount));
+          idleStagers.add(stager);
           computeNanos.add(System.nanoTime() - startNanos);
         });
-    rowRangesBySplit.put(split.getIndex(), rowRanges.finishedRanges);
     return true;
-  }
-
-  private void stageBatch(RowBatch batch, RowRangeBuilder rowRanges) {
-    int rowCount = batch.getRowCount();
-    int blockRowCount = Math.min(rowCount, MAX_BLOCK_ROW_COUNT);
-    StagingBuffers buffers = idleBuffers.poll();
-    if (buffers == null || buffers.indexes.length < blockRowCount) {
-      buffers = new StagingBuffers(Math.min(2 * blockRowCount, MAX_BLOCK_ROW_COUNT));
-    }
-    int columnCount = schema.columns().size();
-    StagedBlock[][] runs =
-        new StagedBlock[Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT)][columnCount];
-    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
-      StagedColumn column = columns.get(columnIndex);
-      ColumnValues values = column == null ? null : readColumn(batch, columnIndex);
-      for (int runIndex = 0; runIndex < runs.length; runIndex++) {
-        int from = runIndex * MAX_BLOCK_ROW_COUNT;
-        int to = Math.min(rowCount, from + MAX_BLOCK_ROW_COUNT);
-        runs[runIndex][columnIndex] =
-            column == null || values == null
-                ? StagedBlock.createOmitted(to - from)
-                : column.stageBlock(
-                    from == 0 ? values : sliceValues(values, from, to), to - from, buffers);
-      }
-    }
-    for (StagedBlock[] blocks : runs) {
-      rowRanges.addBatch(blocks);
-    }
-    idleBuffers.add(buffers);
-  }
-
-  private ColumnValues readColumn(RowBatch batch, int columnIndex) {
-    if (schema.columns().get(columnIndex).unsupportedReason() == null) {
-      return batch.getColumn(columnIndex);
-    }
-    int rowCount = batch.getRowCount();
-    boolean[] nulls = new boolean[rowCount];
-    Arrays.fill(nulls, true);
-    return new ColumnValues.Longs(new long[rowCount], nulls);
-  }
-
-  private static ColumnValues sliceValues(ColumnValues values, int from, int to) {
-    return switch (values) {
-      case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) ->
-          new ColumnValues.Bytes(
-              data, Arrays.copyOfRange(starts, from, to), Arrays.copyOfRange(lengths, from, to));
-      case ColumnValues.Longs longs -> {
-        boolean[] nulls = longs.nulls();
-        yield new ColumnValues.Longs(
-            Arrays.copyOfRange(longs.values(), from, to),
-            nulls == null ? null : Arrays.copyOfRange(nulls, from, to));
-      }
-    };
   }
 
   private static List<StagedShard.Chunk> groupIntoChunks(

@@ -1,17 +1,39 @@
 package dev.keymine.engine.encoding.staging;
 
+import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.ColumnSummary;
+import dev.keymine.engine.encoding.values.Words;
+import java.util.List;
 
 /**
- * One column of a row range, in a lossless form that does not depend on other shards.
+ * One column of a batch of rows, in a lossless form that does not depend on other shards. It is a
+ * header word, a head and a body. The head has bit-packed indexes, or lengths in form {@code RAW}.
+ * The body has bit-packed numbers, or bytes in form {@code RAW}, and is empty in form {@code
+ * VALUES}.
  *
- * @param head bit-packed indexes, or lengths in form {@code RAW}
- * @param body bit-packed numbers, or bytes in form {@code RAW}; empty in form {@code VALUES}
+ * @param start the offset of the head in {@code data}
+ * @param end the offset after the body
  */
-public record StagedBlock(
-    ColumnSummary.Form form, int rowCount, int valueBytes, byte[] head, byte[] body) {
-  /** Returns the placeholder of a column that is not staged. */
-  static StagedBlock createOmitted(int rowCount) {
-    return new StagedBlock(ColumnSummary.Form.RAW, rowCount, 0, new byte[0], new byte[0]);
+public record StagedBlock(ColumnSummary.Form form, int rowCount, byte[] data, int start, int end) {
+  static final int HEADER_BYTES = Long.BYTES;
+
+  private static final List<ColumnSummary.Form> FORMS = List.of(ColumnSummary.Form.values());
+
+  /** Returns the header of a block whose head and body have {@code byteCount} bytes. */
+  static long createHeader(ColumnSummary.Form form, int rowCount, int byteCount) {
+    return (long) byteCount << 32 | (long) rowCount << 8 | FORMS.indexOf(form);
+  }
+
+  /** Returns a view of the block whose header is at {@code offset}. */
+  static StagedBlock wrap(byte[] data, int offset) {
+    long header = Words.get(data, offset);
+    int start = offset + HEADER_BYTES;
+    return new StagedBlock(
+        FORMS.get((byte) header), (int) header >>> 8, data, start, start + (int) (header >>> 32));
+  }
+
+  /** Returns the offset of the body in {@code data}. */
+  int getBodyStart() {
+    return BitPacking.findEnd(data, start, rowCount);
   }
 }

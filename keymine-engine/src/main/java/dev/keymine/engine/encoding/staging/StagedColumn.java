@@ -15,13 +15,13 @@ import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.spi.ColumnValues;
-import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
- * Stages the blocks of one column of a shard, from any number of threads, and holds the tables that
- * they refer to. The tables are immutable once the shard is staged.
+ * The tables that the staged blocks of one column of a shard refer to, and the column's statistics.
+ * All threads of the scan share it. It is immutable once the shard is staged.
  */
 public final class StagedColumn {
   /** Larger tables of values leave the CPU cache, and templates are then cheaper. */
@@ -32,12 +32,12 @@ public final class StagedColumn {
   /** A table with this many entries, nearly all seen once, is certain to overflow. */
   private static final int DISTINCT_SAMPLE_SIZE = 4096;
 
-  private static final byte[] NO_BODY = {};
-
   private final ValueHasher hasher;
   private final long unsketchedBytes;
   private final StagingTable values;
   private final StagingTable templates;
+  private final AtomicLong templatedValueCount = new AtomicLong();
+  private final AtomicLong rawBytes = new AtomicLong();
   private volatile Form textForm = Form.VALUES;
 
   @GuardedBy("this")
@@ -45,9 +45,6 @@ public final class StagedColumn {
 
   @GuardedBy("this")
   private ColumnSummary summary = ColumnSummary.EMPTY;
-
-  @GuardedBy("this")
-  private long templatedValueCount;
 
   StagedColumn(
       ValueHasher hasher,
@@ -81,222 +78,87 @@ public final class StagedColumn {
   }
 
   public synchronized ColumnSummary getSummary() {
-    if (summary.form() != Form.VALUES) {
-      return summary;
-    }
-    long entryBytes = getValues().getDataBytes();
+    boolean tabulated = summary.form() == Form.VALUES;
+    long entryBytes = tabulated ? getValues().getDataBytes() : summary.valueBytes();
     return new ColumnSummary(
-        Form.VALUES,
+        summary.form(),
         summary.nullCount(),
         summary.valueBytes(),
         summary.maxValueBytes(),
-        getValues().getCount() - 1,
+        tabulated ? getValues().getCount() - 1 : summary.entryCount(),
         entryBytes,
         entryBytes,
         summary.minimum(),
         summary.maximum(),
-        DistinctSketch.EMPTY);
+        summary.sketch());
   }
 
-  StagedBlock stageBlock(ColumnValues column, int count, StagingBuffers buffers) {
-    return column instanceof ColumnValues.Bytes text
-        ? stageText(text, count, buffers)
-        : stageLongs((ColumnValues.Longs) column, count, buffers);
+  ValueHasher getHasher() {
+    return hasher;
   }
 
-  private StagedBlock stageText(ColumnValues.Bytes text, int count, StagingBuffers buffers) {
-    int[] lengths = text.lengths();
-    LengthStatistics statistics = LengthStatistics.computeStatistics(lengths, count);
-    int nullCount = statistics.nullCount();
-    int maxLength = statistics.maxLength();
-    Form form = textForm;
-    if (form == Form.VALUES && !lookUpValues(text, count, maxLength, buffers)) {
-      form = advanceTo(Form.TEMPLATES);
-    }
-    if (form == Form.TEMPLATES
-        && !(lookUpTemplates(text, count, maxLength, buffers)
-            && addRanges(count, count - nullCount, buffers))) {
-      form = advanceTo(Form.RAW);
-    }
-    int valueBytes = statistics.valueBytes();
-    DistinctSketch sketch =
-        form == Form.RAW && getSummary().valueBytes() > unsketchedBytes
-            ? DistinctSketch.create(text, count, statistics, hasher)
-            : DistinctSketch.EMPTY;
-    addToSummary(
-        form, count, nullCount, valueBytes, maxLength, Long.MAX_VALUE, Long.MIN_VALUE, sketch);
-    if (form == Form.RAW) {
-      byte[] data = concatenate(text, count, valueBytes);
-      byte[] packedLengths = BitPacking.pack(lengths, count, buffers.scratch);
-      return new StagedBlock(form, count, valueBytes, packedLengths, data);
-    }
-    return packIndexes(form, count, valueBytes, buffers);
+  StagingTable getValueTable() {
+    return values;
   }
 
-  private static byte[] concatenate(ColumnValues.Bytes text, int count, int valueBytes) {
-    byte[] data = new byte[valueBytes + Words.PADDING_BYTES];
-    int position = 0;
-    for (int i = 0; i < count; i++) {
-      int length = text.lengths()[i];
-      Words.copy(
-          text.data(), Words.getReadableStart(text.starts()[i], length), data, position, length);
-      position += Math.max(length, 0);
-    }
-    return data;
+  StagingTable getTemplateTable() {
+    return templates;
   }
 
-  private StagedBlock stageLongs(ColumnValues.Longs column, int count, StagingBuffers buffers) {
-    long[] numbers = buffers.numbers;
-    boolean[] nulls = column.nulls();
-    System.arraycopy(column.values(), 0, numbers, 0, count);
-    Arrays.fill(buffers.indexes, 0, count, 1);
-    int nullCount = nulls == null ? 0 : replaceNulls(nulls, count, buffers);
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    if (nullCount < count) {
-      for (int i = 0; i < count; i++) {
-        minimum = Math.min(minimum, numbers[i]);
-        maximum = Math.max(maximum, numbers[i]);
-      }
-    }
-    int valueBytes = (count - nullCount) * Long.BYTES;
-    addToSummary(
-        Form.NUMBERS,
-        count,
-        nullCount,
-        valueBytes,
-        Long.BYTES,
-        minimum,
-        maximum,
-        DistinctSketch.EMPTY);
-    return packIndexes(Form.NUMBERS, count, valueBytes, buffers);
+  /** Returns the form in which the next block of text is tried first. */
+  Form getTextForm() {
+    return textForm;
   }
 
-  /** Gives NULLs index 0 and a number that does not widen the block, and returns their count. */
-  private static int replaceNulls(boolean[] nulls, int count, StagingBuffers buffers) {
-    int firstPresent = 0;
-    while (firstPresent < count && nulls[firstPresent]) {
-      firstPresent++;
-    }
-    long replacement = firstPresent < count ? buffers.numbers[firstPresent] : 0;
-    int nullCount = 0;
-    for (int i = 0; i < count; i++) {
-      int isNull = nulls[i] ? 1 : 0;
-      buffers.indexes[i] = 1L - isNull;
-      buffers.numbers[i] ^= (buffers.numbers[i] ^ replacement) & -isNull;
-      nullCount += isNull;
-    }
-    return nullCount;
-  }
-
-  private static StagedBlock packIndexes(
-      Form form, int count, int valueBytes, StagingBuffers buffers) {
-    return new StagedBlock(
-        form,
-        count,
-        valueBytes,
-        BitPacking.packIndexes(buffers.indexes, count),
-        form == Form.VALUES ? NO_BODY : BitPacking.pack(buffers.numbers, count));
-  }
-
-  private boolean lookUpValues(
-      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
-    int missCount;
-    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
-      buffers.planes.load(text, count, maxLength);
-      missCount = values.findShort(count, buffers);
-    } else {
-      missCount = buffers.markAllMissed(count);
-    }
-    return values.addMissed(buffers.selectMissed(text, missCount), missCount, buffers);
-  }
-
-  private boolean lookUpTemplates(
-      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
-    boolean transposed = maxLength <= WordPlanes.MAX_VALUE_BYTES;
-    if (transposed) {
-      buffers.planes.load(text, count, maxLength);
-      transposed =
-          DigitTemplates.trySplitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
-    }
-    int missCount = transposed ? templates.findShort(count, buffers) : buffers.markAllMissed(count);
-    DigitTemplates.splitAll(
-        buffers.selectMissed(text, missCount),
-        missCount,
-        buffers.missedTemplates,
-        transposed ? buffers.scratch : buffers.numbers);
-    return templates.addMissed(buffers.missedTemplates.getValues(), missCount, buffers);
-  }
-
-  /** Adds a block's numbers to the ranges, and returns whether templates still suit the column. */
-  private boolean addRanges(int count, int presentCount, StagingBuffers buffers) {
-    long[] indexes = buffers.indexes;
-    long[] numbers = buffers.numbers;
-    long minIndex = Long.MAX_VALUE;
-    long maxIndex = 0;
-    long minNumber = Long.MAX_VALUE;
-    long maxNumber = 0;
-    for (int i = 0; i < count; i++) {
-      minIndex = Math.min(minIndex, indexes[i]);
-      maxIndex = Math.max(maxIndex, indexes[i]);
-      minNumber = Math.min(minNumber, numbers[i]);
-      maxNumber = Math.max(maxNumber, numbers[i]);
-    }
-    synchronized (this) {
-      ranges.ensureCapacity((int) maxIndex + 1);
-      if (minIndex == maxIndex) {
-        ranges.add((int) minIndex, minNumber, maxNumber);
-      } else {
-        ranges.addAll(indexes, numbers, count);
-      }
-      templatedValueCount += presentCount;
-      return maxIndex < DISTINCT_SAMPLE_SIZE || maxIndex < 0.9 * templatedValueCount;
-    }
-  }
-
-  private synchronized Form advanceTo(Form form) {
+  synchronized Form advanceTo(Form form) {
     if (form.compareTo(textForm) > 0) {
       textForm = form;
     }
     return textForm;
   }
 
-  private synchronized void addToSummary(
-      Form form,
-      int count,
-      int nullCount,
-      int valueBytes,
-      int maxValueBytes,
-      long minimum,
-      long maximum,
-      DistinctSketch sketch) {
-    long shardBytes = summary.valueBytes() + valueBytes;
-    summary =
-        summary.merge(
-            new ColumnSummary(
-                form,
-                nullCount,
-                valueBytes,
-                maxValueBytes,
-                count - nullCount,
-                valueBytes,
-                shardBytes,
-                minimum,
-                maximum,
-                sketch));
+  /** Counts a block's values that are not NULL, and returns whether templates still suit them. */
+  boolean addTemplatedValues(int presentCount) {
+    int templateCount = templates.getSize();
+    // No table reaches this size, so threads stop writing to the counter.
+    if (templatedValueCount.get() > MAX_TEMPLATE_TABLE_BYTES / Long.BYTES) {
+      return true;
+    }
+    long valueCount = templatedValueCount.addAndGet(presentCount);
+    return templateCount <= DISTINCT_SAMPLE_SIZE || templateCount < 0.9 * valueCount;
+  }
+
+  /** Counts the bytes of a block in form {@code RAW}, and returns whether it must be sketched. */
+  boolean addRawBytes(int valueBytes) {
+    if (rawBytes.get() > unsketchedBytes) {
+      return true;
+    }
+    rawBytes.addAndGet(valueBytes);
+    return false;
+  }
+
+  /** Adds what one thread has staged. {@code bounds} has a minimum and a maximum by template. */
+  synchronized void addStatistics(ColumnSummary part, long[] bounds) {
+    ranges.ensureCapacity(bounds.length / 2);
+    for (int i = 0; i < bounds.length; i += 2) {
+      ranges.add(i / 2, bounds[i], bounds[i + 1]);
+    }
+    summary = summary.merge(part);
   }
 
   /** Appends the values of {@code block} to {@code target}; fixed-width ones as 8 bytes. */
   public void restoreValues(StagedBlock block, ValueBuffer target) {
     int count = block.rowCount();
-    byte[] head = block.head();
     if (block.form() == Form.RAW) {
-      target.appendAll(new PackedValues(count, head, block.body()));
+      target.appendPacked(block.data(), block.start(), count, block.end());
       return;
     }
-    long[] indexes = BitPacking.unpack(head, count);
-    long[] numbers =
-        block.form() == Form.VALUES ? new long[count] : BitPacking.unpack(block.body(), count);
+    long[] indexes = new long[count];
+    long[] numbers = new long[count];
+    BitPacking.unpackFrom(block.data(), block.start(), count, indexes, 0);
+    if (block.form() != Form.VALUES) {
+      BitPacking.unpackFrom(block.data(), block.getBodyStart(), count, numbers, 0);
+    }
     if (block.form() == Form.NUMBERS) {
       for (int i = 0; i < count; i++) {
         int position = target.allocate(indexes[i] == 0 ? -1 : Long.BYTES);
@@ -318,7 +180,7 @@ public final class StagedColumn {
   public static void writeCodes(
       StagedBlock block, CodeMapping mapping, long[] codes, int offset, long[] scratch) {
     int count = block.rowCount();
-    BitPacking.unpack(block.head(), count, scratch, 0);
+    BitPacking.unpackFrom(block.data(), block.start(), count, scratch, 0);
     if (block.form() == Form.VALUES) {
       long[] valueCodes = mapping.valueCodes();
       for (int i = 0; i < count; i++) {
@@ -326,7 +188,7 @@ public final class StagedColumn {
       }
       return;
     }
-    BitPacking.unpack(block.body(), count, codes, offset);
+    BitPacking.unpackFrom(block.data(), block.getBodyStart(), count, codes, offset);
     long[] bases = mapping.bases();
     for (int i = 0; i < count; i++) {
       long presentMask = -scratch[i] >> 63;

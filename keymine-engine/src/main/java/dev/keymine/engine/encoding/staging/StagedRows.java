@@ -1,86 +1,58 @@
 package dev.keymine.engine.encoding.staging;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.store.BlockStore;
-import dev.keymine.engine.encoding.values.ColumnSummary;
+import dev.keymine.engine.encoding.values.BitPacking;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The blocks of all columns of a row range, stored together, column by column. One stored block per
- * column would leave many handles on the heap when a shard is spilled. A run spans several of the
+ * column would leave many handles on the heap when a shard is spilled. A range spans several of the
  * parser's batches, since each of its columns costs one random read once it is spilled.
  *
- * @param offsets where each column's section starts in {@code stored}, and where the last ends
+ * @param offsets where each column's section starts in {@code stored}, and where the last ends. A
+ *     section is a checksum, blocks and padding.
  * @param valueBytes by column
  */
 public record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockStore.Block stored) {
-  private static final List<ColumnSummary.Form> FORMS = List.of(ColumnSummary.Form.values());
-
-  /** A section is a checksum and blocks. A block starts with its form and four counts. */
-  private static final int BLOCK_HEADER_BYTES = 1 + 4 * Integer.BYTES;
-
-  /** Stores consecutive {@code batches}, each of which has one block for each column. */
-  static StagedRows storeBlocks(List<StagedBlock[]> batches, BlockStore store) {
-    int columnCount = batches.getFirst().length;
+  /** Stores the blocks of {@code sections}, one for each column, and empties them. */
+  static StagedRows storeSections(int rowCount, SectionWriter[] sections, BlockStore store) {
+    int columnCount = sections.length;
     int[] offsets = new int[columnCount + 1];
     int[] valueBytes = new int[columnCount];
     for (int i = 0; i < columnCount; i++) {
-      offsets[i + 1] = offsets[i] + Integer.BYTES;
-      for (StagedBlock[] blocks : batches) {
-        offsets[i + 1] += BLOCK_HEADER_BYTES + blocks[i].head().length + blocks[i].body().length;
-        valueBytes[i] += blocks[i].valueBytes();
-      }
+      int sectionBytes = Integer.BYTES + sections[i].getSizeBytes() + BitPacking.PADDING_BYTES;
+      offsets[i + 1] = Math.addExact(offsets[i], sectionBytes);
+      valueBytes[i] = sections[i].getValueBytes();
     }
-    ByteBuffer buffer = ByteBuffer.allocate(offsets[columnCount]);
+    byte[] data = new byte[offsets[columnCount]];
     for (int i = 0; i < columnCount; i++) {
-      writeSection(batches, i, buffer);
-      BlockStore.sealSection(buffer.array(), offsets[i], offsets[i + 1] - offsets[i]);
+      sections[i].drainTo(data, offsets[i] + Integer.BYTES);
+      BlockStore.sealSection(data, offsets[i], offsets[i + 1] - offsets[i]);
     }
-    return new StagedRows(countRows(batches), offsets, valueBytes, store.append(buffer.array()));
+    return new StagedRows(rowCount, offsets, valueBytes, store.append(data));
   }
 
-  static int countRows(List<StagedBlock[]> batches) {
-    int rowCount = 0;
-    for (StagedBlock[] blocks : batches) {
-      rowCount += blocks[0].rowCount();
-    }
-    return rowCount;
-  }
-
-  private static void writeSection(
-      List<StagedBlock[]> batches, int columnIndex, ByteBuffer buffer) {
-
-    buffer.putInt(0);
-    for (StagedBlock[] blocks : batches) {
-      StagedBlock block = blocks[columnIndex];
-      buffer
-          .put((byte) FORMS.indexOf(block.form()))
-          .putInt(block.rowCount())
-          .putInt(block.valueBytes());
-      buffer
-          .putInt(block.head().length)
-          .putInt(block.body().length)
-          .put(block.head())
-          .put(block.body());
-    }
-  }
-
+  /** Returns views of a column's blocks, or throws {@code STATE_LOST} if it is not staged. */
   public List<StagedBlock> readColumn(int columnIndex, BlockStore store) {
     int start = offsets[columnIndex];
     ByteBuffer section = store.readSection(stored, start, offsets[columnIndex + 1] - start);
     List<StagedBlock> blocks = new ArrayList<>();
-    while (section.hasRemaining()) {
-      StagedBlock block =
-          new StagedBlock(
-              FORMS.get(section.get()),
-              section.getInt(),
-              section.getInt(),
-              new byte[section.getInt()],
-              new byte[section.getInt()]);
-      section.get(block.head()).get(block.body());
-      blocks.add(block);
+    int end = section.limit() - BitPacking.PADDING_BYTES;
+    for (int offset = section.position(); offset < end; offset = blocks.getLast().end()) {
+      blocks.add(StagedBlock.wrap(section.array(), offset));
+    }
+    if (blocks.isEmpty()) {
+      throw createMissingColumnError(columnIndex);
     }
     return blocks;
+  }
+
+  static KeymineException createMissingColumnError(int columnIndex) {
+    return new KeymineException(
+        ErrorCode.STATE_LOST, "The staged shard lacks columnIndex=" + columnIndex);
   }
 }

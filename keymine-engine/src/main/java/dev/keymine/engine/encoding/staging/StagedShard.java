@@ -46,8 +46,7 @@ public record StagedShard(
   public StagedColumn getColumn(int columnIndex) {
     StagedColumn column = columns.get(columnIndex);
     if (column == null) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST, "The staged shard lacks columnIndex=" + columnIndex);
+      throw StagedRows.createMissingColumnError(columnIndex);
     }
     return column;
   }

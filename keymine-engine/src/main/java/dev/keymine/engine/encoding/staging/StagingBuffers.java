@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.staging;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.storage.spi.ColumnValues;
+import java.util.Arrays;
 
 /** The scratch space of one thread that stages blocks. */
 final class StagingBuffers {
@@ -19,6 +20,10 @@ final class StagingBuffers {
   final ValueBuffer missedTemplates;
   private final int[] missedStarts;
   private final int[] missedLengths;
+
+  // Of numbers, as of the last computeNumberRange.
+  long minNumber;
+  long maxNumber;
 
   StagingBuffers(int rowCount) {
     indexes = new long[rowCount];
@@ -39,6 +44,29 @@ final class StagingBuffers {
       missedRows[row] = row;
     }
     return count;
+  }
+
+  /** Gives NULLs their index, lists the other rows as missed, and returns the count of those. */
+  int markPresentMissed(int[] lengths, int count) {
+    Arrays.fill(indexes, 0, count, 0);
+    int missCount = 0;
+    for (int row = 0; row < count; row++) {
+      missedRows[missCount] = row;
+      missCount += ~lengths[row] >>> 31;
+    }
+    return missCount;
+  }
+
+  void computeNumberRange(int count) {
+    long[] values = numbers;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    minNumber = minimum;
+    maxNumber = maximum;
   }
 
   ColumnValues.Bytes selectMissed(ColumnValues.Bytes values, int missCount) {

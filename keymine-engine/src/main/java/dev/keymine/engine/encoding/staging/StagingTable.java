@@ -17,14 +17,16 @@ final class StagingTable {
   private static final int MIN_SIZE = 16;
 
   private final ValueHasher hasher;
+  private final LongConsumer memory;
   private final BooleanSupplier budgetExhausted;
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
   @GuardedBy("lock")
   private final ValueTable table;
 
-  @GuardedBy("lock")
-  private final ShortValueIndex shortValues;
+  // Written under the write lock.
+  private volatile ShortValueIndex shortValues = ShortValueIndex.EMPTY;
+  private volatile int size = 1;
 
   @GuardedBy("lock")
   private boolean full;
@@ -34,7 +36,7 @@ final class StagingTable {
     this.hasher = hasher;
     this.budgetExhausted = budgetExhausted;
     table = new ValueTable(hasher, maxBytes, memory);
-    shortValues = new ShortValueIndex(hasher, memory);
+    this.memory = memory;
   }
 
   /** Returns the entries. They may be read once staging has ended. */
@@ -43,13 +45,13 @@ final class StagingTable {
   }
 
   /** Looks up {@code buffers.planes} as {@link ShortValueIndex#findAll} does. */
-  int findShort(int count, StagingBuffers buffers) {
-    lock.readLock().lock();
-    try {
-      return shortValues.findAll(count, buffers);
-    } finally {
-      lock.readLock().unlock();
-    }
+  int findShort(int[] lengths, int count, StagingBuffers buffers) {
+    return shortValues.findAll(lengths, count, buffers);
+  }
+
+  /** Returns a count above every index that a successful lookup has returned. */
+  int getSize() {
+    return size;
   }
 
   /** Writes the indexes of the missed rows, adding new values, and returns whether they all fit. */
@@ -76,8 +78,9 @@ final class StagingTable {
           full
               || (table.getSize() >= MIN_SIZE && budgetExhausted.getAsBoolean())
               || !table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
+      size = table.getSize();
       if (!full) {
-        shortValues.updateEntries(table.getEntries());
+        shortValues = shortValues.withEntries(table.getEntries(), hasher, memory);
       }
       return !full;
     } catch (KeymineException e) {
@@ -86,6 +89,7 @@ final class StagingTable {
       }
       // The column continues in a form that needs no table.
       full = true;
+      size = table.getSize();
       return false;
     } finally {
       lock.writeLock().unlock();

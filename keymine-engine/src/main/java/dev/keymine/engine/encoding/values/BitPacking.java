@@ -3,10 +3,13 @@ package dev.keymine.engine.encoding.values;
 import java.util.Arrays;
 
 /**
- * Frame-of-reference bit packing. A block is one byte of width, the minimum, each value's
- * difference from the minimum, and one word of padding. It does not store the value count.
+ * Frame-of-reference bit packing. A block is one byte of width, the minimum, and each value's
+ * difference from the minimum. It does not store the value count. {@link #PADDING_BYTES} of any
+ * content follow it in its array.
  */
 public final class BitPacking {
+  public static final int PADDING_BYTES = Long.BYTES;
+
   private static final int HEADER_BYTES = 1 + Long.BYTES;
 
   /** The widest value that one unaligned word holds at any bit offset. Wider ones take 64 bits. */
@@ -21,33 +24,9 @@ public final class BitPacking {
       minimum = Math.min(minimum, values[i]);
       maximum = Math.max(maximum, values[i]);
     }
-    return pack(values, count, minimum, maximum - minimum);
-  }
-
-  /** Packs values that start near 0, without the cost of finding their minimum and maximum. */
-  public static byte[] packIndexes(long[] values, int count) {
-    long usedBits = 0;
-    for (int i = 0; i < count; i++) {
-      usedBits |= values[i];
-    }
-    return pack(values, count, 0, usedBits);
-  }
-
-  private static byte[] pack(long[] values, int count, long minimum, long range) {
-    int width = Long.SIZE - Long.numberOfLeadingZeros(range);
-    if (width > MAX_PACKED_BITS) {
-      width = Long.SIZE;
-    }
-    byte[] block = new byte[HEADER_BYTES + (int) (((long) count * width + 7) >>> 3) + Long.BYTES];
-    block[0] = (byte) width;
-    Words.set(block, 1, minimum);
-    if (width == Long.SIZE) {
-      for (int i = 0; i < count; i++) {
-        Words.set(block, HEADER_BYTES + i * Long.BYTES, values[i] - minimum);
-      }
-    } else if (width > 0) {
-      packDifferences(values, count, minimum, width, block);
-    }
+    int width = chooseWidth(maximum - minimum);
+    byte[] block = new byte[countBytes(count, width) + PADDING_BYTES];
+    packInto(values, count, minimum, width, block, 0);
     return block;
   }
 
@@ -58,72 +37,118 @@ public final class BitPacking {
     return pack(scratch, count);
   }
 
-  /** Joins neighbouring values while they fit one word, which saves most of the stores. */
-  private static void packDifferences(
-      long[] values, int count, long minimum, int width, byte[] block) {
-    int groupSize = getGroupSize(width);
-    int groupBits = groupSize * width;
+  /** Returns the width of differences up to the unsigned {@code range}. */
+  public static int chooseWidth(long range) {
+    int width = Long.SIZE - Long.numberOfLeadingZeros(range);
+    return width > MAX_PACKED_BITS ? Long.SIZE : width;
+  }
+
+  /** Returns the width of {@code values} with a minimum of 0. */
+  public static int countBits(long[] values, int count) {
+    long usedBits = 0;
+    for (int i = 0; i < count; i++) {
+      usedBits |= values[i];
+    }
+    return chooseWidth(usedBits);
+  }
+
+  /** Returns the size of a block without its padding. */
+  public static int countBytes(int count, int width) {
+    return HEADER_BYTES + (int) (((long) count * width + 7) >>> 3);
+  }
+
+  /** Returns the offset after the block of {@code count} values at {@code start}. */
+  public static int findEnd(byte[] data, int start, int count) {
+    return start + countBytes(count, data[start]);
+  }
+
+  /** Writes a block at {@code start} and returns its end. It may overwrite the padding. */
+  public static int packInto(
+      long[] values, int count, long minimum, int width, byte[] target, int start) {
+    target[start] = (byte) width;
+    Words.set(target, start + 1, minimum);
+    int position = start + HEADER_BYTES;
+    if (width == Long.SIZE) {
+      for (int i = 0; i < count; i++) {
+        Words.set(target, position + i * Long.BYTES, values[i] - minimum);
+      }
+    } else if (width > 0) {
+      // Eight values fill whole bytes, so each group is independent of the one before.
+      int groupCount = width > 2 * Byte.SIZE ? 0 : count / 8;
+      if (width <= Byte.SIZE) {
+        packOneWordGroups(values, groupCount, minimum, width, target, position);
+      } else {
+        packTwoWordGroups(values, groupCount, minimum, width, target, position);
+      }
+      packRange(
+          values, 8 * groupCount, count, minimum, width, target, position + groupCount * width);
+    }
+    return findEnd(target, start, count);
+  }
+
+  /** Returns the sum of four shifted values, from which the shifted minimums are yet to be taken. */
+  private static long joinFour(long[] values, int index, int width) {
+    long high = (values[index + 3] << width) + values[index + 2];
+    return (((high << width) + values[index + 1]) << width) + values[index];
+  }
+
+  private static long repeatFourTimes(long value, int width) {
+    long pair = (value << width) + value;
+    return (pair << (2 * width)) + pair;
+  }
+
+  private static void packOneWordGroups(
+      long[] values, int groupCount, long minimum, int width, byte[] target, int start) {
+    long minimums = repeatFourTimes(minimum, width);
+    minimums += minimums << (4 * width);
+    for (int i = 0, position = start; i < 8 * groupCount; i += 8, position += width) {
+      long word = joinFour(values, i, width) + (joinFour(values, i + 4, width) << (4 * width));
+      Words.set(target, position, word - minimums);
+    }
+  }
+
+  private static void packTwoWordGroups(
+      long[] values, int groupCount, long minimum, int width, byte[] target, int start) {
+    long minimums = repeatFourTimes(minimum, width);
+    for (int i = 0, position = start; i < 8 * groupCount; i += 8, position += width) {
+      long low = joinFour(values, i, width) - minimums;
+      long high = joinFour(values, i + 4, width) - minimums;
+      // Two shifts, since one of 64 bits would be taken modulo 64.
+      Words.set(target, position, low | (high << (2 * width) << (2 * width)));
+      Words.set(target, position + Long.BYTES, high >>> (Long.SIZE - 4 * width));
+    }
+  }
+
+  /** Packs {@code values[from..to)}, two at a time while they fit one word. */
+  private static void packRange(
+      long[] values, int from, int to, long minimum, int width, byte[] target, int start) {
     long pending = 0;
     int pendingBits = 0;
-    int position = HEADER_BYTES;
-    int i = 0;
-    for (; i + groupSize <= count; i += groupSize) {
-      long group = values[i] - minimum;
-      if (groupSize > 1) {
-        group |= (values[i + 1] - minimum) << width;
-      }
-      if (groupSize > 2) {
-        group |= ((values[i + 2] - minimum) | (values[i + 3] - minimum) << width) << (2 * width);
-      }
-      pending |= group << pendingBits;
-      pendingBits += groupBits;
-      Words.set(block, position, pending);
+    int position = start;
+    int pairEnd = 2 * width <= MAX_PACKED_BITS ? to - 1 : from;
+    long minimums = (minimum << width) + minimum;
+    int i = from;
+    for (; i < pairEnd; i += 2) {
+      pending |= ((values[i + 1] << width) + values[i] - minimums) << pendingBits;
+      pendingBits += 2 * width;
+      Words.set(target, position, pending);
       position += pendingBits >>> 3;
       pending >>>= pendingBits & ~7;
       pendingBits &= 7;
     }
-    for (; i < count; i++, pendingBits += width) {
+    for (; i < to; i++) {
       pending |= (values[i] - minimum) << pendingBits;
+      pendingBits += width;
+      Words.set(target, position, pending);
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
     }
-    Words.set(block, position, pending);
-  }
-
-  private static int getGroupSize(int width) {
-    return 4 * width <= MAX_PACKED_BITS ? 4 : 2 * width <= MAX_PACKED_BITS ? 2 : 1;
   }
 
   /** Writes {@code count} values to {@code values}, starting at {@code offset}. */
   public static void unpack(byte[] block, int count, long[] values, int offset) {
-    int width = block[0];
-    long minimum = Words.get(block, 1);
-    int end = offset + count;
-    if (width == 0) {
-      Arrays.fill(values, offset, end, minimum);
-      return;
-    }
-    long mask = -1L >>> -width;
-    int groupSize = getGroupSize(width);
-    long bit = 0;
-    int i = offset;
-    if (groupSize == 4) {
-      for (; i < end - 3; i += 4, bit += 4L * width) {
-        long group = readBits(block, bit);
-        values[i] = minimum + (group & mask);
-        values[i + 1] = minimum + ((group >>> width) & mask);
-        group >>>= 2 * width;
-        values[i + 2] = minimum + (group & mask);
-        values[i + 3] = minimum + ((group >>> width) & mask);
-      }
-    } else if (groupSize == 2) {
-      for (; i < end - 1; i += 2, bit += 2L * width) {
-        long group = readBits(block, bit);
-        values[i] = minimum + (group & mask);
-        values[i + 1] = minimum + ((group >>> width) & mask);
-      }
-    }
-    for (; i < end; i++, bit += width) {
-      values[i] = minimum + (readBits(block, bit) & mask);
-    }
+    unpackFrom(block, 0, count, values, offset);
   }
 
   public static long[] unpack(byte[] block, int count) {
@@ -132,13 +157,47 @@ public final class BitPacking {
     return values;
   }
 
-  /** As {@link #unpack(byte[], int, long[], int)}, for values that fit an {@code int}. */
-  static void unpackInts(byte[] block, int count, int[] values, int offset) {
-    int width = block[0];
-    long minimum = Words.get(block, 1);
+  /** As {@link #unpack(byte[], int, long[], int)}, for the block at {@code start}. */
+  public static void unpackFrom(byte[] data, int start, int count, long[] values, int offset) {
+    int width = data[start];
+    long minimum = Words.get(data, start + 1);
+    int end = offset + count;
+    if (width == 0) {
+      Arrays.fill(values, offset, end, minimum);
+      return;
+    }
+    long mask = -1L >>> -width;
+    long bit = getFirstBit(start);
+    int i = offset;
+    if (4 * width <= MAX_PACKED_BITS) {
+      for (; i < end - 3; i += 4, bit += 4L * width) {
+        long group = readBits(data, bit);
+        values[i] = minimum + (group & mask);
+        values[i + 1] = minimum + ((group >>> width) & mask);
+        group >>>= 2 * width;
+        values[i + 2] = minimum + (group & mask);
+        values[i + 3] = minimum + ((group >>> width) & mask);
+      }
+    } else if (2 * width <= MAX_PACKED_BITS) {
+      for (; i < end - 1; i += 2, bit += 2L * width) {
+        long group = readBits(data, bit);
+        values[i] = minimum + (group & mask);
+        values[i + 1] = minimum + ((group >>> width) & mask);
+      }
+    }
+    for (; i < end; i++, bit += width) {
+      values[i] = minimum + (readBits(data, bit) & mask);
+    }
+  }
+
+  /** As {@link #unpackFrom}, for values that fit an {@code int}. */
+  static void unpackInts(byte[] data, int start, int count, int[] values, int offset) {
+    int width = data[start];
+    long minimum = Words.get(data, start + 1);
     long mask = (1L << width) - 1;
-    for (int i = 0; i < count; i++) {
-      values[offset + i] = (int) (minimum + (readBits(block, (long) i * width) & mask));
+    long bit = getFirstBit(start);
+    for (int i = 0; i < count; i++, bit += width) {
+      values[offset + i] = (int) (minimum + (readBits(data, bit) & mask));
     }
   }
 
@@ -147,11 +206,15 @@ public final class BitPacking {
     long minimum = Words.get(block, 1);
     long mask = width == 0 ? 0 : -1L >>> -width;
     for (int i = 0; i < count; i++) {
-      values[i] = minimum + (readBits(block, (long) indexes[i] * width) & mask);
+      values[i] = minimum + (readBits(block, getFirstBit(0) + (long) indexes[i] * width) & mask);
     }
   }
 
-  private static long readBits(byte[] block, long bit) {
-    return Words.get(block, HEADER_BYTES + (int) (bit >>> 3)) >>> (bit & 7);
+  private static long getFirstBit(int start) {
+    return (long) (start + HEADER_BYTES) * Byte.SIZE;
+  }
+
+  private static long readBits(byte[] data, long bit) {
+    return Words.get(data, (int) (bit >>> 3)) >>> (bit & 7);
   }
 }

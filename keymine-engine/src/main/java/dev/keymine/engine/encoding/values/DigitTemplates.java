@@ -50,7 +50,49 @@ public final class DigitTemplates {
     return maxDigitBits <= 4 * MAX_DIGIT_COUNT;
   }
 
-  /** The length in plane 0 is below the code of any digit. */
+  /**
+   * Splits values of equal length if they all have the template of the first. Only the first is then
+   * replaced by its template. Otherwise it returns false and leaves the planes unchanged.
+   */
+  public static boolean trySplitUniform(WordPlanes planes, int count, long[] numbers) {
+    int digitBits = 0;
+    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
+      long[] words = planes.getPlane(plane);
+      digitBits += Long.bitCount(findDigitNibbles(words[0]));
+      if (digitBits > 4 * MAX_DIGIT_COUNT || !hasOneTemplate(words, count)) {
+        return false;
+      }
+    }
+    Arrays.fill(numbers, 0, count, 0);
+    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
+      long[] words = planes.getPlane(plane);
+      long nibbles = findDigitNibbles(words[0]);
+      appendAllDigits(words, nibbles, count, numbers);
+      words[0] &= ~nibbles;
+    }
+    convertAllFromBcd(numbers, count);
+    return true;
+  }
+
+  private static boolean hasOneTemplate(long[] words, int count) {
+    long nibbles = findDigitNibbles(words[0]);
+    long template = words[0] & ~nibbles;
+    // Adding 6 to a digit's nibble carries out of it exactly if it is above 9.
+    long sixes = nibbles & 0x0606060606060606L;
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = words[i] ^ template;
+      union |= difference | (difference + sixes);
+    }
+    return (union & ~nibbles) == 0;
+  }
+
+  private static void appendAllDigits(long[] words, long nibbles, int count, long[] bcds) {
+    for (int i = 0; i < count; i++) {
+      bcds[i] = appendDigits(bcds[i], words[i], nibbles);
+    }
+  }
+
   private static void splitPlane(long[] words, int count, long[] bcds, long[] digitBits) {
     for (int i = 0; i < count; i++) {
       long word = words[i];

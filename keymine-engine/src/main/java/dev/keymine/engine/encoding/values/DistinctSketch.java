@@ -22,18 +22,32 @@ public record DistinctSketch(long valueCount, long valueBytes, int maxLength, by
   private static final double LIKELY_FACTOR = 1.13;
   private static final double MOSTLY_DISTINCT_SHARE = 0.8;
 
-  public static DistinctSketch create(
-      ColumnValues.Bytes values, int count, LengthStatistics lengths, ValueHasher hasher) {
-    UltraLogLog sketch = UltraLogLog.create(INDEX_BITS);
+  /** Collects values. Not thread-safe. */
+  public static final class Builder {
+    private final UltraLogLog sketch = UltraLogLog.create(INDEX_BITS);
+    private final ValueHasher hasher;
+    private long valueCount;
+    private long valueBytes;
+    private int maxLength;
 
-    for (int i = 0; i < count; i++) {
-      int length = values.lengths()[i];
-
-      sketch.add(
-          hasher.hash(values.data(), Words.getReadableStart(values.starts()[i], length), length));
+    public Builder(ValueHasher hasher) {
+      this.hasher = hasher;
     }
-    return new DistinctSketch(
-        count - lengths.nullCount(), lengths.valueBytes(), lengths.maxLength(), sketch.getState());
+
+    public void addValues(ColumnValues.Bytes values, int count, LengthStatistics lengths) {
+      for (int i = 0; i < count; i++) {
+        int length = values.lengths()[i];
+        sketch.add(
+            hasher.hash(values.data(), Words.getReadableStart(values.starts()[i], length), length));
+      }
+      valueCount += count - lengths.nullCount();
+      valueBytes += lengths.valueBytes();
+      maxLength = Math.max(maxLength, lengths.maxLength());
+    }
+
+    public DistinctSketch build() {
+      return new DistinctSketch(valueCount, valueBytes, maxLength, sketch.getState().clone());
+    }
   }
 
   DistinctSketch merge(DistinctSketch other) {

@@ -92,8 +92,7 @@ public final class ValueBuffer {
   /** Appends values without NULLs, whose bytes are contiguous in {@code source}. */
   public void appendRange(
       byte[] source, int fromByte, int toByte, int[] sourceLengths, int from, int to) {
-    ensureCapacity(to - from, toByte - fromByte);
-    System.arraycopy(source, fromByte, data, dataBytes, toByte - fromByte);
+    appendBytes(source, fromByte, toByte, to - from);
     System.arraycopy(sourceLengths, from, lengths, count, to - from);
     assignStarts(to - from);
   }
@@ -104,10 +103,20 @@ public final class ValueBuffer {
   }
 
   public void appendAll(PackedValues packed) {
-    int byteCount = packed.data().length - Words.PADDING_BYTES;
-    ensureCapacity(packed.count(), byteCount);
-    System.arraycopy(packed.data(), 0, data, dataBytes, byteCount);
+    appendBytes(packed.data(), 0, packed.data().length - Words.PADDING_BYTES, packed.count());
     appendLengths(packed.lengths(), packed.count());
+  }
+
+  /** Appends values whose bit-packed lengths are at {@code start}, and whose bytes follow them. */
+  public void appendPacked(byte[] source, int start, int addedCount, int end) {
+    appendBytes(source, BitPacking.findEnd(source, start, addedCount), end, addedCount);
+    BitPacking.unpackInts(source, start, addedCount, lengths, count);
+    assignStarts(addedCount);
+  }
+
+  private void appendBytes(byte[] source, int fromByte, int toByte, int addedCount) {
+    ensureCapacity(addedCount, toByte - fromByte);
+    System.arraycopy(source, fromByte, data, dataBytes, toByte - fromByte);
   }
 
   /** Appends a value of undefined content, and returns its position in {@link #getData}. */
@@ -136,7 +145,7 @@ public final class ValueBuffer {
 
   /** Appends values whose bytes the caller has written to {@link #getData}, within capacity. */
   void appendLengths(byte[] packedLengths, int addedCount) {
-    BitPacking.unpackInts(packedLengths, addedCount, lengths, count);
+    BitPacking.unpackInts(packedLengths, 0, addedCount, lengths, count);
     assignStarts(addedCount);
   }
 

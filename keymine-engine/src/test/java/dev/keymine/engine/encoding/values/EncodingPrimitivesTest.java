@@ -123,13 +123,9 @@ class EncodingPrimitivesTest {
           int position = values.allocate(Long.BYTES);
           Words.set(values.getData(), position, i % distinctCount);
         }
-        sketch =
-            sketch.merge(
-                DistinctSketch.create(
-                    values.getValues(),
-                    60_000,
-                    new LengthStatistics(0, 480_000, 8),
-                    ValueHasher.withBits(64)));
+        DistinctSketch.Builder builder = new DistinctSketch.Builder(ValueHasher.withBits(64));
+        builder.addValues(values.getValues(), 60_000, new LengthStatistics(0, 480_000, 8));
+        sketch = sketch.merge(builder.build());
       }
       assertThat(sketch.estimateUpperBound())
           .isBetween((long) distinctCount, 300 + distinctCount * 16L / 10);

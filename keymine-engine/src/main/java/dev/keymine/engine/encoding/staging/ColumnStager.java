@@ -1,0 +1,191 @@
+package dev.keymine.engine.encoding.staging;
+
+import dev.keymine.engine.encoding.values.ColumnSummary;
+import dev.keymine.engine.encoding.values.ColumnSummary.Form;
+import dev.keymine.engine.encoding.values.DigitTemplates;
+import dev.keymine.engine.encoding.values.DistinctSketch;
+import dev.keymine.engine.encoding.values.LengthStatistics;
+import dev.keymine.engine.encoding.values.NumberRanges;
+import dev.keymine.engine.encoding.values.WordPlanes;
+import dev.keymine.storage.spi.ColumnValues;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages blocks of one column for one thread at a time. It keeps its own statistics, so that a block
+ * without new values takes no lock and writes no memory that other threads use.
+ */
+final class ColumnStager {
+  private final StagedColumn column;
+  private final NumberRanges ranges = new NumberRanges();
+  private DistinctSketch.@Nullable Builder sketch;
+  private int templateCount;
+  private Form generalForm = Form.VALUES;
+  private long rowCount;
+  private long nullCount;
+  private long valueBytes;
+  private int maxValueBytes;
+  private long minimum = Long.MAX_VALUE;
+  private long maximum = Long.MIN_VALUE;
+
+  ColumnStager(StagedColumn column) {
+    this.column = column;
+  }
+
+  /** Appends one block of {@code count > 0} values to {@code output}. */
+  void stageBlock(ColumnValues values, int count, StagingBuffers buffers, SectionWriter output) {
+    if (values instanceof ColumnValues.Bytes text) {
+      stageText(text, count, buffers, output);
+    } else {
+      stageLongs((ColumnValues.Longs) values, count, buffers, output);
+    }
+  }
+
+  void publishStatistics() {
+    column.addStatistics(
+        new ColumnSummary(
+            generalForm,
+            nullCount,
+            valueBytes,
+            maxValueBytes,
+            rowCount - nullCount,
+            valueBytes,
+            valueBytes,
+            minimum,
+            maximum,
+            sketch == null ? DistinctSketch.EMPTY : sketch.build()),
+        ranges.copyBounds(templateCount));
+  }
+
+  private void addToSummary(Form form, int count, LengthStatistics lengths) {
+    if (form.compareTo(generalForm) > 0) {
+      generalForm = form;
+    }
+    rowCount += count;
+    nullCount += lengths.nullCount();
+    valueBytes += lengths.valueBytes();
+    maxValueBytes = Math.max(maxValueBytes, lengths.maxLength());
+  }
+
+  private void stageText(
+      ColumnValues.Bytes text, int count, StagingBuffers buffers, SectionWriter output) {
+    LengthStatistics lengths = LengthStatistics.computeStatistics(text.lengths(), count);
+    Form form = column.getTextForm();
+    if (form == Form.VALUES && !lookUpValues(text, count, lengths.maxLength(), buffers)) {
+      form = column.advanceTo(Form.TEMPLATES);
+    }
+    if (form == Form.TEMPLATES
+        && !(lookUpTemplates(text, count, lengths, buffers)
+            && column.addTemplatedValues(count - lengths.nullCount()))) {
+      form = column.advanceTo(Form.RAW);
+    }
+    addToSummary(form, count, lengths);
+    if (form != Form.RAW) {
+      output.appendIndexes(form, count, lengths.valueBytes(), buffers);
+      return;
+    }
+    output.appendRaw(text, count, lengths.valueBytes(), buffers.scratch);
+    if (column.addRawBytes(lengths.valueBytes())) {
+      if (sketch == null) {
+        sketch = new DistinctSketch.Builder(column.getHasher());
+      }
+      sketch.addValues(text, count, lengths);
+    }
+  }
+
+  private void stageLongs(
+      ColumnValues.Longs values, int count, StagingBuffers buffers, SectionWriter output) {
+    boolean[] nulls = values.nulls();
+    System.arraycopy(values.values(), 0, buffers.numbers, 0, count);
+    Arrays.fill(buffers.indexes, 0, count, 1);
+    int presentCount = count - (nulls == null ? 0 : replaceNulls(nulls, count, buffers));
+    buffers.computeNumberRange(count);
+    if (presentCount > 0) {
+      minimum = Math.min(minimum, buffers.minNumber);
+      maximum = Math.max(maximum, buffers.maxNumber);
+    }
+    int blockBytes = presentCount * Long.BYTES;
+    addToSummary(
+        Form.NUMBERS, count, new LengthStatistics(count - presentCount, blockBytes, Long.BYTES));
+    output.appendIndexes(Form.NUMBERS, count, blockBytes, buffers);
+  }
+
+  /** Gives NULLs index 0 and a number that does not widen the block, and returns their count. */
+  private static int replaceNulls(boolean[] nulls, int count, StagingBuffers buffers) {
+    int firstPresent = 0;
+    while (firstPresent < count && nulls[firstPresent]) {
+      firstPresent++;
+    }
+    long replacement = firstPresent < count ? buffers.numbers[firstPresent] : 0;
+    int nullCount = 0;
+    for (int i = 0; i < count; i++) {
+      int isNull = nulls[i] ? 1 : 0;
+      buffers.indexes[i] = 1L - isNull;
+      buffers.numbers[i] ^= (buffers.numbers[i] ^ replacement) & -isNull;
+      nullCount += isNull;
+    }
+    return nullCount;
+  }
+
+  private boolean lookUpValues(
+      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
+    StagingTable table = column.getValueTable();
+    int missCount;
+    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
+      buffers.planes.load(text, count, maxLength);
+      missCount = table.findShort(text.lengths(), count, buffers);
+    } else {
+      missCount = buffers.markPresentMissed(text.lengths(), count);
+    }
+    return missCount == 0
+        || table.addMissed(buffers.selectMissed(text, missCount), missCount, buffers);
+  }
+
+  private boolean lookUpTemplates(
+      ColumnValues.Bytes text, int count, LengthStatistics lengths, StagingBuffers buffers) {
+    StagingTable table = column.getTemplateTable();
+    int maxLength = lengths.maxLength();
+    boolean transposed = maxLength <= WordPlanes.MAX_VALUE_BYTES;
+    int lookupCount = count;
+    if (transposed) {
+      buffers.planes.load(text, count, maxLength);
+      if (lengths.nullCount() == 0
+          && lengths.valueBytes() == count * maxLength
+          && DigitTemplates.trySplitUniform(buffers.planes, count, buffers.numbers)) {
+        lookupCount = 1;
+      } else {
+        transposed =
+            DigitTemplates.trySplitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
+      }
+    }
+    int missCount =
+        transposed
+            ? table.findShort(text.lengths(), lookupCount, buffers)
+            : buffers.markAllMissed(count);
+    if (missCount > 0 && !addMissedTemplates(text, missCount, transposed, buffers)) {
+      return false;
+    }
+    templateCount = table.getSize();
+    ranges.ensureCapacity(templateCount);
+    buffers.computeNumberRange(count);
+    if (lookupCount == 1) {
+      Arrays.fill(buffers.indexes, 1, count, buffers.indexes[0]);
+      ranges.add((int) buffers.indexes[0], buffers.minNumber, buffers.maxNumber);
+    } else {
+      ranges.addAll(buffers.indexes, buffers.numbers, count);
+    }
+    return true;
+  }
+
+  private boolean addMissedTemplates(
+      ColumnValues.Bytes text, int missCount, boolean hasNumbers, StagingBuffers buffers) {
+    DigitTemplates.splitAll(
+        buffers.selectMissed(text, missCount),
+        missCount,
+        buffers.missedTemplates,
+        hasNumbers ? buffers.scratch : buffers.numbers);
+    return column
+        .getTemplateTable()
+        .addMissed(buffers.missedTemplates.getValues(), missCount, buffers);
+  }
+}
