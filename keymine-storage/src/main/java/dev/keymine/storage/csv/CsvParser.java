@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +17,11 @@ final class CsvParser implements RowBatch {
 
   private static final int MIN_BATCH_ROW_COUNT = 64;
   private static final int MAX_BATCH_ROW_COUNT = 4096;
+
+  private static final int DECODED = Integer.MIN_VALUE;
+
+  /** The entries of {@code offsets} that a row with too many fields may write past its end. */
+  private static final int SPARE_OFFSET_COUNT = 2 * CsvBytes.BLOCK_BYTES;
 
   private final RowChecks checks;
   private final CsvSyntax syntax;
@@ -32,8 +36,14 @@ final class CsvParser implements RowBatch {
   private final int batchRowCount;
   private final SpecialByteIndex specialBytes;
 
-  /** By row index, then field index: a field's length in the high half, and its start. */
-  private final long[] fields;
+  /**
+   * By row index, then field index: where each field of the row starts, and where one more would.
+   * The entry after a field that was decoded also has the bit {@link #DECODED}.
+   */
+  private final int[] offsets;
+
+  /** By the index in {@code offsets}, for decoded fields. Those start one byte later. */
+  private final int[] decodedLengths;
 
   // Of the column that was requested last.
   private final int[] starts;
@@ -62,7 +72,8 @@ final class CsvParser implements RowBatch {
     specialBytes = new SpecialByteIndex(delimiter);
     batchRowCount =
         Math.clamp(BATCH_FIELD_COUNT / fieldCount, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
-    fields = new long[fieldCount * batchRowCount];
+    offsets = new int[(fieldCount + 1) * batchRowCount + SPARE_OFFSET_COUNT];
+    decodedLengths = new int[offsets.length];
     starts = new int[batchRowCount];
     lengths = new int[batchRowCount];
   }
@@ -76,9 +87,6 @@ final class CsvParser implements RowBatch {
       while (offset < chunk.end() && rowCount < batchRowCount) {
         offset = parseRecord(offset, chunk.end());
       }
-      if (nullToken.length > 0) {
-        applyNullToken();
-      }
       if (rowCount > 0) {
         consumer.accept(this);
       }
@@ -87,64 +95,87 @@ final class CsvParser implements RowBatch {
 
   /** Appends the record at {@code recordStart} to the batch, and returns the offset after it. */
   private int parseRecord(int recordStart, int end) {
-    byte[] text = data;
-    long[] output = fields;
-    int firstIndex = rowCount * fieldCount;
+    int firstIndex = rowCount * (fieldCount + 1);
+    int lastIndex = firstIndex + fieldCount;
     int index = firstIndex;
-    int fieldStart = recordStart;
-    int blockStart = recordStart & -CsvBytes.BLOCK_BYTES;
-    long mask = specialBytes.getMask(blockStart) & (-1L << recordStart);
+    int excessCount = 0;
+    offsets[index] = recordStart;
+    int offset = recordStart;
     while (true) {
-      while (mask == 0) {
-        blockStart += CsvBytes.BLOCK_BYTES;
-        mask = specialBytes.getMask(blockStart);
+      int blockStart = offset & -CsvBytes.BLOCK_BYTES;
+      int blockIndex = specialBytes.loadBlock(blockStart);
+      long specials = specialBytes.getSpecialMask(blockIndex) & (-1L << offset);
+      long delimiters =
+          specialBytes.getDelimiterMask(blockIndex) & (-1L << offset) & ((specials - 1) & ~specials);
+      if (delimiters != 0) {
+        writeOffsets(delimiters, blockStart + 1, offsets, index + 1);
+        index += Long.bitCount(delimiters);
       }
-      int offset = blockStart + Long.numberOfTrailingZeros(mask);
-      mask &= mask - 1;
-      byte value = text[offset];
-      int length = offset - fieldStart;
-      // An empty field becomes -1, which is NULL.
-      length |= (length - 1) >> 31;
-      if (value != delimiter) {
-        if (!CsvBytes.isLineBreak(value)) {
-          if (!syntax.needsDecoding(text, fieldStart, offset)) {
-            checkNullMarker(fieldStart);
-            continue;
-          }
-          while (mask == 0) {
-            blockStart += CsvBytes.BLOCK_BYTES;
-            mask = specialBytes.getMask(blockStart);
-          }
-          // The next special byte of most quoted fields is the closing quote.
-          int next = blockStart + Long.numberOfTrailingZeros(mask);
-          if (value == CsvBytes.QUOTE
-              && text[next] == CsvBytes.QUOTE
-              && syntax.isFieldEnd(text[next + 1])) {
-            length = next - ++fieldStart;
-            offset = next + 1;
-          } else {
-            long field = decodeField(fieldStart++, end);
-            length = (int) (field >>> 32);
-            offset = (int) field;
-          }
-          value = text[offset];
-          blockStart = offset & -CsvBytes.BLOCK_BYTES;
-          mask = specialBytes.getMask(blockStart) & (-2L << offset);
+      if (index > lastIndex) {
+        offsets[lastIndex] = offsets[index];
+        excessCount += index - lastIndex;
+        index = lastIndex;
+      }
+      if (specials == 0) {
+        offset = blockStart + CsvBytes.BLOCK_BYTES;
+        continue;
+      }
+      offset = blockStart + Long.numberOfTrailingZeros(specials);
+      if (CsvBytes.isLineBreak(data[offset])) {
+        offsets[++index] = offset + 1;
+        break;
+      }
+      int fieldStart = offsets[index] & ~DECODED;
+      if (syntax.needsDecoding(data, fieldStart, offset)) {
+        long field = decodeField(fieldStart, end);
+        offset = (int) field;
+        decodedLengths[index] = (int) (field >>> 32);
+        offsets[++index] = (offset + 1) | DECODED;
+        if (data[offset] != delimiter) {
+          break;
         }
+      } else {
+        checkNullMarker(fieldStart);
       }
-      if (index < output.length) {
-        output[index] = ((long) length << 32) | fieldStart;
-      }
-      index++;
-      if (value != delimiter) {
-        finishRecord(recordStart, offset, index - firstIndex);
-        return CsvBytes.skipLineBreak(text, offset, end);
-      }
-      fieldStart = offset + 1;
+      offset++;
+    }
+    finishRecord(recordStart, offset, index - firstIndex + excessCount);
+    return CsvBytes.skipLineBreak(data, offset, end);
+  }
+
+  /**
+   * Writes {@code base} plus the index of each bit of {@code mask}, and some undefined entries after
+   * them. A fixed count for most masks avoids a mispredicted branch.
+   */
+  private static void writeOffsets(long mask, int base, int[] target, int index) {
+    long rest = writeFourOffsets(mask, base, target, index);
+    rest = writeFourOffsets(rest, base, target, index + 4);
+    rest = writeFourOffsets(rest, base, target, index + 8);
+    for (int i = index + 12; rest != 0; i += 4) {
+      rest = writeFourOffsets(rest, base, target, i);
     }
   }
 
+  private static long writeFourOffsets(long mask, int base, int[] target, int index) {
+    long second = mask & (mask - 1);
+    long third = second & (second - 1);
+    long fourth = third & (third - 1);
+    target[index] = base + Long.numberOfTrailingZeros(mask);
+    target[index + 1] = base + Long.numberOfTrailingZeros(second);
+    target[index + 2] = base + Long.numberOfTrailingZeros(third);
+    target[index + 3] = base + Long.numberOfTrailingZeros(fourth);
+    return fourth & (fourth - 1);
+  }
+
+  /** Decodes the field at {@code start}, with the result of {@link QuotedField#unquote}. */
   private long decodeField(int start, int end) {
+    if (syntax.quoted()) {
+      // The next special byte of most quoted fields is the closing quote.
+      int next = specialBytes.findSpecial(start + 1);
+      if (data[next] == CsvBytes.QUOTE && syntax.isFieldEnd(data[next + 1])) {
+        return (long) (next - start - 1) << 32 | (next + 1);
+      }
+    }
     long field = syntax.decodeField(data, start, end);
     if (checksMultilineFields && CsvBytes.hasLineBreak(data, start, (int) field)) {
       checks.checkMultilineField(start);
@@ -178,11 +209,11 @@ final class CsvParser implements RowBatch {
     if (lastName == null) {
       return false;
     }
-    long field = fields[(rowCount + 1) * fieldCount - 1];
-    int length = Math.max(0, (int) (field >> 32));
-    int fieldEnd = (int) field + length;
+    int index = getOffsetIndex(rowCount, fieldCount - 1);
+    int length = getLength(index);
+    int fieldEnd = getStart(index) + length;
     // The only field of a record may start with a byte order mark.
-    int nameStart = fieldCount == 1 ? Math.max(start, fieldEnd - lastName.length) : (int) field;
+    int nameStart = fieldCount == 1 ? Math.max(start, fieldEnd - lastName.length) : getStart(index);
     boolean candidate =
         (length > 0 && data[fieldEnd - 1] == '-')
             || (fieldEnd - nameStart == lastName.length
@@ -193,7 +224,7 @@ final class CsvParser implements RowBatch {
   private boolean matchesHeader(int recordStart) {
     List<String> values = new ArrayList<>();
     for (int i = 0; i < fieldCount; i++) {
-      String value = Objects.requireNonNullElse(formatField(rowCount, i), "");
+      String value = formatField(getOffsetIndex(rowCount, i));
       // This keeps the check cheap if every row ends like the header, as with a trailing delimiter.
       if (!value.contains(checks.getHeader().get(i)) && !value.startsWith("-")) {
         return false;
@@ -217,17 +248,25 @@ final class CsvParser implements RowBatch {
                 Delimiters.formatDelimiter(delimiter)));
   }
 
-  /** Makes the unquoted token NULL in place of the unquoted empty field. */
-  private void applyNullToken() {
-    for (int i = 0; i < rowCount * fieldCount; i++) {
-      int start = (int) fields[i];
-      int length = Math.max(0, (int) (fields[i] >> 32));
-      boolean isNull =
-          length == nullToken.length
-              && Arrays.equals(data, start, start + length, nullToken, 0, length)
-              && (start == 0 || data[start - 1] != CsvBytes.QUOTE);
-      fields[i] = ((long) (isNull ? -1 : length) << 32) | start;
-    }
+  private int getOffsetIndex(int rowIndex, int fieldIndex) {
+    return rowIndex * (fieldCount + 1) + fieldIndex;
+  }
+
+  private int getStart(int index) {
+    return (offsets[index] & ~DECODED) + (offsets[index + 1] >>> 31);
+  }
+
+  private int getLength(int index) {
+    int next = offsets[index + 1];
+    return next < 0 ? decodedLengths[index] : next - 1 - (offsets[index] & ~DECODED);
+  }
+
+  /** Returns whether a field is the NULL token, which is empty by default, and was not decoded. */
+  private boolean isNull(int index) {
+    int start = getStart(index);
+    return getLength(index) == nullToken.length
+        && offsets[index + 1] >= 0
+        && Arrays.equals(data, start, start + nullToken.length, nullToken, 0, nullToken.length);
   }
 
   @Override
@@ -237,27 +276,43 @@ final class CsvParser implements RowBatch {
 
   @Override
   public ColumnValues getColumn(int columnIndex) {
-    int index = fieldIndexes[columnIndex];
-    if (index < 0) {
+    int fieldIndex = fieldIndexes[columnIndex];
+    if (fieldIndex < 0) {
       Arrays.fill(starts, 0);
       Arrays.fill(lengths, -1);
-      return new ColumnValues.Bytes(data, starts, lengths);
-    }
-    for (int i = 0; i < rowCount; i++, index += fieldCount) {
-      starts[i] = (int) fields[index];
-      lengths[i] = (int) (fields[index] >> 32);
+    } else if (nullToken.length == 0) {
+      loadFields(fieldIndex);
+    } else {
+      for (int i = 0; i < rowCount; i++) {
+        int index = getOffsetIndex(i, fieldIndex);
+        starts[i] = getStart(index);
+        lengths[i] = isNull(index) ? -1 : getLength(index);
+      }
     }
     return new ColumnValues.Bytes(data, starts, lengths);
   }
 
-  @Override
-  public @Nullable String formatValue(int columnIndex, int rowIndex) {
-    return fieldIndexes[columnIndex] < 0 ? null : formatField(rowIndex, fieldIndexes[columnIndex]);
+  /** Fills {@code starts} and {@code lengths} if the empty field is NULL. */
+  private void loadFields(int fieldIndex) {
+    int stride = fieldCount + 1;
+    for (int i = 0, index = fieldIndex; i < rowCount; i++, index += stride) {
+      int start = offsets[index] & ~DECODED;
+      int next = offsets[index + 1];
+      int length = next - 1 - start;
+      starts[i] = start + (next >>> 31);
+      // An empty field becomes -1, which is NULL.
+      lengths[i] = next < 0 ? decodedLengths[index] : length | ((length - 1) >> 31);
+    }
   }
 
-  private @Nullable String formatField(int rowIndex, int fieldIndex) {
-    long field = fields[rowIndex * fieldCount + fieldIndex];
-    int length = (int) (field >> 32);
-    return length < 0 ? null : new String(data, (int) field, length, StandardCharsets.UTF_8);
+  @Override
+  public @Nullable String formatValue(int columnIndex, int rowIndex) {
+    int fieldIndex = fieldIndexes[columnIndex];
+    int index = getOffsetIndex(rowIndex, fieldIndex);
+    return fieldIndex < 0 || isNull(index) ? null : formatField(index);
+  }
+
+  private String formatField(int index) {
+    return new String(data, getStart(index), getLength(index), StandardCharsets.UTF_8);
   }
 }

@@ -1,9 +1,15 @@
 package dev.keymine.storage.csv;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -12,11 +18,20 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /**
- * Reads a file sequentially, with the next blocks being read on other threads. One thread that
- * fills a cold page cache is slower than the parsers (journal/csv-reader.md).
+ * Reads a file sequentially, with the next blocks being read on other threads. Direct reads bypass
+ * the page cache, which costs more CPU time to fill than the text takes to parse (journal/scan.md).
  */
 final class ReadAheadInputStream extends InputStream {
+  /** A multiple of the block size of file systems. */
+  private static final int ALIGNMENT_BYTES = 64 << 10;
+
+  private static final int CACHE_SAMPLE_COUNT = 4;
+
+  /** Files of other users are assumed to be cached below this size. */
+  private static final long MAX_ASSUMED_CACHED_BYTES = 1L << 30;
+
   private final AsynchronousFileChannel channel;
+  private final long sizeBytes;
   private final Deque<Block> pendingBlocks = new ArrayDeque<>();
   private ByteBuffer current;
   private long nextPosition;
@@ -24,14 +39,50 @@ final class ReadAheadInputStream extends InputStream {
 
   private record Block(long position, ByteBuffer buffer, Future<Integer> firstRead) {}
 
-  /** Opens {@code file} with {@code blockCount} buffers of {@code blockBytes} each. */
-  ReadAheadInputStream(Path file, int blockCount, int blockBytes) throws IOException {
-    ByteBuffer memory = ByteBuffer.allocateDirect(blockCount * blockBytes);
-    channel = AsynchronousFileChannel.open(file);
+  /**
+   * Opens {@code file} with {@code blockCount} buffers of {@code blockBytes} each. If {@code direct},
+   * that is a multiple of 64 KiB.
+   */
+  ReadAheadInputStream(Path file, int blockCount, int blockBytes, boolean direct)
+      throws IOException {
+    ByteBuffer memory =
+        ByteBuffer.allocateDirect(blockCount * blockBytes + 2 * ALIGNMENT_BYTES)
+            .alignedSlice(ALIGNMENT_BYTES);
+    channel = direct ? openDirect(file, memory) : AsynchronousFileChannel.open(file);
+    sizeBytes = channel.size();
     current = memory.slice(0, blockBytes).limit(0);
     for (int i = 1; i < blockCount; i++) {
       startRead(memory.slice(i * blockBytes, blockBytes));
     }
+  }
+
+  /** Returns whether samples from the second half of {@code file} are in the page cache. */
+  static boolean isCached(Path file) {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      long size = channel.size();
+      // Linux reports every page as resident to a process that may not write the file.
+      if (!Files.isWritable(file)) {
+        return size < MAX_ASSUMED_CACHED_BYTES;
+      }
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+      return IntStream.range(CACHE_SAMPLE_COUNT, 2 * CACHE_SAMPLE_COUNT)
+          .allMatch(i -> mapping.asSlice(size * i / (2 * CACHE_SAMPLE_COUNT), 1).isLoaded());
+    } catch (IOException e) {
+      // Some file systems cannot map files. The read that follows reports any other failure.
+      return true;
+    }
+  }
+
+  /** Opens {@code file} for buffered reads instead if its file system refuses direct ones. */
+  private static AsynchronousFileChannel openDirect(Path file, ByteBuffer memory)
+      throws IOException {
+    try (FileChannel probe = FileChannel.open(file, ExtendedOpenOption.DIRECT)) {
+      probe.read(memory.slice(0, ALIGNMENT_BYTES), 0);
+    } catch (IOException | UnsupportedOperationException e) {
+      return AsynchronousFileChannel.open(file);
+    }
+    return AsynchronousFileChannel.open(file, ExtendedOpenOption.DIRECT);
   }
 
   @Override
@@ -57,7 +108,9 @@ final class ReadAheadInputStream extends InputStream {
       ByteBuffer buffer = block.buffer;
       ended = awaitRead(block.firstRead) < 0;
       while (!ended && buffer.hasRemaining()) {
-        ended = awaitRead(channel.read(buffer, block.position + buffer.position())) < 0;
+        long position = block.position + buffer.position();
+        // A direct read may fail at the end of the file, which is not aligned.
+        ended = position == sizeBytes || awaitRead(channel.read(buffer, position)) < 0;
       }
       current = buffer.flip();
     }

@@ -5,10 +5,10 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 
 /**
- * A bit for every byte that is a quote, a backslash, the ASCII delimiter, or at most CR, computed a
- * window ahead of the parser. The text is copied to a {@code long[]} because the JIT compiler
- * vectorizes loops over such arrays, and because a {@code VarHandle} is slow until it is fully
- * compiled.
+ * Two bits for every byte, computed a window ahead of the parser: whether it is the ASCII delimiter,
+ * and whether it is another special byte, that is a quote, a backslash, or at most CR. The text is
+ * copied to a {@code long[]} because the JIT compiler vectorizes loops over such arrays, and because
+ * a {@code VarHandle} is slow until it is fully compiled.
  */
 final class SpecialByteIndex {
   private static final int WINDOW_BYTES = 8 << 10;
@@ -21,7 +21,9 @@ final class SpecialByteIndex {
 
   private final long delimiters;
   private final long[] words = new long[WINDOW_BYTES / Long.BYTES];
-  private final long[] masks = new long[WINDOW_BYTES / CsvBytes.BLOCK_BYTES];
+  private final long[] wordBits = new long[WINDOW_BYTES / Long.BYTES];
+  private final long[] delimiterMasks = new long[WINDOW_BYTES / CsvBytes.BLOCK_BYTES];
+  private final long[] specialMasks = new long[WINDOW_BYTES / CsvBytes.BLOCK_BYTES];
   private LongBuffer text = LongBuffer.allocate(0);
   private int windowStart;
 
@@ -34,44 +36,79 @@ final class SpecialByteIndex {
     loadWindow(0);
   }
 
-  /** Returns the bits of 64 bytes. {@code blockStart} is a multiple of 64, and never decreases. */
-  long getMask(int blockStart) {
+  /** Returns the index of 64 bytes. {@code blockStart} is a multiple of 64, and never decreases. */
+  int loadBlock(int blockStart) {
     if (blockStart - windowStart >= WINDOW_BYTES) {
       loadWindow(blockStart);
     }
-    return masks[(blockStart - windowStart) >>> 6];
+    return (blockStart - windowStart) >>> 6;
+  }
+
+  long getDelimiterMask(int blockIndex) {
+    return delimiterMasks[blockIndex];
+  }
+
+  long getSpecialMask(int blockIndex) {
+    return specialMasks[blockIndex] & ~delimiterMasks[blockIndex];
+  }
+
+  /** Returns the offset of the first special byte from {@code offset}. There must be one. */
+  int findSpecial(int offset) {
+    int blockStart = offset & -CsvBytes.BLOCK_BYTES;
+    long mask = getSpecialMask(loadBlock(blockStart)) & (-1L << offset);
+    while (mask == 0) {
+      blockStart += CsvBytes.BLOCK_BYTES;
+      mask = getSpecialMask(loadBlock(blockStart));
+    }
+    return blockStart + Long.numberOfTrailingZeros(mask);
   }
 
   private void loadWindow(int start) {
     windowStart = start;
     int wordCount = Math.min(words.length, text.limit() - start / Long.BYTES);
     text.get(start / Long.BYTES, words, 0, wordCount);
-    classifyWords(words, wordCount, delimiters);
-    for (int i = 0; i < wordCount / 8; i++) {
-      int first = 8 * i;
-      masks[i] =
-          words[first]
-              | (words[first + 1] << 8)
-              | (words[first + 2] << 16)
-              | (words[first + 3] << 24)
-              | (words[first + 4] << 32)
-              | (words[first + 5] << 40)
-              | (words[first + 6] << 48)
-              | (words[first + 7] << 56);
+    markDelimiters(words, wordCount, delimiters, wordBits);
+    joinBits(wordBits, wordCount, delimiterMasks);
+    markSpecials(words, wordCount);
+    joinBits(words, wordCount, specialMasks);
+  }
+
+  private static void markDelimiters(long[] words, int count, long delimiters, long[] bits) {
+    for (int i = 0; i < count; i++) {
+      long word = words[i];
+      bits[i] = gatherZeroBits(word | (((word & CsvBytes.LOW_BITS) ^ delimiters) + CsvBytes.LOW_BITS));
     }
   }
 
   /** Replaces each word with the eight bits of its bytes. */
-  private static void classifyWords(long[] words, int count, long delimiters) {
+  private static void markSpecials(long[] words, int count) {
     for (int i = 0; i < count; i++) {
       long word = words[i];
       long low = word & CsvBytes.LOW_BITS;
       long ordinary =
-          ((low ^ delimiters) + CsvBytes.LOW_BITS)
-              & ((low ^ CsvBytes.QUOTES) + CsvBytes.LOW_BITS)
+          ((low ^ CsvBytes.QUOTES) + CsvBytes.LOW_BITS)
               & ((low ^ CsvBytes.BACKSLASHES) + CsvBytes.LOW_BITS)
               & (low + ABOVE_CR);
-      words[i] = ((~(ordinary | word) & CsvBytes.HIGH_BITS) * GATHER) >>> 56;
+      words[i] = gatherZeroBits(ordinary | word);
+    }
+  }
+
+  /** Returns a bit for each byte of {@code word} whose high bit is zero. */
+  private static long gatherZeroBits(long word) {
+    return ((~word & CsvBytes.HIGH_BITS) * GATHER) >>> 56;
+  }
+
+  private static void joinBits(long[] bits, int count, long[] masks) {
+    for (int first = 0; first < count - 7; first += 8) {
+      masks[first >>> 3] =
+          bits[first]
+              | (bits[first + 1] << 8)
+              | (bits[first + 2] << 16)
+              | (bits[first + 3] << 24)
+              | (bits[first + 4] << 32)
+              | (bits[first + 5] << 40)
+              | (bits[first + 6] << 48)
+              | (bits[first + 7] << 56);
     }
   }
 }

@@ -23,16 +23,36 @@ class ReadAheadInputStreamTest {
     new SplittableRandom(byteCount).nextBytes(expected);
     Path file = Files.write(directory.resolve("file"), expected);
 
-    try (InputStream input = new ReadAheadInputStream(file, 4, 100)) {
+    try (InputStream input = new ReadAheadInputStream(file, 4, 100, false)) {
+      assertThat(input.readAllBytes()).isEqualTo(expected);
+      assertThat(input.read()).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4096, 65_535, 65_536, 65_537, 262_144, 1_000_003})
+  void returnsEveryByteOnceWithDirectReads(int byteCount) throws IOException {
+    byte[] expected = new byte[byteCount];
+    new SplittableRandom(byteCount).nextBytes(expected);
+    Path file = Files.write(directory.resolve("file"), expected);
+
+    try (InputStream input = new ReadAheadInputStream(file, 4, 64 << 10, true)) {
       assertThat(input.readAllBytes()).isEqualTo(expected);
       assertThat(input.read()).isEqualTo(-1);
     }
   }
 
   @Test
+  void findsAFileThatWasJustWrittenInThePageCache() throws IOException {
+    Path file = Files.write(directory.resolve("file"), new byte[100_000]);
+
+    assertThat(ReadAheadInputStream.isCached(file)).isTrue();
+  }
+
+  @Test
   void reportsNoEndOfFileOnceClosed() throws IOException {
     InputStream input =
-        new ReadAheadInputStream(Files.write(directory.resolve("file"), new byte[1000]), 4, 100);
+        new ReadAheadInputStream(Files.write(directory.resolve("file"), new byte[1000]), 4, 100, false);
     input.close();
 
     assertThatThrownBy(input::read).isInstanceOf(IOException.class);
