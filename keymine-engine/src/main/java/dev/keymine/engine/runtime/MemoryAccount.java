@@ -55,6 +55,14 @@ public final class MemoryAccount implements AutoCloseable {
         ErrorCode.STATE_LOST, "The state that owns this memory has been released");
   }
 
+  /** Releases a part of the reservation. It has no effect if the account is closed. */
+  public synchronized void release(long bytes) {
+    if (!closed && bytes > 0) {
+      reservedBytes -= bytes;
+      pool.release(bytes);
+    }
+  }
+
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }

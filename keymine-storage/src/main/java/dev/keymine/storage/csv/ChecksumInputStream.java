@@ -42,7 +42,10 @@ final class ChecksumInputStream extends InputStream {
                   && blockBytes >= MAX_READ_BYTES
                   && initialSizeBytes / MIN_READ_AHEAD_RATIO >= readAheadBytes
               ? new ReadAheadInputStream(
-                  path, READ_AHEAD_BLOCK_COUNT, Integer.highestOneBit(blockBytes), !ReadAheadInputStream.isCached(path))
+                  path,
+                  READ_AHEAD_BLOCK_COUNT,
+                  Integer.highestOneBit(blockBytes),
+                  !ReadAheadInputStream.isCached(path))
               : file.openStream();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses chunks into batches of field offsets. One thread uses an instance at a time. */
 final class CsvParser implements RowBatch {
   /** A batch's offsets and text together fit in an L2 cache of 1 MiB. */
-  private static final int BATCH_FIELD_COUNT = Integer.getInteger("batch", 16 << 10);
+  private static final int BATCH_FIELD_COUNT = 16 << 10;
 
   private static final int MIN_BATCH_ROW_COUNT = 64;
   private static final int MAX_BATCH_ROW_COUNT = 4096;
@@ -106,7 +106,9 @@ final class CsvParser implements RowBatch {
       int blockIndex = specialBytes.loadBlock(blockStart);
       long specials = specialBytes.getSpecialMask(blockIndex) & (-1L << offset);
       long delimiters =
-          specialBytes.getDelimiterMask(blockIndex) & (-1L << offset) & ((specials - 1) & ~specials);
+          specialBytes.getDelimiterMask(blockIndex)
+              & (-1L << offset)
+              & ((specials - 1) & ~specials);
       if (delimiters != 0) {
         writeOffsets(delimiters, blockStart + 1, offsets, index + 1);
         index += Long.bitCount(delimiters);
@@ -144,8 +146,8 @@ final class CsvParser implements RowBatch {
   }
 
   /**
-   * Writes {@code base} plus the index of each bit of {@code mask}, and some undefined entries after
-   * them. A fixed count for most masks avoids a mispredicted branch.
+   * Writes {@code base} plus the index of each bit of {@code mask}, and some undefined entries
+   * after them. A fixed count for most masks avoids a mispredicted branch.
    */
   private static void writeOffsets(long mask, int base, int[] target, int index) {
     long rest = writeFourOffsets(mask, base, target, index);
@@ -295,13 +297,21 @@ final class CsvParser implements RowBatch {
   /** Fills {@code starts} and {@code lengths} if the empty field is NULL. */
   private void loadFields(int fieldIndex) {
     int stride = fieldCount + 1;
+    int union = 0;
     for (int i = 0, index = fieldIndex; i < rowCount; i++, index += stride) {
       int start = offsets[index] & ~DECODED;
       int next = offsets[index + 1];
       int length = next - 1 - start;
-      starts[i] = start + (next >>> 31);
+      starts[i] = start;
       // An empty field becomes -1, which is NULL.
-      lengths[i] = next < 0 ? decodedLengths[index] : length | ((length - 1) >> 31);
+      lengths[i] = length | ((length - 1) >> 31);
+      union |= next;
+    }
+    for (int i = 0, index = fieldIndex; union < 0 && i < rowCount; i++, index += stride) {
+      if (offsets[index + 1] < 0) {
+        starts[i]++;
+        lengths[i] = decodedLengths[index];
+      }
     }
   }
 

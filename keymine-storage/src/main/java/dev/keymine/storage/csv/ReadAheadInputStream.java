@@ -7,15 +7,15 @@ import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
  * Reads a file sequentially, with the next blocks being read on other threads. Direct reads bypass
@@ -40,8 +40,8 @@ final class ReadAheadInputStream extends InputStream {
   private record Block(long position, ByteBuffer buffer, Future<Integer> firstRead) {}
 
   /**
-   * Opens {@code file} with {@code blockCount} buffers of {@code blockBytes} each. If {@code direct},
-   * that is a multiple of 64 KiB.
+   * Opens {@code file} with {@code blockCount} buffers of {@code blockBytes} each. If {@code
+   * direct}, that is a multiple of 64 KiB.
    */
   ReadAheadInputStream(Path file, int blockCount, int blockBytes, boolean direct)
       throws IOException {

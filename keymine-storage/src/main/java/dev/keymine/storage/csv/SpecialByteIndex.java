@@ -5,10 +5,10 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 
 /**
- * Two bits for every byte, computed a window ahead of the parser: whether it is the ASCII delimiter,
- * and whether it is another special byte, that is a quote, a backslash, or at most CR. The text is
- * copied to a {@code long[]} because the JIT compiler vectorizes loops over such arrays, and because
- * a {@code VarHandle} is slow until it is fully compiled.
+ * Two bits for every byte, computed a window ahead of the parser: whether it is the ASCII
+ * delimiter, and whether it is another special byte, that is a quote, a backslash, or at most CR.
+ * The text is copied to a {@code long[]} because the JIT compiler vectorizes loops over such
+ * arrays, and because a {@code VarHandle} is slow until it is fully compiled.
  */
 final class SpecialByteIndex {
   private static final int WINDOW_BYTES = 8 << 10;
@@ -76,7 +76,8 @@ final class SpecialByteIndex {
   private static void markDelimiters(long[] words, int count, long delimiters, long[] bits) {
     for (int i = 0; i < count; i++) {
       long word = words[i];
-      bits[i] = gatherZeroBits(word | (((word & CsvBytes.LOW_BITS) ^ delimiters) + CsvBytes.LOW_BITS));
+      bits[i] =
+          gatherZeroBits(word | (((word & CsvBytes.LOW_BITS) ^ delimiters) + CsvBytes.LOW_BITS));
     }
   }
 

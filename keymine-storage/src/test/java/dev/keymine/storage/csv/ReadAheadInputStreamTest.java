@@ -52,7 +52,8 @@ class ReadAheadInputStreamTest {
   @Test
   void reportsNoEndOfFileOnceClosed() throws IOException {
     InputStream input =
-        new ReadAheadInputStream(Files.write(directory.resolve("file"), new byte[1000]), 4, 100, false);
+        new ReadAheadInputStream(
+            Files.write(directory.resolve("file"), new byte[1000]), 4, 100, false);
     input.close();
 
     assertThatThrownBy(input::read).isInstanceOf(IOException.class);

@@ -6,14 +6,13 @@ import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.DistinctSketch;
 import dev.keymine.engine.encoding.values.LengthStatistics;
 import dev.keymine.engine.encoding.values.NumberRanges;
-import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages blocks of one column for one thread at a time. It keeps its own statistics, so that a block
- * without new values takes no lock and writes no memory that other threads use.
+ * Stages blocks of one column for one thread at a time. It keeps its own statistics, so that a
+ * block without new values takes no lock and writes no memory that other threads use.
  */
 final class ColumnStager {
   private final StagedColumn column;
@@ -71,7 +70,8 @@ final class ColumnStager {
       ColumnValues.Bytes text, int count, StagingBuffers buffers, SectionWriter output) {
     LengthStatistics lengths = LengthStatistics.computeStatistics(text.lengths(), count);
     Form form = column.getTextForm();
-    if (form == Form.VALUES && !lookUpValues(text, count, lengths.maxLength(), buffers)) {
+    if (form == Form.VALUES
+        && !column.getValueTable().addValues(text, count, lengths.maxLength(), buffers)) {
       form = column.advanceTo(Form.TEMPLATES);
     }
     if (form == Form.TEMPLATES
@@ -99,6 +99,7 @@ final class ColumnStager {
     System.arraycopy(values.values(), 0, buffers.numbers, 0, count);
     Arrays.fill(buffers.indexes, 0, count, 1);
     int presentCount = count - (nulls == null ? 0 : replaceNulls(nulls, count, buffers));
+    buffers.setIndexRange(presentCount == count ? 1 : 0, presentCount % count == 0 ? 0 : 1);
     buffers.computeNumberRange(count);
     if (presentCount > 0) {
       minimum = Math.min(minimum, buffers.minNumber);
@@ -127,65 +128,26 @@ final class ColumnStager {
     return nullCount;
   }
 
-  private boolean lookUpValues(
-      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
-    StagingTable table = column.getValueTable();
-    int missCount;
-    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
-      buffers.planes.load(text, count, maxLength);
-      missCount = table.findShort(text.lengths(), count, buffers);
-    } else {
-      missCount = buffers.markPresentMissed(text.lengths(), count);
-    }
-    return missCount == 0
-        || table.addMissed(buffers.selectMissed(text, missCount), missCount, buffers);
-  }
-
   private boolean lookUpTemplates(
       ColumnValues.Bytes text, int count, LengthStatistics lengths, StagingBuffers buffers) {
     StagingTable table = column.getTemplateTable();
     int maxLength = lengths.maxLength();
-    boolean transposed = maxLength <= WordPlanes.MAX_VALUE_BYTES;
-    int lookupCount = count;
-    if (transposed) {
-      buffers.planes.load(text, count, maxLength);
-      if (lengths.nullCount() == 0
-          && lengths.valueBytes() == count * maxLength
-          && DigitTemplates.trySplitUniform(buffers.planes, count, buffers.numbers)) {
-        lookupCount = 1;
-      } else {
-        transposed =
-            DigitTemplates.trySplitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
-      }
-    }
-    int missCount =
-        transposed
-            ? table.findShort(text.lengths(), lookupCount, buffers)
-            : buffers.markAllMissed(count);
-    if (missCount > 0 && !addMissedTemplates(text, missCount, transposed, buffers)) {
+    boolean uniform =
+        lengths.nullCount() == 0
+            && lengths.valueBytes() == (long) count * maxLength
+            && DigitTemplates.trySplitUniform(text, count, maxLength, buffers.numbers);
+    if (!table.addTemplates(text, uniform ? 1 : count, maxLength, buffers)) {
       return false;
     }
     templateCount = table.getSize();
     ranges.ensureCapacity(templateCount);
     buffers.computeNumberRange(count);
-    if (lookupCount == 1) {
-      Arrays.fill(buffers.indexes, 1, count, buffers.indexes[0]);
+    if (uniform) {
+      buffers.setIndexRange(buffers.indexes[0], 0);
       ranges.add((int) buffers.indexes[0], buffers.minNumber, buffers.maxNumber);
     } else {
       ranges.addAll(buffers.indexes, buffers.numbers, count);
     }
     return true;
-  }
-
-  private boolean addMissedTemplates(
-      ColumnValues.Bytes text, int missCount, boolean hasNumbers, StagingBuffers buffers) {
-    DigitTemplates.splitAll(
-        buffers.selectMissed(text, missCount),
-        missCount,
-        buffers.missedTemplates,
-        hasNumbers ? buffers.scratch : buffers.numbers);
-    return column
-        .getTemplateTable()
-        .addMissed(buffers.missedTemplates.getValues(), missCount, buffers);
   }
 }

@@ -22,8 +22,7 @@ final class SectionWriter {
 
   /** Appends {@code buffers.indexes}, and {@code buffers.numbers} unless the form has none. */
   void appendIndexes(Form form, int count, int blockValueBytes, StagingBuffers buffers) {
-    int indexBits = BitPacking.countBits(buffers.indexes, count);
-    int end = appendHead(buffers.indexes, count, 0, indexBits, 0);
+    int end = appendHead(buffers.indexes, count, buffers.minIndex, buffers.indexBits, 0);
     if (form != Form.VALUES) {
       int numberBits = BitPacking.chooseWidth(buffers.maxNumber - buffers.minNumber);
       ensureCapacity(end + BitPacking.countBytes(count, numberBits));

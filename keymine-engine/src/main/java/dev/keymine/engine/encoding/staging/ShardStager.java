@@ -7,12 +7,9 @@ import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.runtime.MemoryAccount;
-import dev.keymine.storage.spi.ColumnValues;
-import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +74,7 @@ public final class ShardStager {
           }
         });
     idleStagers.forEach(BatchStager::publishStatistics);
+    columns.values().forEach(StagedColumn::finishStaging);
     List<StagedRows> rowRanges = new ArrayList<>();
     rowRangesBySplit.values().forEach(rowRanges::addAll);
     long rowCount = 0;

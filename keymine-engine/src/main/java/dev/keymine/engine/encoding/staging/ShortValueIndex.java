@@ -1,228 +1,295 @@
 package dev.keymine.engine.encoding.staging;
 
+import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.ValueBuffer;
-import dev.keymine.engine.encoding.values.ValueHasher;
-import dev.keymine.engine.encoding.values.WordPlanes;
+import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
- * A cache of the short entries of a {@code ValueTable}, whose first probe has no branches. A miss
- * says nothing: the caller then asks the table.
+ * A cache of the short entries of a {@code ValueTable}. A slot holds its value, so a probe reads
+ * one cache line, and has no branch, so the reads of many rows overlap. A miss is a negative index
+ * and says nothing: the caller then asks the table.
  *
- * <p>Probes take no lock. A later version may share the arrays and fill more of them, but a slot is
- * only a hint: a probe compares its value with one of the first {@code entryCount} entries, which
- * were complete before this version was published.
+ * <p>Probes take no lock. A later version may share the array and fill more slots, but a probe
+ * accepts only the first {@code entryCount} entries, which were complete before this version was
+ * published.
  *
- * @param slots entry indexes; an empty slot is 0, the index of NULL
- * @param entries by entry index, the length and then {@code planeCount} words
- * @param hashMask truncates the positions of slots in tests of collisions
+ * @param slots for each slot, a tag that is 0 or has the length and the entry index, and then
+ *     {@code wordCount} words of the value, with zeros past its end
+ * @param wordCount 1, 2 or 4
+ * @param shift turns a hash into a slot index
  */
-record ShortValueIndex(char[] slots, long[] entries, int planeCount, int entryCount, int hashMask) {
-  static final ShortValueIndex EMPTY = new ShortValueIndex(new char[0], new long[0], 1, 0, 0);
+record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
+  static final int MAX_VALUE_BYTES = Words.PADDING_BYTES;
+  static final int MAX_TEMPLATE_BYTES = 2 * Long.BYTES;
+  static final int MAX_ENTRY_COUNT = 1 << 16;
+  static final ShortValueIndex EMPTY = new ShortValueIndex(new long[4], 1, Long.SIZE - 1, 0);
 
   private static final int MAX_PROBE_COUNT = 8;
-  private static final int MAX_ENTRY_COUNT = 1 << Character.SIZE;
 
-  /** Small tables are sparse, which avoids collisions. Large ones are dense, to fit the cache. */
-  private static final int PREFERRED_SLOT_COUNT = 4096;
-
+  // Small tables are sparse, because a frequent value that collides is slow in every row.
+  private static final int PREFERRED_SLOT_COUNT = 2048;
   private static final int MIN_SLOTS_PER_ENTRY = 4;
-  private static final int MAX_SLOTS_PER_ENTRY = 16;
+  private static final int MAX_SLOTS_PER_ENTRY = 32;
+  private static final int MAX_SLOT_COUNT = 2 * MAX_ENTRY_COUNT;
 
-  /** The stored length of an entry that is not short, which no value has. */
-  private static final int NO_LENGTH = -2;
+  private static final long FIRST_MULTIPLIER = 0x9e3779b97f4a7c15L;
+  private static final long SECOND_MULTIPLIER = 0xc2b2ae3d27d4eb4fL;
 
-  private static final long[] MULTIPLIERS = {
-    0x9e3779b97f4a7c15L, 0xc2b2ae3d27d4eb4fL, 0xd6e8feb86659fd93L, 0xa0761d6478bd642fL
-  };
+  boolean canFind(int maxLength) {
+    return entryCount > 0 && maxLength <= wordCount * Long.BYTES;
+  }
+
+  /** Writes each value's entry index, and returns their union. Requires {@link #canFind}. */
+  long findValues(ColumnValues.Bytes values, int count, int maxLength, long[] indexes) {
+    if (maxLength <= Long.BYTES) {
+      return findOneWordValues(values, count, indexes);
+    }
+    return maxLength <= 2 * Long.BYTES
+        ? findTwoWordValues(values, count, indexes)
+        : findFourWordValues(values, count, indexes);
+  }
 
   /**
-   * Writes the entry index of each value of {@code buffers.planes} that it finds to {@code
-   * buffers.indexes}, lists the rows of the others in {@code buffers.missedRows}, and returns their
-   * count.
+   * As {@link #findValues}, for the templates of values of at most {@link #MAX_TEMPLATE_BYTES}. It
+   * writes their numbers too.
    */
-  int findAll(int[] lengths, int count, StagingBuffers buffers) {
-    if (entryCount == 0) {
-      return buffers.markAllMissed(count);
-    }
-    WordPlanes keys = buffers.planes;
-    long[] indexes = buffers.indexes;
-    long[] scratch = buffers.scratch;
-    // A value that needs an absent plane is longer than every entry, and differs in its length.
-    int comparedCount = Math.min(keys.getPlaneCount(), planeCount);
-    Arrays.fill(scratch, 0, count, 0);
-    for (int plane = 0; plane < comparedCount; plane++) {
-      addToHashes(keys.getPlane(plane), MULTIPLIERS[plane], scratch, count);
-    }
-    probeSlots(scratch, indexes, count);
-    long difference = compareStarts(lengths, keys.getPlane(0), indexes, scratch, count);
-    for (int plane = 1; plane < comparedCount; plane++) {
-      difference |= comparePlane(plane, keys.getPlane(plane), indexes, scratch, count);
-    }
-    return difference == 0 ? 0 : resolveCollisions(lengths, count, comparedCount, buffers);
+  long findTemplates(
+      ColumnValues.Bytes values, int count, int maxLength, long[] indexes, long[] numbers) {
+    return maxLength <= Long.BYTES
+        ? findOneWordTemplates(values, count, indexes, numbers)
+        : findTwoWordTemplates(values, count, indexes, numbers);
   }
 
-  private static void addToHashes(long[] words, long multiplier, long[] hashes, int count) {
-    for (int i = 0; i < count; i++) {
-      hashes[i] = addToHash(hashes[i], words[i], multiplier);
-    }
-  }
-
-  /** A zero word leaves the hash unchanged, so it does not depend on the number of planes. */
-  private static long addToHash(long hash, long word, long multiplier) {
-    long product = word * multiplier;
-    return hash + (product ^ (product >>> 32)) * multiplier;
-  }
-
-  private void probeSlots(long[] hashes, long[] indexes, int count) {
-    char[] table = slots;
-    int shift = getShift();
-    int mask = hashMask;
-    int lastIndex = entryCount - 1;
-    for (int i = 0; i < count; i++) {
-      indexes[i] = Math.min(table[(int) (hashes[i] >>> shift) & mask & (table.length - 1)], lastIndex);
-    }
-  }
-
-  /** Writes the differences in the length and plane 0, and returns their union. */
-  private long compareStarts(
-      int[] lengths, long[] words, long[] indexes, long[] differences, int count) {
-    long[] table = entries;
-    int stride = planeCount + 1;
+  private long findOneWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    int[] lengths = values.lengths();
     long union = 0;
     for (int i = 0; i < count; i++) {
-      int offset = (int) indexes[i] * stride;
-      long difference = (table[offset] ^ lengths[i]) | (table[offset + 1] ^ words[i]);
-      differences[i] = difference;
-      union |= difference;
+      int length = lengths[i];
+      int start = Words.getReadableStart(starts[i], length);
+      long index = probe(length, Words.getMaskedShort(data, start, length, 0));
+      indexes[i] = index;
+      union |= index;
     }
     return union;
   }
 
-  private long comparePlane(int plane, long[] words, long[] indexes, long[] differences, int count) {
-    long[] table = entries;
-    int stride = planeCount + 1;
+  private long findTwoWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    int[] lengths = values.lengths();
     long union = 0;
     for (int i = 0; i < count; i++) {
-      long difference = table[(int) indexes[i] * stride + plane + 1] ^ words[i];
-      differences[i] |= difference;
-      union |= difference;
+      int length = lengths[i];
+      int start = Words.getReadableStart(starts[i], length);
+      long first = Words.getMaskedShort(data, start, length, 0);
+      long index = probe(length, first, Words.getMaskedShort(data, start, length, 1));
+      indexes[i] = index;
+      union |= index;
     }
     return union;
   }
 
-  private int resolveCollisions(
-      int[] lengths, int count, int comparedCount, StagingBuffers buffers) {
-    long[] differences = buffers.scratch;
-    int[] rows = buffers.missedRows;
-    int collisionCount = 0;
+  private long findFourWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    int[] lengths = values.lengths();
+    long union = 0;
     for (int i = 0; i < count; i++) {
-      rows[collisionCount] = i;
-      collisionCount += (int) ((differences[i] | -differences[i]) >>> 63);
+      int length = lengths[i];
+      int start = Words.getReadableStart(starts[i], length);
+      long first = Words.getMaskedShort(data, start, length, 0);
+      long second = Words.getMaskedShort(data, start, length, 1);
+      long third = Words.getMaskedShort(data, start, length, 2);
+      long fourth = Words.getMaskedShort(data, start, length, 3);
+      int offset = getOffset(fold(first, fold(second, fold(third, fourth))));
+      long difference =
+          (slots[offset + 1] ^ first)
+              | (slots[offset + 2] ^ second)
+              | (slots[offset + 3] ^ third)
+              | (slots[offset + 4] ^ fourth);
+      long index = matchTag(slots[offset], length, difference);
+      indexes[i] = index;
+      union |= index;
     }
-    int missCount = 0;
-    for (int i = 0; i < collisionCount; i++) {
-      int row = rows[i];
-      int index = probeNextSlots(buffers.planes, row, lengths[row], comparedCount);
-      if (index < 0) {
-        rows[missCount++] = row;
-      } else {
-        buffers.indexes[row] = index;
-      }
-    }
-    return missCount;
+    return union;
   }
 
-  private int probeNextSlots(WordPlanes keys, int row, int length, int comparedCount) {
-    long hash = 0;
-    for (int plane = 0; plane < comparedCount; plane++) {
-      hash = addToHash(hash, keys.getPlane(plane)[row], MULTIPLIERS[plane]);
+  private long findOneWordTemplates(
+      ColumnValues.Bytes values, int count, long[] indexes, long[] numbers) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    int[] lengths = values.lengths();
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      int length = lengths[i];
+      long word = Words.getMaskedShort(data, Words.getReadableStart(starts[i], length), length, 0);
+      long nibbles = DigitTemplates.findDigitNibbles(word);
+      long index = probe(length, word & ~nibbles);
+      indexes[i] = index;
+      numbers[i] = DigitTemplates.appendDigits(0, word, nibbles);
+      union |= index;
     }
-    for (int probe = 1; probe < MAX_PROBE_COUNT; probe++) {
-      int index = Math.min(slots[getPosition(hash, probe)], entryCount - 1);
-      int offset = index * (planeCount + 1);
-      long difference = entries[offset] ^ length;
-      for (int plane = 0; plane < comparedCount; plane++) {
-        difference |= entries[offset + plane + 1] ^ keys.getPlane(plane)[row];
+    DigitTemplates.convertAllFromBcd(numbers, count, Long.BYTES);
+    return union;
+  }
+
+  private long findTwoWordTemplates(
+      ColumnValues.Bytes values, int count, long[] indexes, long[] numbers) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    int[] lengths = values.lengths();
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      int length = lengths[i];
+      int start = Words.getReadableStart(starts[i], length);
+      long first = Words.getMaskedShort(data, start, length, 0);
+      long firstNibbles = DigitTemplates.findDigitNibbles(first);
+      long bcd = DigitTemplates.appendDigits(0, first, firstNibbles);
+      first &= ~firstNibbles;
+      long second = Words.getMaskedShort(data, start, length, 1);
+      long secondNibbles = DigitTemplates.findDigitNibbles(second);
+      numbers[i] = DigitTemplates.appendDigits(bcd, second, secondNibbles);
+      long index = probe(length, first, second & ~secondNibbles);
+      indexes[i] = index;
+      union |= index;
+    }
+    DigitTemplates.convertAllFromBcd(numbers, count, MAX_TEMPLATE_BYTES);
+    return union;
+  }
+
+  private long probe(int length, long word) {
+    int offset = getOffset(word);
+    return matchTag(slots[offset], length, slots[offset + 1] ^ word);
+  }
+
+  private long probe(int length, long first, long second) {
+    int offset = getOffset(fold(first, second));
+    return matchTag(
+        slots[offset], length, (slots[offset + 1] ^ first) | (slots[offset + 2] ^ second));
+  }
+
+  /** Returns the tag's entry index, or a negative value if anything differs. */
+  private long matchTag(long tag, int length, long difference) {
+    long index = tag - createTag(length, 0);
+    return index | (entryCount - 1 - index | difference | -difference) >> 63;
+  }
+
+  private static long createTag(int length, int index) {
+    return (length + 2) * MAX_ENTRY_COUNT + index;
+  }
+
+  /** Trailing zero words leave the result unchanged, so it does not depend on their number. */
+  private static long fold(long word, long laterWords) {
+    return word + Long.rotateLeft(laterWords * SECOND_MULTIPLIER, 29);
+  }
+
+  private int getOffset(long foldedWords) {
+    return (int) ((foldedWords ^ foldedWords >>> 29) * FIRST_MULTIPLIER >>> shift)
+        * (wordCount + 1);
+  }
+
+  private int getOffset(byte[] data, int start, int length) {
+    long foldedWords = 0;
+    for (int word = wordCount - 1; word >= 0; word--) {
+      foldedWords = fold(Words.getMaskedShort(data, start, length, word), foldedWords);
+    }
+    return getOffset(foldedWords);
+  }
+
+  private int getNextOffset(int offset) {
+    int next = offset + wordCount + 1;
+    return next == slots.length ? 0 : next;
+  }
+
+  /** Finds values of any length, also past their first slot, and returns whether it found all. */
+  boolean findDisplaced(ColumnValues.Bytes values, int count, int[] indexes) {
+    for (int i = 0; i < count; i++) {
+      int length = values.lengths()[i];
+      int start = Words.getReadableStart(values.starts()[i], length);
+      indexes[i] = canFind(length) ? findDisplaced(values.data(), start, length) : -1;
+      if (indexes[i] < 0) {
+        return false;
       }
-      if (difference == 0) {
-        return index;
+    }
+    return true;
+  }
+
+  private int findDisplaced(byte[] data, int start, int length) {
+    int offset = getOffset(data, start, length);
+    for (int probe = 0; probe < MAX_PROBE_COUNT && slots[offset] != 0; probe++) {
+      long difference = 0;
+      for (int word = 0; word < wordCount; word++) {
+        difference |= slots[offset + word + 1] ^ Words.getMaskedShort(data, start, length, word);
       }
-      if (index == 0) {
-        break;
+      long index = matchTag(slots[offset], length, difference);
+      if (index >= 0) {
+        return (int) index;
       }
+      offset = getNextOffset(offset);
     }
     return -1;
+  }
+
+  long getSizeBytes() {
+    return entryCount == 0 ? 0 : (long) slots.length * Long.BYTES;
   }
 
   /**
    * Returns the next version, with the entries that {@code table} has gained. The first entry of a
    * slot keeps it. Callers serialize their calls.
    */
-  ShortValueIndex withEntries(ValueBuffer table, ValueHasher hasher, LongConsumer memory) {
+  ShortValueIndex withEntries(ValueBuffer table, LongConsumer memory) {
     ColumnValues.Bytes values = table.getValues();
     int newCount = Math.min(table.getCount(), MAX_ENTRY_COUNT);
-    int newPlaneCount = planeCount;
+    int newWordCount = wordCount;
     for (int index = entryCount; index < newCount; index++) {
-      if (values.lengths()[index] <= WordPlanes.MAX_VALUE_BYTES) {
-        newPlaneCount = Math.max(newPlaneCount, WordPlanes.countPlanes(values.lengths()[index]));
+      int length = values.lengths()[index];
+      while (length <= MAX_VALUE_BYTES && length > newWordCount * Long.BYTES) {
+        newWordCount *= 2;
       }
     }
-    char[] newSlots = slots;
-    long[] newEntries = entries;
-    int firstIndex = entryCount;
-    if (newPlaneCount > planeCount || newCount * (planeCount + 1) > entries.length) {
-      int capacity = Integer.highestOneBit(2 * newCount - 1);
-      int slotCount =
-          Math.clamp(
-              PREFERRED_SLOT_COUNT, capacity * MIN_SLOTS_PER_ENTRY, capacity * MAX_SLOTS_PER_ENTRY);
-      int wordCount = capacity * (newPlaneCount + 1);
-      memory.accept(
-          (long) (slotCount - slots.length) * Character.BYTES
-              + (long) (wordCount - entries.length) * Long.BYTES);
-      newSlots = new char[slotCount];
-      newEntries = new long[wordCount];
-      firstIndex = 0;
+    int slotCount = chooseSlotCount(newCount);
+    int newShift = Long.numberOfLeadingZeros(slotCount) + 1;
+    boolean rebuilt = newWordCount != wordCount || newShift != shift;
+    if (rebuilt) {
+      memory.accept((long) slotCount * (newWordCount + 1) * Long.BYTES - getSizeBytes());
     }
     ShortValueIndex next =
-        new ShortValueIndex(newSlots, newEntries, newPlaneCount, newCount, (int) hasher.mask());
-    for (int index = firstIndex; index < newCount; index++) {
-      next.addEntry(values, index);
+        new ShortValueIndex(
+            rebuilt ? new long[slotCount * (newWordCount + 1)] : slots,
+            newWordCount,
+            newShift,
+            newCount);
+    for (int index = rebuilt ? 0 : entryCount; index < newCount; index++) {
+      if (values.lengths()[index] <= MAX_VALUE_BYTES) {
+        next.addEntry(values.data(), values.starts()[index], values.lengths()[index], index);
+      }
     }
     return next;
   }
 
-  private void addEntry(ColumnValues.Bytes values, int index) {
-    int offset = index * (planeCount + 1);
-    int length = values.lengths()[index];
-    if (length > WordPlanes.MAX_VALUE_BYTES) {
-      entries[offset] = NO_LENGTH;
-      return;
-    }
-    entries[offset] = length;
-    long hash = 0;
-    for (int plane = 0; plane < planeCount; plane++) {
-      long word = WordPlanes.loadWord(values.data(), values.starts()[index], length, plane);
-      entries[offset + plane + 1] = word;
-      hash = addToHash(hash, word, MULTIPLIERS[plane]);
-    }
-    for (int probe = 0; index > 0 && probe < MAX_PROBE_COUNT; probe++) {
-      int position = getPosition(hash, probe);
-      // NULL has the hash 0, and keeps that slot.
-      if (slots[position] == 0 && position != 0) {
-        slots[position] = (char) index;
+  private static int chooseSlotCount(int entryCount) {
+    int capacity = Integer.highestOneBit(2 * entryCount - 1);
+    return Math.min(
+        MAX_SLOT_COUNT,
+        Math.clamp(
+            PREFERRED_SLOT_COUNT, capacity * MIN_SLOTS_PER_ENTRY, capacity * MAX_SLOTS_PER_ENTRY));
+  }
+
+  private void addEntry(byte[] data, int start, int length, int index) {
+    int offset = getOffset(data, start, length);
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++, offset = getNextOffset(offset)) {
+      if (slots[offset] == 0) {
+        slots[offset] = createTag(length, index);
+        for (int word = 0; word < wordCount; word++) {
+          slots[offset + word + 1] = Words.getMaskedShort(data, start, length, word);
+        }
         return;
       }
     }
-  }
-
-  private int getPosition(long hash, int probe) {
-    return (((int) (hash >>> getShift()) & hashMask) + probe) & (slots.length - 1);
-  }
-
-  private int getShift() {
-    return Long.numberOfLeadingZeros(slots.length) + 1;
   }
 }

@@ -5,19 +5,14 @@ import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.encoding.values.ColumnSummary.Form;
 import dev.keymine.engine.encoding.values.DigitTemplates;
-import dev.keymine.engine.encoding.values.DistinctSketch;
-import dev.keymine.engine.encoding.values.LengthStatistics;
 import dev.keymine.engine.encoding.values.NumberRanges;
-import dev.keymine.engine.encoding.values.PackedValues;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
-import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /**
  * The tables that the staged blocks of one column of a shard refer to, and the column's statistics.
@@ -55,13 +50,12 @@ public final class StagedColumn {
     this.hasher = hasher;
     // A small column needs no estimate, and a truncated hash would give one that is far too low.
     unsketchedBytes = hasher.mask() == -1 ? maxTableBytes : Long.MAX_VALUE;
-    LongConsumer reserve = memory::reserve;
     values =
         new StagingTable(
-            hasher, Math.min(maxTableBytes, MAX_VALUE_TABLE_BYTES), reserve, budgetExhausted);
+            hasher, Math.min(maxTableBytes, MAX_VALUE_TABLE_BYTES), memory, budgetExhausted);
     templates =
         new StagingTable(
-            hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), reserve, budgetExhausted);
+            hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), memory, budgetExhausted);
   }
 
   public ValueBuffer getValues() {
@@ -113,8 +107,15 @@ public final class StagedColumn {
   synchronized Form advanceTo(Form form) {
     if (form.compareTo(textForm) > 0) {
       textForm = form;
+      (form == Form.TEMPLATES ? values : templates).seal();
     }
     return textForm;
+  }
+
+  /** Frees what only the scan needs. */
+  void finishStaging() {
+    values.seal();
+    templates.seal();
   }
 
   /** Counts a block's values that are not NULL, and returns whether templates still suit them. */

@@ -1,7 +1,5 @@
 package dev.keymine.engine.encoding.staging;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.runtime.MemoryAccount;

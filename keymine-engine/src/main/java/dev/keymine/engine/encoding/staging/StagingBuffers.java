@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.staging;
 
+import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.ValueBuffer;
-import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 
@@ -11,15 +11,18 @@ final class StagingBuffers {
   final long[] indexes;
   final long[] numbers;
   final long[] scratch;
-  final WordPlanes planes;
+  final ValueBuffer templates;
 
   // By position in the list of rows that the index of short values missed.
   final int[] missedRows;
   final int[] missedHashes;
   final int[] missedIndexes;
-  final ValueBuffer missedTemplates;
   private final int[] missedStarts;
   private final int[] missedLengths;
+
+  // Every index of the block is minIndex plus a number of indexBits bits.
+  long minIndex;
+  int indexBits;
 
   // Of numbers, as of the last computeNumberRange.
   long minNumber;
@@ -29,25 +32,16 @@ final class StagingBuffers {
     indexes = new long[rowCount];
     numbers = new long[rowCount];
     scratch = new long[rowCount];
-    planes = new WordPlanes(rowCount);
     missedRows = new int[rowCount];
     missedHashes = new int[rowCount];
     missedIndexes = new int[rowCount];
-    missedTemplates = new ValueBuffer(rowCount, 0);
+    templates = new ValueBuffer(rowCount, 0);
     missedStarts = new int[rowCount];
     missedLengths = new int[rowCount];
   }
 
-  /** Lists every row as missed, and returns {@code count}. */
-  int markAllMissed(int count) {
-    for (int row = 0; row < count; row++) {
-      missedRows[row] = row;
-    }
-    return count;
-  }
-
   /** Gives NULLs their index, lists the other rows as missed, and returns the count of those. */
-  int markPresentMissed(int[] lengths, int count) {
+  int listPresentRows(int[] lengths, int count) {
     Arrays.fill(indexes, 0, count, 0);
     int missCount = 0;
     for (int row = 0; row < count; row++) {
@@ -55,6 +49,25 @@ final class StagingBuffers {
       missCount += ~lengths[row] >>> 31;
     }
     return missCount;
+  }
+
+  /** Lists the rows with a negative index as missed, and returns their count. */
+  int listMissedRows(int count) {
+    int missCount = 0;
+    for (int row = 0; row < count; row++) {
+      missedRows[missCount] = row;
+      missCount += (int) (indexes[row] >>> 63);
+    }
+    return missCount;
+  }
+
+  void setIndexRange(long minimum, int bitCount) {
+    minIndex = minimum;
+    indexBits = bitCount;
+  }
+
+  void computeIndexRange(int count) {
+    setIndexRange(0, BitPacking.countBits(indexes, count));
   }
 
   void computeNumberRange(int count) {

@@ -3,40 +3,47 @@ package dev.keymine.engine.encoding.staging;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.ValueTable;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.spi.ColumnValues;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /** A bounded table of values or templates that all threads staging one column share. */
 final class StagingTable {
   /** A table below this size may grow even if the worker's table budget is exhausted. */
   private static final int MIN_SIZE = 16;
 
+  /** The index of short values is built after this many lookups, and two more for each entry. */
+  private static final int MIN_INDEXED_LOOKUP_COUNT = 256;
+
   private final ValueHasher hasher;
-  private final LongConsumer memory;
+  private final MemoryAccount memory;
   private final BooleanSupplier budgetExhausted;
+  private final AtomicLong tableLookupCount = new AtomicLong();
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
   @GuardedBy("lock")
   private final ValueTable table;
 
+  @GuardedBy("lock")
+  private boolean full;
+
   // Written under the write lock.
   private volatile ShortValueIndex shortValues = ShortValueIndex.EMPTY;
   private volatile int size = 1;
 
-  @GuardedBy("lock")
-  private boolean full;
-
   StagingTable(
-      ValueHasher hasher, long maxBytes, LongConsumer memory, BooleanSupplier budgetExhausted) {
+      ValueHasher hasher, long maxBytes, MemoryAccount memory, BooleanSupplier budgetExhausted) {
     this.hasher = hasher;
-    this.budgetExhausted = budgetExhausted;
-    table = new ValueTable(hasher, maxBytes, memory);
     this.memory = memory;
+    this.budgetExhausted = budgetExhausted;
+    table = new ValueTable(hasher, maxBytes, memory::reserve);
   }
 
   /** Returns the entries. They may be read once staging has ended. */
@@ -44,18 +51,62 @@ final class StagingTable {
     return table.getEntries();
   }
 
-  /** Looks up {@code buffers.planes} as {@link ShortValueIndex#findAll} does. */
-  int findShort(int[] lengths, int count, StagingBuffers buffers) {
-    return shortValues.findAll(lengths, count, buffers);
-  }
-
   /** Returns a count above every index that a successful lookup has returned. */
   int getSize() {
     return size;
   }
 
-  /** Writes the indexes of the missed rows, adding new values, and returns whether they all fit. */
-  boolean addMissed(ColumnValues.Bytes missed, int missCount, StagingBuffers buffers) {
+  /** Writes {@code buffers.indexes}, adding new values, and returns whether they all fit. */
+  boolean addValues(ColumnValues.Bytes values, int count, int maxLength, StagingBuffers buffers) {
+    ShortValueIndex index = shortValues;
+    int missCount;
+    if (index.canFind(maxLength)) {
+      long union = index.findValues(values, count, maxLength, buffers.indexes);
+      missCount = listMissedRows(union, count, buffers);
+      if (missCount == 0) {
+        return true;
+      }
+    } else {
+      missCount = buffers.listPresentRows(values.lengths(), count);
+    }
+    return addMissed(buffers.selectMissed(values, missCount), missCount, count, buffers);
+  }
+
+  /** As {@link #addValues}, for the values' templates. It writes {@code buffers.numbers} too. */
+  boolean addTemplates(
+      ColumnValues.Bytes values, int count, int maxLength, StagingBuffers buffers) {
+    ShortValueIndex index = shortValues;
+    if (maxLength > ShortValueIndex.MAX_TEMPLATE_BYTES || !index.canFind(maxLength)) {
+      DigitTemplates.splitAll(values, count, buffers.templates, buffers.numbers);
+      return addValues(buffers.templates.getValues(), count, maxLength, buffers);
+    }
+    long union = index.findTemplates(values, count, maxLength, buffers.indexes, buffers.numbers);
+    int missCount = listMissedRows(union, count, buffers);
+    if (missCount == 0) {
+      return true;
+    }
+    DigitTemplates.splitAll(
+        buffers.selectMissed(values, missCount), missCount, buffers.templates, buffers.scratch);
+    return addMissed(buffers.templates.getValues(), missCount, count, buffers);
+  }
+
+  private static int listMissedRows(long indexUnion, int count, StagingBuffers buffers) {
+    buffers.setIndexRange(0, BitPacking.chooseWidth(indexUnion));
+    return indexUnion < 0 ? buffers.listMissedRows(count) : 0;
+  }
+
+  private boolean addMissed(
+      ColumnValues.Bytes missed, int missCount, int rowCount, StagingBuffers buffers) {
+    if (!shortValues.findDisplaced(missed, missCount, buffers.missedIndexes)
+        && !addToTable(missed, missCount, buffers)) {
+      return false;
+    }
+    buffers.storeMissedIndexes(missCount);
+    buffers.computeIndexRange(rowCount);
+    return true;
+  }
+
+  private boolean addToTable(ColumnValues.Bytes missed, int missCount, StagingBuffers buffers) {
     hasher.hashAll(missed, missCount, buffers.missedHashes);
     boolean complete;
     lock.readLock().lock();
@@ -64,14 +115,18 @@ final class StagingTable {
     } finally {
       lock.readLock().unlock();
     }
-    if (!complete && !addAbsent(missed, missCount, buffers)) {
-      return false;
+    boolean indexOutdated =
+        tableLookupCount.addAndGet(missCount) > MIN_INDEXED_LOOKUP_COUNT + 2L * size
+            && (!complete
+                || shortValues.entryCount() < Math.min(size, ShortValueIndex.MAX_ENTRY_COUNT));
+    if (complete && (!indexOutdated || budgetExhausted.getAsBoolean())) {
+      return true;
     }
-    buffers.storeMissedIndexes(missCount);
-    return true;
+    return update(missed, missCount, indexOutdated, buffers);
   }
 
-  private boolean addAbsent(ColumnValues.Bytes missed, int missCount, StagingBuffers buffers) {
+  private boolean update(
+      ColumnValues.Bytes missed, int missCount, boolean indexOutdated, StagingBuffers buffers) {
     lock.writeLock().lock();
     try {
       full =
@@ -79,8 +134,8 @@ final class StagingTable {
               || (table.getSize() >= MIN_SIZE && budgetExhausted.getAsBoolean())
               || !table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
       size = table.getSize();
-      if (!full) {
-        shortValues = shortValues.withEntries(table.getEntries(), hasher, memory);
+      if (indexOutdated && !full) {
+        shortValues = shortValues.withEntries(table.getEntries(), memory::reserve);
       }
       return !full;
     } catch (KeymineException e) {
@@ -91,6 +146,18 @@ final class StagingTable {
       full = true;
       size = table.getSize();
       return false;
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  /** Refuses new values from now on, and frees the index of short values. */
+  void seal() {
+    lock.writeLock().lock();
+    try {
+      full = true;
+      memory.release(shortValues.getSizeBytes());
+      shortValues = ShortValueIndex.EMPTY;
     } finally {
       lock.writeLock().unlock();
     }

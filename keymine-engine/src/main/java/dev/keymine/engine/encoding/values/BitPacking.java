@@ -86,7 +86,9 @@ public final class BitPacking {
     return findEnd(target, start, count);
   }
 
-  /** Returns the sum of four shifted values, from which the shifted minimums are yet to be taken. */
+  /**
+   * Returns the sum of four shifted values, from which the shifted minimums are yet to be taken.
+   */
   private static long joinFour(long[] values, int index, int width) {
     long high = (values[index + 3] << width) + values[index + 2];
     return (((high << width) + values[index + 1]) << width) + values[index];

@@ -28,84 +28,61 @@ public final class DigitTemplates {
       int start = Words.getReadableStart(starts[i], length);
       numbers[i] = splitValue(data, start, length, templates.getData(), position);
     }
-    convertAllFromBcd(numbers, count);
+    convertAllFromBcd(numbers, count, MAX_DIGIT_COUNT);
   }
 
   /**
-   * Replaces the values in {@code planes} by their templates, as {@link #splitAll} would. If a
-   * value has too many digits, it returns false and leaves the planes undefined.
+   * Writes the numbers of values that all have {@code length} bytes, if they all have the template
+   * of the first. Otherwise it returns false, and {@code numbers} is undefined.
    */
-  public static boolean trySplitPlanes(
-      WordPlanes planes, int count, long[] numbers, long[] digitBits) {
+  public static boolean trySplitUniform(
+      ColumnValues.Bytes values, int count, int length, long[] numbers) {
     Arrays.fill(numbers, 0, count, 0);
-    Arrays.fill(digitBits, 0, count, 0);
-    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
-      splitPlane(planes.getPlane(plane), count, numbers, digitBits);
-    }
-    convertAllFromBcd(numbers, count);
-    long maxDigitBits = 0;
-    for (int i = 0; i < count; i++) {
-      maxDigitBits = Math.max(maxDigitBits, digitBits[i]);
-    }
-    return maxDigitBits <= 4 * MAX_DIGIT_COUNT;
-  }
-
-  /**
-   * Splits values of equal length if they all have the template of the first. Only the first is then
-   * replaced by its template. Otherwise it returns false and leaves the planes unchanged.
-   */
-  public static boolean trySplitUniform(WordPlanes planes, int count, long[] numbers) {
     int digitBits = 0;
-    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
-      long[] words = planes.getPlane(plane);
-      digitBits += Long.bitCount(findDigitNibbles(words[0]));
-      if (digitBits > 4 * MAX_DIGIT_COUNT || !hasOneTemplate(words, count)) {
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      long mask = Words.getMask(length - offset, 0);
+      long first = Words.get(values.data(), values.starts()[0] + offset) & mask;
+      digitBits += Long.bitCount(findDigitNibbles(first));
+      if (digitBits > 4 * MAX_DIGIT_COUNT
+          || !tryAppendDigits(values, count, offset, first, mask, numbers)) {
         return false;
       }
     }
-    Arrays.fill(numbers, 0, count, 0);
-    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
-      long[] words = planes.getPlane(plane);
-      long nibbles = findDigitNibbles(words[0]);
-      appendAllDigits(words, nibbles, count, numbers);
-      words[0] &= ~nibbles;
-    }
-    convertAllFromBcd(numbers, count);
+    convertAllFromBcd(numbers, count, digitBits / 4);
     return true;
   }
 
-  private static boolean hasOneTemplate(long[] words, int count) {
-    long nibbles = findDigitNibbles(words[0]);
-    long template = words[0] & ~nibbles;
+  /** Returns whether each value's word at {@code offset} has the template of {@code first}. */
+  private static boolean tryAppendDigits(
+      ColumnValues.Bytes values, int count, int offset, long first, long mask, long[] bcds) {
+    byte[] data = values.data();
+    int[] starts = values.starts();
+    long nibbles = findDigitNibbles(first);
+    long template = first & ~nibbles;
     // Adding 6 to a digit's nibble carries out of it exactly if it is above 9.
     long sixes = nibbles & 0x0606060606060606L;
     long union = 0;
     for (int i = 0; i < count; i++) {
-      long difference = words[i] ^ template;
+      long difference = Words.get(data, starts[i] + offset) ^ template;
       union |= difference | (difference + sixes);
+      bcds[i] = appendDigits(bcds[i], difference, nibbles);
     }
-    return (union & ~nibbles) == 0;
+    return (union & mask & ~nibbles) == 0;
   }
 
-  private static void appendAllDigits(long[] words, long nibbles, int count, long[] bcds) {
+  /** Converts binary-coded decimals. Each loop is small enough for the compiler to vectorize it. */
+  public static void convertAllFromBcd(long[] numbers, int count, int maxDigitCount) {
     for (int i = 0; i < count; i++) {
-      bcds[i] = appendDigits(bcds[i], words[i], nibbles);
+      long pairs = numbers[i] - ((numbers[i] >>> 4) & 0x0f0f0f0f0f0f0f0fL) * (16 - 10);
+      numbers[i] = pairs - ((pairs >>> 8) & 0x00ff00ff00ff00ffL) * (256 - 100);
     }
-  }
-
-  private static void splitPlane(long[] words, int count, long[] bcds, long[] digitBits) {
     for (int i = 0; i < count; i++) {
-      long word = words[i];
-      long nibbles = findDigitNibbles(word);
-      words[i] = word & ~nibbles;
-      bcds[i] = appendDigits(bcds[i], word, nibbles);
-      digitBits[i] += Long.bitCount(nibbles);
+      numbers[i] -= ((numbers[i] >>> 16) & 0x0000ffff0000ffffL) * (65_536 - 10_000);
     }
-  }
-
-  private static void convertAllFromBcd(long[] numbers, int count) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] = convertFromBcd(numbers[i]);
+    if (maxDigitCount > 8) {
+      for (int i = 0; i < count; i++) {
+        numbers[i] -= (numbers[i] >>> 32) * ((1L << 32) - 100_000_000);
+      }
     }
   }
 
@@ -135,22 +112,16 @@ public final class DigitTemplates {
   }
 
   /** Returns 0x0f in each byte of {@code word} that is an ASCII digit. */
-  private static long findDigitNibbles(long word) {
+  public static long findDigitNibbles(long word) {
     long distances = word ^ 0x3030303030303030L;
     long digits = ~(((distances & ~HIGH_BITS) + 0x7676767676767676L) | distances) & HIGH_BITS;
     return (digits >>> 3) - (digits >>> 7);
   }
 
-  private static long appendDigits(long bcd, long word, long nibbles) {
+  /** Appends the digits that {@code nibbles} selects in {@code word} to a binary-coded decimal. */
+  public static long appendDigits(long bcd, long word, long nibbles) {
     return (bcd << Long.bitCount(nibbles))
         | Long.compress(Long.reverseBytes(word), Long.reverseBytes(nibbles));
-  }
-
-  private static long convertFromBcd(long bcd) {
-    long pairs = bcd - ((bcd >>> 4) & 0x0f0f0f0f0f0f0f0fL) * (16 - 10);
-    long quads = pairs - ((pairs >>> 8) & 0x00ff00ff00ff00ffL) * (256 - 100);
-    long octets = quads - ((quads >>> 16) & 0x0000ffff0000ffffL) * (65_536 - 10_000);
-    return (octets >>> 32) * 100_000_000 + (octets & 0xffffffffL);
   }
 
   /** Writes {@code number} into the template in {@code data}, which restores the value. */

@@ -47,7 +47,7 @@ public final class Words {
   }
 
   /** As {@link #getMasked}, for a {@code length} from -1 to {@link #PADDING_BYTES}. */
-  static long getMaskedShort(byte[] data, int start, int length, int wordIndex) {
+  public static long getMaskedShort(byte[] data, int start, int length, int wordIndex) {
     return get(data, start + wordIndex * Long.BYTES)
         & MASKS[(length * WORDS_PER_STEP + wordIndex) & (Long.SIZE * WORDS_PER_STEP - 1)];
   }
