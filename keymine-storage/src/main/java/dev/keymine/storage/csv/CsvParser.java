@@ -49,6 +49,10 @@ final class CsvParser implements RowBatch {
   private final int[] starts;
   private final int[] lengths;
 
+  /** By row index, the entries of {@code offsets} for {@code nextFieldIndex}, unless that is -1. */
+  private final int[] nextOffsets;
+
+  private int nextFieldIndex = -1;
   private byte[] data = new byte[0];
   private int rowCount;
 
@@ -76,6 +80,7 @@ final class CsvParser implements RowBatch {
     decodedLengths = new int[offsets.length];
     starts = new int[batchRowCount];
     lengths = new int[batchRowCount];
+    nextOffsets = new int[batchRowCount];
   }
 
   void parse(CsvChunker.Chunk chunk, Consumer<RowBatch> consumer) {
@@ -84,6 +89,7 @@ final class CsvParser implements RowBatch {
     int offset = 0;
     while (offset < chunk.end()) {
       rowCount = 0;
+      nextFieldIndex = -1;
       while (offset < chunk.end() && rowCount < batchRowCount) {
         offset = parseRecord(offset, chunk.end());
       }
@@ -297,22 +303,42 @@ final class CsvParser implements RowBatch {
   /** Fills {@code starts} and {@code lengths} if the empty field is NULL. */
   private void loadFields(int fieldIndex) {
     int stride = fieldCount + 1;
+    if (fieldIndex == nextFieldIndex) {
+      System.arraycopy(nextOffsets, 0, starts, 0, rowCount);
+    } else {
+      gatherOffsets(offsets, fieldIndex, stride, rowCount, starts);
+    }
+    nextFieldIndex = fieldIndex + 1;
+    gatherOffsets(offsets, nextFieldIndex, stride, rowCount, nextOffsets);
+    if (computeLengths(starts, nextOffsets, rowCount, lengths)) {
+      for (int i = 0; i < rowCount; i++) {
+        if (nextOffsets[i] < 0) {
+          starts[i]++;
+          lengths[i] = decodedLengths[getOffsetIndex(i, fieldIndex)];
+        }
+      }
+    }
+  }
+
+  private static void gatherOffsets(int[] source, int first, int stride, int count, int[] target) {
+    for (int i = 0, index = first; i < count; i++, index += stride) {
+      target[i] = source[index];
+    }
+  }
+
+  /** Also clears the flags of {@code starts}. Returns whether any of the fields was decoded. */
+  private static boolean computeLengths(int[] starts, int[] nextOffsets, int count, int[] lengths) {
     int union = 0;
-    for (int i = 0, index = fieldIndex; i < rowCount; i++, index += stride) {
-      int start = offsets[index] & ~DECODED;
-      int next = offsets[index + 1];
+    for (int i = 0; i < count; i++) {
+      int start = starts[i] & ~DECODED;
+      int next = nextOffsets[i];
       int length = next - 1 - start;
       starts[i] = start;
       // An empty field becomes -1, which is NULL.
       lengths[i] = length | ((length - 1) >> 31);
       union |= next;
     }
-    for (int i = 0, index = fieldIndex; union < 0 && i < rowCount; i++, index += stride) {
-      if (offsets[index + 1] < 0) {
-        starts[i]++;
-        lengths[i] = decodedLengths[index];
-      }
-    }
+    return union < 0;
   }
 
   @Override

@@ -49,7 +49,7 @@ final class SpecialByteIndex {
   }
 
   long getSpecialMask(int blockIndex) {
-    return specialMasks[blockIndex] & ~delimiterMasks[blockIndex];
+    return specialMasks[blockIndex];
   }
 
   /** Returns the offset of the first special byte from {@code offset}. There must be one. */
@@ -68,9 +68,14 @@ final class SpecialByteIndex {
     int wordCount = Math.min(words.length, text.limit() - start / Long.BYTES);
     text.get(start / Long.BYTES, words, 0, wordCount);
     markDelimiters(words, wordCount, delimiters, wordBits);
-    joinBits(wordBits, wordCount, delimiterMasks);
-    markSpecials(words, wordCount);
-    joinBits(words, wordCount, specialMasks);
+    markSpecials(words, wordCount, wordBits);
+    for (int i = 0; i < wordCount / 8; i++) {
+      long low = joinFour(wordBits, 8 * i);
+      long high = joinFour(wordBits, 8 * i + 4);
+      long delimiterMask = (low & 0xffffffffL) | (high << 32);
+      delimiterMasks[i] = delimiterMask;
+      specialMasks[i] = ((low >>> 32) | (high & -1L << 32)) & ~delimiterMask;
+    }
   }
 
   private static void markDelimiters(long[] words, int count, long delimiters, long[] bits) {
@@ -81,8 +86,8 @@ final class SpecialByteIndex {
     }
   }
 
-  /** Replaces each word with the eight bits of its bytes. */
-  private static void markSpecials(long[] words, int count) {
+  /** Adds the eight bits of each word to the high half of {@code bits}. */
+  private static void markSpecials(long[] words, int count, long[] bits) {
     for (int i = 0; i < count; i++) {
       long word = words[i];
       long low = word & CsvBytes.LOW_BITS;
@@ -90,7 +95,7 @@ final class SpecialByteIndex {
           ((low ^ CsvBytes.QUOTES) + CsvBytes.LOW_BITS)
               & ((low ^ CsvBytes.BACKSLASHES) + CsvBytes.LOW_BITS)
               & (low + ABOVE_CR);
-      words[i] = gatherZeroBits(ordinary | word);
+      bits[i] |= gatherZeroBits(ordinary | word) << 32;
     }
   }
 
@@ -99,17 +104,7 @@ final class SpecialByteIndex {
     return ((~word & CsvBytes.HIGH_BITS) * GATHER) >>> 56;
   }
 
-  private static void joinBits(long[] bits, int count, long[] masks) {
-    for (int first = 0; first < count - 7; first += 8) {
-      masks[first >>> 3] =
-          bits[first]
-              | (bits[first + 1] << 8)
-              | (bits[first + 2] << 16)
-              | (bits[first + 3] << 24)
-              | (bits[first + 4] << 32)
-              | (bits[first + 5] << 40)
-              | (bits[first + 6] << 48)
-              | (bits[first + 7] << 56);
-    }
+  private static long joinFour(long[] bits, int first) {
+    return bits[first] | (bits[first + 1] << 8) | (bits[first + 2] << 16) | (bits[first + 3] << 24);
   }
 }

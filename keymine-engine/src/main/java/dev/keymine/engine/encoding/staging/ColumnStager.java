@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.DistinctSketch;
 import dev.keymine.engine.encoding.values.LengthStatistics;
 import dev.keymine.engine.encoding.values.NumberRanges;
+import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,7 @@ final class ColumnStager {
       ColumnValues.Bytes text, int count, StagingBuffers buffers, SectionWriter output) {
     LengthStatistics lengths = LengthStatistics.computeStatistics(text.lengths(), count);
     Form form = column.getTextForm();
-    if (form == Form.VALUES
-        && !column.getValueTable().addValues(text, count, lengths.maxLength(), buffers)) {
+    if (form == Form.VALUES && !lookUpValues(text, count, lengths.maxLength(), buffers)) {
       form = column.advanceTo(Form.TEMPLATES);
     }
     if (form == Form.TEMPLATES
@@ -128,6 +128,36 @@ final class ColumnStager {
     return nullCount;
   }
 
+  private boolean lookUpValues(
+      ColumnValues.Bytes text, int count, int maxLength, StagingBuffers buffers) {
+    StagingTable table = column.getValueTable();
+    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
+      return table.addValues(text, count, maxLength, buffers);
+    }
+    ValueRuns runs = buffers.runs;
+    boolean added =
+        table.addValues(runs.findRuns(text, count), runs.getRunCount(), maxLength, buffers);
+    runs.expandRuns(buffers.indexes, count);
+    return added;
+  }
+
+  private static boolean addTemplates(
+      StagingTable table,
+      ColumnValues.Bytes text,
+      int count,
+      int maxLength,
+      StagingBuffers buffers) {
+    if (maxLength <= WordPlanes.MAX_VALUE_BYTES) {
+      return table.addTemplates(text, count, maxLength, buffers);
+    }
+    ValueRuns runs = buffers.runs;
+    boolean added =
+        table.addTemplates(runs.findRuns(text, count), runs.getRunCount(), maxLength, buffers);
+    runs.expandRuns(buffers.indexes, count);
+    runs.expandRuns(buffers.numbers, count);
+    return added;
+  }
+
   private boolean lookUpTemplates(
       ColumnValues.Bytes text, int count, LengthStatistics lengths, StagingBuffers buffers) {
     StagingTable table = column.getTemplateTable();
@@ -136,7 +166,7 @@ final class ColumnStager {
         lengths.nullCount() == 0
             && lengths.valueBytes() == (long) count * maxLength
             && DigitTemplates.trySplitUniform(text, count, maxLength, buffers.numbers);
-    if (!table.addTemplates(text, uniform ? 1 : count, maxLength, buffers)) {
+    if (!addTemplates(table, text, uniform ? 1 : count, maxLength, buffers)) {
       return false;
     }
     templateCount = table.getSize();

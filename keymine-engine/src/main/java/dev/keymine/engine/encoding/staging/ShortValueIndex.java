@@ -1,7 +1,7 @@
 package dev.keymine.engine.encoding.staging;
 
-import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.function.LongConsumer;
@@ -17,12 +17,9 @@ import java.util.function.LongConsumer;
  *
  * @param slots for each slot, a tag that is 0 or has the length and the entry index, and then
  *     {@code wordCount} words of the value, with zeros past its end
- * @param wordCount 1, 2 or 4
  * @param shift turns a hash into a slot index
  */
 record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
-  static final int MAX_VALUE_BYTES = Words.PADDING_BYTES;
-  static final int MAX_TEMPLATE_BYTES = 2 * Long.BYTES;
   static final int MAX_ENTRY_COUNT = 1 << 16;
   static final ShortValueIndex EMPTY = new ShortValueIndex(new long[4], 1, Long.SIZE - 1, 0);
 
@@ -41,135 +38,68 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     return entryCount > 0 && maxLength <= wordCount * Long.BYTES;
   }
 
-  /** Writes each value's entry index, and returns their union. Requires {@link #canFind}. */
-  long findValues(ColumnValues.Bytes values, int count, int maxLength, long[] indexes) {
-    if (maxLength <= Long.BYTES) {
-      return findOneWordValues(values, count, indexes);
-    }
-    return maxLength <= 2 * Long.BYTES
-        ? findTwoWordValues(values, count, indexes)
-        : findFourWordValues(values, count, indexes);
-  }
-
   /**
-   * As {@link #findValues}, for the templates of values of at most {@link #MAX_TEMPLATE_BYTES}. It
-   * writes their numbers too.
+   * Writes the entry index of each value of {@code buffers.planes} to {@code buffers.indexes}, and
+   * returns their union. Requires {@link #canFind}. The compiler vectorizes all loops but those
+   * that read the slots.
    */
-  long findTemplates(
-      ColumnValues.Bytes values, int count, int maxLength, long[] indexes, long[] numbers) {
-    return maxLength <= Long.BYTES
-        ? findOneWordTemplates(values, count, indexes, numbers)
-        : findTwoWordTemplates(values, count, indexes, numbers);
+  long findAll(int[] lengths, int count, StagingBuffers buffers) {
+    WordPlanes keys = buffers.planes;
+    long[] offsets = buffers.offsets;
+    long[] differences = buffers.scratch;
+    int lastPlane = keys.getPlaneCount() - 1;
+    long[] foldedWords = keys.getPlane(lastPlane);
+    for (int plane = lastPlane - 1; plane >= 0; plane--) {
+      System.arraycopy(foldedWords, 0, offsets, 0, foldedWords == offsets ? 0 : count);
+      foldAll(keys.getPlane(plane), offsets, count);
+      foldedWords = offsets;
+    }
+    computeOffsets(foldedWords, offsets, count);
+    readSlots(slots, offsets, keys.getPlane(0), buffers.indexes, differences, count);
+    for (int plane = 1; plane <= lastPlane; plane++) {
+      compareWords(slots, offsets, plane + 1, keys.getPlane(plane), differences, count);
+    }
+    return matchTags(buffers.indexes, lengths, differences, count);
   }
 
-  private long findOneWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
+  private static void foldAll(long[] words, long[] foldedWords, int count) {
+    for (int i = 0; i < count; i++) {
+      foldedWords[i] = fold(words[i], foldedWords[i]);
+    }
+  }
+
+  private void computeOffsets(long[] foldedWords, long[] offsets, int count) {
+    for (int i = 0; i < count; i++) {
+      offsets[i] = getOffset(foldedWords[i]);
+    }
+  }
+
+  private static void readSlots(
+      long[] slots, long[] offsets, long[] words, long[] tags, long[] differences, int count) {
+    for (int i = 0; i < count; i++) {
+      int offset = (int) offsets[i];
+      long difference = slots[offset + 1] ^ words[i];
+      tags[i] = slots[offset];
+      differences[i] = difference;
+    }
+  }
+
+  private static void compareWords(
+      long[] slots, long[] offsets, int wordOffset, long[] words, long[] differences, int count) {
+    for (int i = 0; i < count; i++) {
+      differences[i] |= slots[(int) offsets[i] + wordOffset] ^ words[i];
+    }
+  }
+
+  private long matchTags(long[] tags, int[] lengths, long[] differences, int count) {
+    for (int i = 0; i < count; i++) {
+      tags[i] = matchTag(tags[i], lengths[i], differences[i]);
+    }
     long union = 0;
     for (int i = 0; i < count; i++) {
-      int length = lengths[i];
-      int start = Words.getReadableStart(starts[i], length);
-      long index = probe(length, Words.getMaskedShort(data, start, length, 0));
-      indexes[i] = index;
-      union |= index;
+      union |= tags[i];
     }
     return union;
-  }
-
-  private long findTwoWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
-    long union = 0;
-    for (int i = 0; i < count; i++) {
-      int length = lengths[i];
-      int start = Words.getReadableStart(starts[i], length);
-      long first = Words.getMaskedShort(data, start, length, 0);
-      long index = probe(length, first, Words.getMaskedShort(data, start, length, 1));
-      indexes[i] = index;
-      union |= index;
-    }
-    return union;
-  }
-
-  private long findFourWordValues(ColumnValues.Bytes values, int count, long[] indexes) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
-    long union = 0;
-    for (int i = 0; i < count; i++) {
-      int length = lengths[i];
-      int start = Words.getReadableStart(starts[i], length);
-      long first = Words.getMaskedShort(data, start, length, 0);
-      long second = Words.getMaskedShort(data, start, length, 1);
-      long third = Words.getMaskedShort(data, start, length, 2);
-      long fourth = Words.getMaskedShort(data, start, length, 3);
-      int offset = getOffset(fold(first, fold(second, fold(third, fourth))));
-      long difference =
-          (slots[offset + 1] ^ first)
-              | (slots[offset + 2] ^ second)
-              | (slots[offset + 3] ^ third)
-              | (slots[offset + 4] ^ fourth);
-      long index = matchTag(slots[offset], length, difference);
-      indexes[i] = index;
-      union |= index;
-    }
-    return union;
-  }
-
-  private long findOneWordTemplates(
-      ColumnValues.Bytes values, int count, long[] indexes, long[] numbers) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
-    long union = 0;
-    for (int i = 0; i < count; i++) {
-      int length = lengths[i];
-      long word = Words.getMaskedShort(data, Words.getReadableStart(starts[i], length), length, 0);
-      long nibbles = DigitTemplates.findDigitNibbles(word);
-      long index = probe(length, word & ~nibbles);
-      indexes[i] = index;
-      numbers[i] = DigitTemplates.appendDigits(0, word, nibbles);
-      union |= index;
-    }
-    DigitTemplates.convertAllFromBcd(numbers, count, Long.BYTES);
-    return union;
-  }
-
-  private long findTwoWordTemplates(
-      ColumnValues.Bytes values, int count, long[] indexes, long[] numbers) {
-    byte[] data = values.data();
-    int[] starts = values.starts();
-    int[] lengths = values.lengths();
-    long union = 0;
-    for (int i = 0; i < count; i++) {
-      int length = lengths[i];
-      int start = Words.getReadableStart(starts[i], length);
-      long first = Words.getMaskedShort(data, start, length, 0);
-      long firstNibbles = DigitTemplates.findDigitNibbles(first);
-      long bcd = DigitTemplates.appendDigits(0, first, firstNibbles);
-      first &= ~firstNibbles;
-      long second = Words.getMaskedShort(data, start, length, 1);
-      long secondNibbles = DigitTemplates.findDigitNibbles(second);
-      numbers[i] = DigitTemplates.appendDigits(bcd, second, secondNibbles);
-      long index = probe(length, first, second & ~secondNibbles);
-      indexes[i] = index;
-      union |= index;
-    }
-    DigitTemplates.convertAllFromBcd(numbers, count, MAX_TEMPLATE_BYTES);
-    return union;
-  }
-
-  private long probe(int length, long word) {
-    int offset = getOffset(word);
-    return matchTag(slots[offset], length, slots[offset + 1] ^ word);
-  }
-
-  private long probe(int length, long first, long second) {
-    int offset = getOffset(fold(first, second));
-    return matchTag(
-        slots[offset], length, (slots[offset + 1] ^ first) | (slots[offset + 2] ^ second));
   }
 
   /** Returns the tag's entry index, or a negative value if anything differs. */
@@ -179,7 +109,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
   }
 
   private static long createTag(int length, int index) {
-    return (length + 2) * MAX_ENTRY_COUNT + index;
+    return (length + 2L) * MAX_ENTRY_COUNT + index;
   }
 
   /** Trailing zero words leave the result unchanged, so it does not depend on their number. */
@@ -187,9 +117,8 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     return word + Long.rotateLeft(laterWords * SECOND_MULTIPLIER, 29);
   }
 
-  private int getOffset(long foldedWords) {
-    return (int) ((foldedWords ^ foldedWords >>> 29) * FIRST_MULTIPLIER >>> shift)
-        * (wordCount + 1);
+  private long getOffset(long foldedWords) {
+    return ((foldedWords ^ foldedWords >>> 29) * FIRST_MULTIPLIER >>> shift) * (wordCount + 1L);
   }
 
   private int getOffset(byte[] data, int start, int length) {
@@ -197,7 +126,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     for (int word = wordCount - 1; word >= 0; word--) {
       foldedWords = fold(Words.getMaskedShort(data, start, length, word), foldedWords);
     }
-    return getOffset(foldedWords);
+    return (int) getOffset(foldedWords);
   }
 
   private int getNextOffset(int offset) {
@@ -248,8 +177,8 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     int newWordCount = wordCount;
     for (int index = entryCount; index < newCount; index++) {
       int length = values.lengths()[index];
-      while (length <= MAX_VALUE_BYTES && length > newWordCount * Long.BYTES) {
-        newWordCount *= 2;
+      if (length <= WordPlanes.MAX_VALUE_BYTES) {
+        newWordCount = Math.max(newWordCount, WordPlanes.countPlanes(length));
       }
     }
     int slotCount = chooseSlotCount(newCount);
@@ -265,7 +194,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
             newShift,
             newCount);
     for (int index = rebuilt ? 0 : entryCount; index < newCount; index++) {
-      if (values.lengths()[index] <= MAX_VALUE_BYTES) {
+      if (values.lengths()[index] <= WordPlanes.MAX_VALUE_BYTES) {
         next.addEntry(values.data(), values.starts()[index], values.lengths()[index], index);
       }
     }

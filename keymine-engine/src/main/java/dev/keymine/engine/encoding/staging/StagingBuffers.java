@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.staging;
 
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.WordPlanes;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
 
@@ -11,6 +12,9 @@ final class StagingBuffers {
   final long[] indexes;
   final long[] numbers;
   final long[] scratch;
+  final long[] offsets;
+  final WordPlanes planes;
+  final ValueRuns runs;
   final ValueBuffer templates;
 
   // By position in the list of rows that the index of short values missed.
@@ -32,6 +36,9 @@ final class StagingBuffers {
     indexes = new long[rowCount];
     numbers = new long[rowCount];
     scratch = new long[rowCount];
+    offsets = new long[rowCount];
+    planes = new WordPlanes(rowCount);
+    runs = new ValueRuns(rowCount);
     missedRows = new int[rowCount];
     missedHashes = new int[rowCount];
     missedIndexes = new int[rowCount];

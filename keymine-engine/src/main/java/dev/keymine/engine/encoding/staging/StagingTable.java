@@ -61,7 +61,8 @@ final class StagingTable {
     ShortValueIndex index = shortValues;
     int missCount;
     if (index.canFind(maxLength)) {
-      long union = index.findValues(values, count, maxLength, buffers.indexes);
+      buffers.planes.load(values, count, maxLength);
+      long union = index.findAll(values.lengths(), count, buffers);
       missCount = listMissedRows(union, count, buffers);
       if (missCount == 0) {
         return true;
@@ -76,11 +77,13 @@ final class StagingTable {
   boolean addTemplates(
       ColumnValues.Bytes values, int count, int maxLength, StagingBuffers buffers) {
     ShortValueIndex index = shortValues;
-    if (maxLength > ShortValueIndex.MAX_TEMPLATE_BYTES || !index.canFind(maxLength)) {
+    if (maxLength > DigitTemplates.MAX_DIGIT_COUNT || !index.canFind(maxLength)) {
       DigitTemplates.splitAll(values, count, buffers.templates, buffers.numbers);
       return addValues(buffers.templates.getValues(), count, maxLength, buffers);
     }
-    long union = index.findTemplates(values, count, maxLength, buffers.indexes, buffers.numbers);
+    buffers.planes.load(values, count, maxLength);
+    DigitTemplates.splitPlanes(buffers.planes, count, buffers.numbers, buffers.scratch);
+    long union = index.findAll(values.lengths(), count, buffers);
     int missCount = listMissedRows(union, count, buffers);
     if (missCount == 0) {
       return true;

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * its digits where the text has, so the split is reversible: {@code A-017} is {@code A-000} and 17.
  */
 public final class DigitTemplates {
-  static final int MAX_DIGIT_COUNT = 16;
+  public static final int MAX_DIGIT_COUNT = 16;
 
   private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -29,6 +29,35 @@ public final class DigitTemplates {
       numbers[i] = splitValue(data, start, length, templates.getData(), position);
     }
     convertAllFromBcd(numbers, count, MAX_DIGIT_COUNT);
+  }
+
+  /**
+   * Replaces the values in {@code planes} by their templates, as {@link #splitAll} would. No value
+   * has over {@link #MAX_DIGIT_COUNT} bytes.
+   */
+  public static void splitPlanes(WordPlanes planes, int count, long[] numbers, long[] nibbles) {
+    Arrays.fill(numbers, 0, count, 0);
+    for (int plane = 0; plane < planes.getPlaneCount(); plane++) {
+      long[] words = planes.getPlane(plane);
+      findAllDigitNibbles(words, count, nibbles);
+      extractDigits(words, nibbles, count, numbers);
+    }
+    convertAllFromBcd(numbers, count, planes.getPlaneCount() * Long.BYTES);
+  }
+
+  private static void findAllDigitNibbles(long[] words, int count, long[] nibbles) {
+    for (int i = 0; i < count; i++) {
+      nibbles[i] = findDigitNibbles(words[i]);
+    }
+  }
+
+  private static void extractDigits(long[] words, long[] nibbles, int count, long[] bcds) {
+    for (int i = 0; i < count; i++) {
+      long word = words[i];
+      long digitNibbles = nibbles[i];
+      bcds[i] = appendDigits(bcds[i], word, digitNibbles);
+      words[i] = word & ~digitNibbles;
+    }
   }
 
   /**
@@ -71,7 +100,7 @@ public final class DigitTemplates {
   }
 
   /** Converts binary-coded decimals. Each loop is small enough for the compiler to vectorize it. */
-  public static void convertAllFromBcd(long[] numbers, int count, int maxDigitCount) {
+  private static void convertAllFromBcd(long[] numbers, int count, int maxDigitCount) {
     for (int i = 0; i < count; i++) {
       long pairs = numbers[i] - ((numbers[i] >>> 4) & 0x0f0f0f0f0f0f0f0fL) * (16 - 10);
       numbers[i] = pairs - ((pairs >>> 8) & 0x00ff00ff00ff00ffL) * (256 - 100);
@@ -112,14 +141,14 @@ public final class DigitTemplates {
   }
 
   /** Returns 0x0f in each byte of {@code word} that is an ASCII digit. */
-  public static long findDigitNibbles(long word) {
+  private static long findDigitNibbles(long word) {
     long distances = word ^ 0x3030303030303030L;
     long digits = ~(((distances & ~HIGH_BITS) + 0x7676767676767676L) | distances) & HIGH_BITS;
     return (digits >>> 3) - (digits >>> 7);
   }
 
   /** Appends the digits that {@code nibbles} selects in {@code word} to a binary-coded decimal. */
-  public static long appendDigits(long bcd, long word, long nibbles) {
+  private static long appendDigits(long bcd, long word, long nibbles) {
     return (bcd << Long.bitCount(nibbles))
         | Long.compress(Long.reverseBytes(word), Long.reverseBytes(nibbles));
   }
