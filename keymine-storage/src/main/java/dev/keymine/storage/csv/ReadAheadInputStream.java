@@ -1,6 +1,6 @@
 package dev.keymine.storage.csv;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import dev.keymine.common.DirectIo;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,12 +77,12 @@ final class ReadAheadInputStream extends InputStream {
   /** Opens {@code file} for buffered reads instead if its file system refuses direct ones. */
   private static AsynchronousFileChannel openDirect(Path file, ByteBuffer memory)
       throws IOException {
-    try (FileChannel probe = FileChannel.open(file, ExtendedOpenOption.DIRECT)) {
+    try (FileChannel probe = FileChannel.open(file, DirectIo.getOpenOption())) {
       probe.read(memory.slice(0, ALIGNMENT_BYTES), 0);
     } catch (IOException | UnsupportedOperationException e) {
       return AsynchronousFileChannel.open(file);
     }
-    return AsynchronousFileChannel.open(file, ExtendedOpenOption.DIRECT);
+    return AsynchronousFileChannel.open(file, DirectIo.getOpenOption());
   }
 
   @Override

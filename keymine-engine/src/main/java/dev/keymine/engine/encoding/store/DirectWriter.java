@@ -1,12 +1,12 @@
 package dev.keymine.engine.encoding.store;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -64,23 +64,17 @@ final class DirectWriter {
     source.clear();
   }
 
-  /** The compiler has a warning for this class that cannot be suppressed. */
-  private static OpenOption getDirectOption() throws ReflectiveOperationException {
-    return (OpenOption)
-        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-  }
-
   /** Uses the page cache if the file system has no direct I/O at {@link #ALIGNMENT_BYTES}. */
   @GuardedBy("this")
   private FileChannel openChannel(Path path) throws IOException {
     if (supported) {
       try {
         if (ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-          return FileChannel.open(path, StandardOpenOption.WRITE, getDirectOption());
+          return FileChannel.open(path, StandardOpenOption.WRITE, DirectIo.getOpenOption());
         }
       } catch (NoSuchFileException e) {
         throw e;
-      } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+      } catch (IOException | UnsupportedOperationException e) {
         System.getLogger(DirectWriter.class.getName())
             .log(System.Logger.Level.INFO, "No direct I/O for {0}: {1}", path, e);
       }
