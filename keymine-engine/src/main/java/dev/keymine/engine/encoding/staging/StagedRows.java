@@ -41,8 +41,9 @@ public record StagedRows(int rowCount, int[] offsets, int[] valueBytes, BlockSto
     int start = offsets[columnIndex];
     ByteBuffer section = store.readSection(stored, start, offsets[columnIndex + 1] - start);
     List<StagedBlock> blocks = new ArrayList<>();
-    int end = section.limit() - BitPacking.PADDING_BYTES;
-    for (int offset = section.position(); offset < end; offset = blocks.getLast().end()) {
+    int base = section.arrayOffset();
+    int end = base + section.limit() - BitPacking.PADDING_BYTES;
+    for (int offset = base + section.position(); offset < end; offset = blocks.getLast().end()) {
       blocks.add(StagedBlock.wrap(section.array(), offset));
     }
     if (blocks.isEmpty()) {
