@@ -48,13 +48,11 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     long[] offsets = buffers.offsets;
     long[] differences = buffers.scratch;
     int lastPlane = keys.getPlaneCount() - 1;
-    long[] foldedWords = keys.getPlane(lastPlane);
+    System.arraycopy(keys.getPlane(lastPlane), 0, offsets, 0, count);
     for (int plane = lastPlane - 1; plane >= 0; plane--) {
-      System.arraycopy(foldedWords, 0, offsets, 0, foldedWords == offsets ? 0 : count);
       foldAll(keys.getPlane(plane), offsets, count);
-      foldedWords = offsets;
     }
-    computeOffsets(foldedWords, offsets, count);
+    computeOffsets(offsets, count);
     readSlots(slots, offsets, keys.getPlane(0), buffers.indexes, differences, count);
     for (int plane = 1; plane <= lastPlane; plane++) {
       compareWords(slots, offsets, plane + 1, keys.getPlane(plane), differences, count);
@@ -68,9 +66,10 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     }
   }
 
-  private void computeOffsets(long[] foldedWords, long[] offsets, int count) {
+  /** Replaces folded words by the offsets of their slots. */
+  private void computeOffsets(long[] offsets, int count) {
     for (int i = 0; i < count; i++) {
-      offsets[i] = getOffset(foldedWords[i]);
+      offsets[i] = getOffset(offsets[i]);
     }
   }
 
@@ -105,7 +104,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
   /** Returns the tag's entry index, or a negative value if anything differs. */
   private long matchTag(long tag, int length, long difference) {
     long index = tag - createTag(length, 0);
-    return index | (entryCount - 1 - index | difference | -difference) >> 63;
+    return index | (((entryCount - 1 - index) | difference | -difference) >> 63);
   }
 
   private static long createTag(int length, int index) {
@@ -118,7 +117,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
   }
 
   private long getOffset(long foldedWords) {
-    return ((foldedWords ^ foldedWords >>> 29) * FIRST_MULTIPLIER >>> shift) * (wordCount + 1L);
+    return (((foldedWords ^ (foldedWords >>> 29)) * FIRST_MULTIPLIER) >>> shift) * (wordCount + 1L);
   }
 
   private int getOffset(byte[] data, int start, int length) {

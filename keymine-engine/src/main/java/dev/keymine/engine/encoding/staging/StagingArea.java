@@ -10,6 +10,7 @@ import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.storage.Storage;
@@ -19,14 +20,16 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +45,35 @@ public final class StagingArea implements AutoCloseable {
   private final ReaderFactory readerFactory;
   private final Semaphore splitPermits;
   private final AtomicInteger activeScanCount = new AtomicInteger();
-  private final Set<MemoryAccount> tableAccounts = ConcurrentHashMap.newKeySet();
+  private final TableMemory tableMemory;
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
-  private final List<Entry> entries = new ArrayList<>();
+  private final Set<Entry> entries = new LinkedHashSet<>();
+
+  /** The newest entry by the id of its file. Older ones are obsolete. */
+  @GuardedBy("this")
+  private final Map<String, Entry> newestEntries = new HashMap<>();
+
+  /** Counts what the tables of all shards have reserved. */
+  private record TableMemory(Memory pool, AtomicLong reservedBytes) implements Memory {
+    @Override
+    public void reserve(long bytes) {
+      pool.reserve(bytes);
+      reservedBytes.addAndGet(bytes);
+    }
+
+    @Override
+    public void release(long bytes) {
+      pool.release(bytes);
+      reservedBytes.addAndGet(-bytes);
+    }
+
+    @Override
+    public long getCapacityBytes() {
+      return pool.getCapacityBytes();
+    }
+  }
 
   /** Opens a shard file. */
   public interface ReaderFactory {
@@ -79,6 +106,7 @@ public final class StagingArea implements AutoCloseable {
     this.context = context;
     this.blockCache = blockCache;
     this.readerFactory = readerFactory;
+    tableMemory = new TableMemory(context.memory(), new AtomicLong());
     splitPermits = new Semaphore(context.config().threadCount() + 1, true);
   }
 
@@ -101,17 +129,17 @@ public final class StagingArea implements AutoCloseable {
     ScanShard.Result expected =
         new ScanShard.Result(shard.sizeBytes(), shard.checksum(), shard.rowCount());
     synchronized (this) {
-      for (Entry entry : entries) {
-        if (!entry.obsolete
-            && !entry.shard.store().isDamaged()
-            && entry.file.formatId().equals(path)
-            && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
-            && isSameFile(entry.shard.file(), expected)
-            && entry.schema.columns().equals(schema.columns())
-            && Objects.equals(entry.schema.csvDialect(), schema.csvDialect())) {
-          entry.pinCount++;
-          return entry;
-        }
+      Entry entry = newestEntries.get(path);
+      if (entry != null
+          && !entry.obsolete
+          && !entry.shard.store().isDamaged()
+          && entry.file.formatId().equals(path)
+          && Arrays.stream(request.columnIndexes()).allMatch(entry.shard.columns()::containsKey)
+          && isSameFile(entry.shard.file(), expected)
+          && entry.schema.columns().equals(schema.columns())
+          && Objects.equals(entry.schema.csvDialect(), schema.csvDialect())) {
+        entry.pinCount++;
+        return entry;
       }
     }
     Entry entry;
@@ -146,7 +174,7 @@ public final class StagingArea implements AutoCloseable {
       entry.obsolete |= obsolete;
       entry.shard.store().markUsed();
     }
-    releaseUnpinned(other -> other.obsolete, Integer.MAX_VALUE);
+    releaseIfObsolete(entry);
   }
 
   /** Ends the use of {@code entry} by a failed run, and keeps it for the snapshot's next run. */
@@ -194,20 +222,30 @@ public final class StagingArea implements AutoCloseable {
     releaseUnpinned(_ -> true, Integer.MAX_VALUE);
   }
 
-  private boolean releaseUnpinned(Predicate<Entry> filter, int maxCount) {
-    List<Entry> released = new ArrayList<>();
+  private void releaseIfObsolete(Entry entry) {
     synchronized (this) {
-      for (Entry entry : entries) {
-        if (entry.pinCount == 0 && released.size() < maxCount && filter.test(entry)) {
-          released.add(entry);
-        }
+      if (!entry.obsolete || entry.pinCount > 0 || !entries.remove(entry)) {
+        return;
       }
-      entries.removeAll(released);
+      newestEntries.remove(entry.file.formatId(), entry);
     }
-    for (Entry entry : released) {
-      entry.shard.release();
-      tableAccounts.remove(entry.shard.tableMemory());
+    entry.shard.release();
+  }
+
+  private boolean releaseUnpinned(Predicate<Entry> filter, int maxCount) {
+    List<Entry> released;
+    synchronized (this) {
+      released =
+          entries.stream()
+              .filter(entry -> entry.pinCount == 0 && filter.test(entry))
+              .limit(maxCount)
+              .toList();
+      for (Entry entry : released) {
+        entries.remove(entry);
+        newestEntries.remove(entry.file.formatId(), entry);
+      }
     }
+    released.forEach(entry -> entry.shard.release());
     return !released.isEmpty();
   }
 
@@ -215,8 +253,7 @@ public final class StagingArea implements AutoCloseable {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
     BlockStore store = blockCache.createScratchStore();
-    MemoryAccount tableMemory = new MemoryAccount(context.memory());
-    tableAccounts.add(tableMemory);
+    MemoryAccount tableAccount = new MemoryAccount(tableMemory);
     SplitSizing sizing = chooseSplitSizing(activeScanCount.incrementAndGet());
     Entry entry;
     try (ShardReader reader = readerFactory.open(context.getStorage(), file, schema, sizing)) {
@@ -226,23 +263,27 @@ public final class StagingArea implements AutoCloseable {
               columnIndexes,
               ValueHasher.withBits(context.config().hashBits()),
               store,
-              tableMemory,
+              tableAccount,
               tableBudgetBytes,
-              () -> countTableBytes() > tableBudgetBytes);
+              () -> tableMemory.reservedBytes().get() > tableBudgetBytes);
       entry = new Entry(file, schema, stager.stageShard(reader, compute, splitPermits));
     } catch (RuntimeException | Error e) {
       store.delete();
-      tableMemory.close();
-      tableAccounts.remove(tableMemory);
+      tableAccount.close();
       throw e;
     } finally {
       activeScanCount.decrementAndGet();
     }
+    Entry older;
     synchronized (this) {
-      for (Entry older : entries) {
-        older.obsolete |= older.file.formatId().equals(file.formatId());
-      }
       entries.add(entry);
+      older = newestEntries.put(file.formatId(), entry);
+      if (older != null) {
+        older.obsolete = true;
+      }
+    }
+    if (older != null) {
+      releaseIfObsolete(older);
     }
     return entry;
   }
@@ -252,13 +293,5 @@ public final class StagingArea implements AutoCloseable {
     int threadCount = context.config().threadCount();
     long bytes = context.memory().getCapacityBytes() / 16 / (threadCount + 1) / scanCount;
     return new SplitSizing(threadCount, Math.clamp(bytes, MIN_SPLIT_BYTES, MAX_SPLIT_BYTES));
-  }
-
-  private long countTableBytes() {
-    long bytes = 0;
-    for (MemoryAccount account : tableAccounts) {
-      bytes += account.getReservedBytes();
-    }
-    return bytes;
   }
 }

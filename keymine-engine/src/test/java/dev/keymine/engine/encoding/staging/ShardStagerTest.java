@@ -1,0 +1,129 @@
+package dev.keymine.engine.encoding.staging;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.common.ComputePool;
+import dev.keymine.engine.encoding.store.BlockCache;
+import dev.keymine.engine.encoding.store.CacheDirectory;
+import dev.keymine.engine.encoding.values.ColumnSummary.Form;
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.spi.ColumnValues;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardStagerTest {
+  private static final int ROW_COUNT = 60_000;
+  private static final int THREAD_COUNT = 4;
+  private static final long MEMORY_BYTES = 1L << 30;
+
+  @TempDir Path directory;
+
+  /** The empty string stands for NULL. */
+  private record Column(Form expectedForm, List<String> values) {
+    Column(Form expectedForm, IntFunction<String> generator) {
+      this(expectedForm, IntStream.range(0, ROW_COUNT).mapToObj(generator).toList());
+    }
+  }
+
+  private static List<Column> createColumns(SplittableRandom random) {
+    return List.of(
+        // Values that differ only in their length or their last byte, around every word boundary.
+        new Column(Form.VALUES, _ -> "a".repeat(random.nextInt(33))),
+        new Column(Form.VALUES, i -> i < 5000 ? "z" : "z" + "\0".repeat(random.nextInt(20))),
+        new Column(Form.VALUES, _ -> "b".repeat(random.nextInt(32)) + random.nextInt(10)),
+        new Column(Form.VALUES, i -> i % 7 == 0 ? "" : "c".repeat(40) + i / 5 % 300),
+        new Column(Form.VALUES, _ -> Integer.toString(random.nextInt(6000), 36)),
+        new Column(Form.TEMPLATES, _ -> random.nextInt(1 << 20) / 100.0 + ""),
+        new Column(Form.TEMPLATES, i -> i % 9 == 0 ? "" : "-" + random.nextLong(1L << 45)),
+        // One template, but for rare bytes next to the digits in ASCII.
+        new Column(
+            Form.TEMPLATES,
+            i ->
+                "2024-01-01 %08d%c"
+                    .formatted(i, i % 997 == 0 ? "/:?".charAt(i % 3) : '0' + i % 10)),
+        new Column(Form.TEMPLATES, i -> "%020d".formatted(i * 1_000_000_007L * 1001)),
+        new Column(Form.TEMPLATES, i -> "d".repeat(30 + i / 3 % 5) + i / 3),
+        new Column(Form.RAW, i -> i % 5 == 0 ? "" : Long.toString(random.nextLong(), 36)));
+  }
+
+  @Test
+  void restoresEveryValueThatThreadsStagedConcurrently() throws IOException {
+    List<Column> columns = createColumns(new SplittableRandom(1));
+    StagedShard shard = stageColumns(columns);
+
+    for (int i = 0; i < columns.size(); i++) {
+      Column expected = columns.get(i);
+      assertThat(restoreColumn(shard, i)).as("columnIndex=%d", i).isEqualTo(expected.values());
+      assertThat(shard.getColumn(i).getSummary().form()).isEqualTo(expected.expectedForm());
+      assertThat(shard.getColumn(i).getSummary().nullCount())
+          .isEqualTo(expected.values().stream().filter(String::isEmpty).count());
+    }
+  }
+
+  private StagedShard stageColumns(List<Column> columns) throws IOException {
+    int[] columnIndexes = IntStream.range(0, columns.size()).toArray();
+    List<String> lines = new ArrayList<>();
+    lines.add(String.join(",", IntStream.of(columnIndexes).mapToObj(i -> "name" + i).toList()));
+    Path file = Files.write(directory.resolve("table.csv"), lines, ISO_8859_1);
+    TableSchema schema =
+        Objects.requireNonNull(ShardReaders.inferSchema(file, InputOptions.DEFAULT));
+    for (int i = 0; i < ROW_COUNT; i++) {
+      int rowIndex = i;
+      lines.add(String.join(",", columns.stream().map(c -> c.values().get(rowIndex)).toList()));
+    }
+    Files.write(file, lines, ISO_8859_1);
+    MemoryPool pool = new MemoryPool(MEMORY_BYTES);
+    EngineConfig config =
+        new EngineConfig("w", THREAD_COUNT, MEMORY_BYTES, directory, MEMORY_BYTES, false, 64);
+    try (ComputePool threads = new ComputePool(THREAD_COUNT);
+        ShardReader reader =
+            ShardReaders.open(file, schema, new SplitSizing(THREAD_COUNT, 64 << 10))) {
+      return new ShardStager(
+              schema,
+              columnIndexes,
+              ValueHasher.withBits(64),
+              new BlockCache(pool, new CacheDirectory(config)).createScratchStore(),
+              new MemoryAccount(pool),
+              MEMORY_BYTES / 8,
+              () -> false)
+          .stageShard(reader, threads.getShare("test", 1, true), new Semaphore(THREAD_COUNT));
+    }
+  }
+
+  private static List<String> restoreColumn(StagedShard shard, int columnIndex) {
+    ValueBuffer buffer = new ValueBuffer(0, 0);
+    for (StagedShard.Chunk chunk : shard.chunks()) {
+      for (StagedRows rows : chunk.rowRanges()) {
+        for (StagedBlock block : rows.readColumn(columnIndex, shard.store())) {
+          shard.getColumn(columnIndex).restoreValues(block, buffer);
+        }
+      }
+    }
+    ColumnValues.Bytes values = buffer.getValues();
+    return IntStream.range(0, buffer.getCount())
+        .mapToObj(i ->
+            new String(
+                values.data(), values.starts()[i], Math.max(0, values.lengths()[i]), ISO_8859_1))
+        .toList();
+  }
+}
