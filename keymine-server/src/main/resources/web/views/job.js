@@ -77,7 +77,7 @@ function createInterimCard(job) {
       createDownloadButton(job, 'Download CSV', () => ({format: 'csv', interim: true})));
 }
 
-function describeOptions({options, reused_job: reusedJob}) {
+function describeOptions({options, previous, reused_job: reusedJob}) {
   return [
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
     options.timeout_millis && `timeout ${formatDuration(options.timeout_millis / 1000)}`,
@@ -85,6 +85,7 @@ function describeOptions({options, reused_job: reusedJob}) {
     options.exclude_columns.length > 0 && `${formatQuantity(options.exclude_columns.length, 'column')} excluded`,
     options.nulls === 'distinct' && 'NULLs distinct',
     options.priority !== 'normal' && `${options.priority} priority`,
+    previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
     reusedJob && `answered from job ${reusedJob}`,
   ].filter(Boolean);
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     connection and messages, which a small shuffle does not repay. Set it to measure skew or many
  *     connections on a small table (journal/many-workers.md).
  * @param task what the job computes instead of the exact profile, or null
+ * @param previous the job whose baseline to start from, {@link #NO_PREVIOUS}, or null to choose one
  */
 public record JobOptions(
     int maxLhs,
@@ -32,7 +33,11 @@ public record JobOptions(
     boolean nullsDistinct,
     Priority priority,
     int reducerCount,
-    @Nullable RuleTask task) {
+    @Nullable RuleTask task,
+    @Nullable String previous) {
+  /** As {@link #previous}: search all rows, whatever earlier jobs have left. It is no job's id. */
+  public static final String NO_PREVIOUS = "none";
+
   public static final JobOptions DEFAULT =
       new JobOptions(-1, 0, List.of(), List.of(), false, false, Priority.NORMAL, 0);
 
@@ -63,6 +68,7 @@ public record JobOptions(
         nullsDistinct,
         priority,
         reducerCount,
+        null,
         null);
   }
 
@@ -76,7 +82,22 @@ public record JobOptions(
         nullsDistinct,
         priority,
         reducerCount,
-        newTask);
+        newTask,
+        previous);
+  }
+
+  public JobOptions withPrevious(@Nullable String previousJobId) {
+    return new JobOptions(
+        maxLhs,
+        timeoutMillis,
+        columns,
+        excludedColumns,
+        keysOnly,
+        nullsDistinct,
+        priority,
+        reducerCount,
+        task,
+        previousJobId);
   }
 
   public JobType getType() {
@@ -94,7 +115,8 @@ public record JobOptions(
         nullsDistinct,
         priority,
         reducerCount,
-        task);
+        task,
+        previous);
   }
 
   /**
@@ -102,6 +124,10 @@ public record JobOptions(
    * returns the ascending indexes of the columns that a search profiles.
    */
   public int[] checkColumns(TableSchema schema) {
+    if (task != null && previous != null && !previous.equals(NO_PREVIOUS)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "'previous' applies only to an exact profile");
+    }
     if (task == null || task.maxError() != null) {
       return selectColumns(schema);
     }

@@ -2,11 +2,13 @@ package dev.keymine.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of a job so far.
  *
  * @param counters how often each mechanism of the search ran, by name; for diagnosis only
+ * @param reuse null if the search started from no earlier job
  */
 public record JobStatistics(
     long rowCount,
@@ -15,7 +17,16 @@ public record JobStatistics(
     long validatedCandidateCount,
     Map<String, Long> receivedBytesByWorker,
     List<Phase> phases,
-    Map<String, Long> counters) {
+    Map<String, Long> counters,
+    @Nullable Reuse reuse) {
+  /**
+   * What a search took over from an earlier job.
+   *
+   * @param oldRowCount the rows in files that the earlier job had too
+   * @param agreeSetCount the earlier job's agree sets whose rows still exist
+   */
+  public record Reuse(String jobId, long oldRowCount, long newRowCount, long agreeSetCount) {}
+
   /**
    * The cost of one phase. CPU time is summed over the worker processes; memory is their maximum.
    */

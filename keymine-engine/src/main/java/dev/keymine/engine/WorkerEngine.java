@@ -2,7 +2,10 @@ package dev.keymine.engine;
 
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.discovery.CheckpointStore;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
+import dev.keymine.engine.incremental.worker.BaselineStore;
+import dev.keymine.engine.incremental.worker.IncrementalOperators;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.FinishJob;
@@ -22,6 +25,7 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.file.DataRoot;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +44,7 @@ public final class WorkerEngine implements AutoCloseable {
   private final WorkerContext context;
   private final EncodingOperators encodings;
   private final CheckpointStore checkpoints;
+  private final BaselineStore baselines;
   private final Thread expiryThread;
 
   public WorkerEngine(EngineConfig config, Transport transport, DataRoot dataRoot) {
@@ -53,6 +58,7 @@ public final class WorkerEngine implements AutoCloseable {
             new JobRegistry());
     encodings = new EncodingOperators(context);
     checkpoints = new CheckpointStore(context);
+    baselines = new BaselineStore(config);
     expiryThread = Thread.startVirtualThread(this::expireState);
   }
 
@@ -63,8 +69,12 @@ public final class WorkerEngine implements AutoCloseable {
     shuffles.registerHandlers(router);
     new FingerprintOperators(context, shuffles).registerHandlers(router);
     new WitnessOperators(context, shuffles).registerHandlers(router);
-    new ValidationOperators(context).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
+    ValidationOperators validation = new ValidationOperators(context);
+    validation.registerHandlers(router);
+    new IncrementalOperators(context, shuffles, validation).registerHandlers(router);
+    baselines.registerHandlers(router);
+    router.register(DropSnapshot.class, this::dropSnapshot);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);
     router.register(RenewLease.class, this::renewLease);
@@ -79,9 +89,11 @@ public final class WorkerEngine implements AutoCloseable {
     return checkpoints;
   }
 
-  /** Returns the snapshots of which this worker has encoded columns or saved dictionaries. */
+  /** Returns the snapshots of which this worker has encoded columns, dictionaries or baselines. */
   public Set<String> listCachedSnapshotIds() {
-    return encodings.listCachedSnapshotIds();
+    Set<String> snapshotIds = new HashSet<>(encodings.listCachedSnapshotIds());
+    snapshotIds.addAll(baselines.listSnapshotIds());
+    return snapshotIds;
   }
 
   public WorkerCapacity getCapacity() {
@@ -96,6 +108,11 @@ public final class WorkerEngine implements AutoCloseable {
     expiryThread.interrupt();
     encodings.close();
     context.computePool().close();
+  }
+
+  private Acknowledgement dropSnapshot(DropSnapshot request) {
+    baselines.dropSnapshot(request.snapshotId());
+    return encodings.dropSnapshot(request);
   }
 
   private ReadUsage.Reply readUsage(ReadUsage request) {

@@ -18,6 +18,11 @@ public record Item(ColumnSet lhs, ColumnSet rhs) {
     return new ItemBlock(lhs.toArrays(), rhs.toArrays());
   }
 
+  /** Returns whether a pair of rows with {@code agreeSet} violates this item. */
+  public boolean isRefutedBy(ColumnSet agreeSet) {
+    return agreeSet.containsAll(lhs) && !agreeSet.containsAll(rhs);
+  }
+
   public boolean isKey() {
     return rhs.contains(ItemBlock.KEY_BIT);
   }

@@ -15,4 +15,47 @@ public record ItemBlock(long[][] lhs, long[][] rhs) {
   public int wordCount() {
     return lhs.length;
   }
+
+  /** Sorts the items in place by their distinct left-hand sides, as unsigned numbers. */
+  public void sortItems() {
+    sortRange(0, size(), lhs.length - 1);
+  }
+
+  /** A binary radix sort of a range whose words above {@code word} are equal. */
+  private void sortRange(int start, int end, int word) {
+    if (end - start < 2 || word < 0) {
+      return;
+    }
+    long[] words = lhs[word];
+    long differentBits = 0;
+    for (int i = start + 1; i < end; i++) {
+      differentBits |= words[i] ^ words[start];
+    }
+    if (differentBits == 0) {
+      sortRange(start, end, word - 1);
+      return;
+    }
+    long bit = Long.highestOneBit(differentBits);
+    int low = start;
+    for (int high = end - 1; low <= high; ) {
+      if ((words[low] & bit) == 0) {
+        low++;
+      } else if ((words[high] & bit) != 0) {
+        high--;
+      } else {
+        swapWords(lhs, low, high);
+        swapWords(rhs, low++, high--);
+      }
+    }
+    sortRange(start, low, word);
+    sortRange(low, end, word);
+  }
+
+  private static void swapWords(long[][] sets, int first, int second) {
+    for (long[] words : sets) {
+      long word = words[first];
+      words[first] = words[second];
+      words[second] = word;
+    }
+  }
 }

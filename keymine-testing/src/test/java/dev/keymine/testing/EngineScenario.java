@@ -79,6 +79,7 @@ record EngineScenario(
             .setMinPilotBytes(chooseElement(random, 1L, 256L, defaults.minPilotBytes()))
             .setMaxSingleBandKeyCount(batchSize == 16 ? 0 : defaults.maxSingleBandKeyCount())
             .setShuffleMode(mode)
+            .setForcesNewRowChecks(sampleRowCount != 128)
             .setValidation(
                 new ValidationLimits(
                     chooseElement(random, 2, 16, 4096),

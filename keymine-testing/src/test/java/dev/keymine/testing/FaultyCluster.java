@@ -53,6 +53,7 @@ final class FaultyCluster implements AutoCloseable {
   private final Path directory;
   private final Resources resources;
   private final Routing routing;
+  private final int hashBits;
   private final List<String> workerIds;
   private final Map<String, Worker> workers = new ConcurrentHashMap<>();
   private volatile @Nullable JobProgress progress;
@@ -69,6 +70,12 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   FaultyCluster(Path directory, int workerCount, Resources resources, Routing routing) {
+    this(directory, workerCount, resources, routing, Long.SIZE);
+  }
+
+  FaultyCluster(
+      Path directory, int workerCount, Resources resources, Routing routing, int hashBits) {
+    this.hashBits = hashBits;
     this.routing = routing;
     this.directory = directory;
     this.resources = resources;
@@ -117,7 +124,7 @@ final class FaultyCluster implements AutoCloseable {
             directory.resolve(workerId),
             resources.cacheBytes,
             true,
-            Long.SIZE,
+            hashBits,
             routing);
     WorkerEngine engine =
         new WorkerEngine(
@@ -191,11 +198,15 @@ final class FaultyCluster implements AutoCloseable {
       }
       shards.add(new SnapshotDefinition.ManifestShard(getShardId(i), locations));
     }
+    return createSnapshot(id, shards);
+  }
+
+  Snapshot createSnapshot(String id, List<SnapshotDefinition.ManifestShard> shards) {
     Snapshot snapshot =
         SnapshotBuilder.build(
             getContext(DRIVER_ID).transport(),
             workerIds,
-            createTag("snapshot", 1),
+            createTag("snapshot-" + id, 1),
             SnapshotDefinition.ofManifest("table", shards, EngineScenario.CSV_OPTIONS));
     return new Snapshot(id, snapshot.name(), snapshot.schema(), snapshot.shards());
   }

@@ -1,5 +1,6 @@
 package dev.keymine.cli.job;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.cli.client.ClientCommand;
@@ -19,6 +20,8 @@ import dev.keymine.cli.terminal.JobText;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -76,6 +79,15 @@ public final class JobCommand {
     @Mixin final JobOptionsMixin jobOptions = new JobOptionsMixin();
 
     @Option(
+        names = "--previous",
+        paramLabel = "ID",
+        description = "Start from what this job left. Default: the job that shares the most rows.")
+    @Nullable String previousJobId;
+
+    @Option(names = "--no-previous", description = "Search all rows, whatever earlier jobs left.")
+    boolean ignoresPrevious;
+
+    @Option(
         names = "--request-id",
         paramLabel = "ID",
         description =
@@ -87,9 +99,16 @@ public final class JobCommand {
 
     @Override
     protected int execute(ApiClient client) throws IOException {
+      if (ignoresPrevious && previousJobId != null) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT, "--previous and --no-previous exclude each other");
+      }
+      JobOptions options =
+          jobOptions
+              .toJobOptions()
+              .withPrevious(ignoresPrevious ? JobOptions.NO_PREVIOUS : previousJobId);
       JsonObject job =
-          new RemoteJobs(client)
-              .submitJob(snapshotName, snapshotId, jobOptions.toJobOptions(), requestId);
+          new RemoteJobs(client).submitJob(snapshotName, snapshotId, options, requestId);
       getEnvironment().printLine(job.getString("id"));
       return waitRequested
           ? new RemoteJobs(client).awaitExitStatus(job, clientOptions, getEnvironment())

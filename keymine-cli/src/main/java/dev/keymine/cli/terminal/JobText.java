@@ -38,6 +38,18 @@ public final class JobText {
         rows.add(List.of(name, value));
       }
     }
+    if (job.hasValue("previous")) {
+      JsonObject reuse = job.getObject("previous");
+      rows.add(
+          List.of(
+              "previous",
+              "job %s: %s old rows, %s new rows, %s agree sets"
+                  .formatted(
+                      reuse.getString("job"),
+                      formatCount(reuse.getLong("old_row_count")),
+                      formatCount(reuse.getLong("new_row_count")),
+                      formatCount(reuse.getLong("agree_set_count")))));
+    }
     rows.add(List.of("levels_checked", formatLevels(job)));
     if (job.hasValue("progress")) {
       rows.add(List.of("progress", formatProgress(job.getObject("progress"))));

@@ -39,6 +39,7 @@ public final class JobJson {
         .set("progress", progress == null ? null : encodeProgress(progress))
         .set("driver_worker", job.driverWorkerId())
         .set("reused_job", job.reusedJobId())
+        .set("previous", encodeReuse(job.statistics().reuse()))
         .set("submitted_at", formatTime(job.submitTimeMillis()))
         .set("started_at", formatTime(job.startTimeMillis()))
         .set("finished_at", formatTime(job.finishTimeMillis()));
@@ -75,7 +76,8 @@ public final class JobJson {
             .set("keys_only", options.keysOnly())
             .set("nulls", NullSemantics.of(options.nullsDistinct()))
             .set("priority", options.priority())
-            .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null);
+            .set("reducers", options.reducerCount() > 0 ? options.reducerCount() : null)
+            .set("previous", options.previous());
     return RuleTaskJson.addTask(encoded, options.task());
   }
 
@@ -90,6 +92,7 @@ public final class JobJson {
             "nulls",
             "priority",
             "reducers",
+            "previous",
             "contract",
             "violations",
             "max_error");
@@ -102,7 +105,8 @@ public final class JobJson {
             NullSemantics.isDistinct(options),
             options.getEnum("priority", JobOptions.Priority.NORMAL),
             options.getInt("reducers", 1, 0))
-        .withTask(RuleTaskJson.decodeTask(options));
+        .withTask(RuleTaskJson.decodeTask(options))
+        .withPrevious(options.hasValue("previous") ? options.getString("previous") : null);
   }
 
   static @Nullable String formatTime(long epochMillis) {
@@ -119,6 +123,16 @@ public final class JobJson {
         .set("received_bytes_by_worker", statistics.receivedBytesByWorker())
         .set("phases", statistics.phases().stream().map(JobJson::encodePhase).toList())
         .set("counters", statistics.counters());
+  }
+
+  private static @Nullable JsonObject encodeReuse(JobStatistics.@Nullable Reuse reuse) {
+    return reuse == null
+        ? null
+        : new JsonObject()
+            .set("job", reuse.jobId())
+            .set("old_row_count", reuse.oldRowCount())
+            .set("new_row_count", reuse.newRowCount())
+            .set("agree_set_count", reuse.agreeSetCount());
   }
 
   private static JsonObject encodePhase(JobStatistics.Phase phase) {

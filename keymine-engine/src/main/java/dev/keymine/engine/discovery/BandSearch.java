@@ -74,7 +74,7 @@ final class BandSearch {
       PivotResults results,
       int level,
       IntConsumer onStored) {
-    if (results.getValidatedLevel() < level) {
+    if (results.getValidatedLevel() < level && !state.inheritsCover()) {
       searchNearDependencies(scheduler, state, level);
     }
 

@@ -59,6 +59,9 @@ final class BasisSearch {
 
   /** Returns true once all candidates hold, or false if wide shuffles would cost less. */
   boolean searchRegions() {
+    if (state.inheritsCover()) {
+      return checkCandidates();
+    }
     MaximalWitnessSearch witnesses = new MaximalWitnessSearch(session, state);
     boolean startsLocally = witnesses.expectsClosePairs();
     if (startsLocally && witnesses.addWitnesses() && checkCandidates()) {

@@ -105,7 +105,7 @@ final class FingerprintValidator {
   boolean runChecks(List<Check> checks) {
     long initialVersion = state.cover.getVersion();
     int initialCount = state.getProvenItemCount() + abandonedLhsSet.size();
-    runShuffles(checks, /* countsExactly= */ false);
+    runShuffles(checkNewPairs(checks), /* countsExactly= */ false);
     return state.cover.getVersion() != initialVersion
         || state.getProvenItemCount() + abandonedLhsSet.size() > initialCount;
   }
@@ -125,6 +125,17 @@ final class FingerprintValidator {
     session.statistics.addCount("narrow_checks", checks.size());
     fingerprints.runChecks(checks, _ -> {});
     return checks;
+  }
+
+  /** Runs the checks that a baseline spares the shuffle, and returns the others. */
+  private List<Check> checkNewPairs(List<Check> checks) {
+    if (state.newPairs == null) {
+      return checks;
+    }
+    checks.stream()
+        .filter(Check::tentative)
+        .forEach(check -> abandonedLhsSet.add(check.item().lhs()));
+    return state.newPairs.runChecks(checks);
   }
 
   private void runShuffles(List<Check> checks, boolean countsExactly) {

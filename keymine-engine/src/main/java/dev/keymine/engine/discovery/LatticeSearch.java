@@ -37,6 +37,7 @@ final class LatticeSearch {
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final Checkpointer checkpointer;
+  private final SearchHistory history;
   private final int[] selectedColumns;
   private final long memoryBytes;
   private final long startNanos = System.nanoTime();
@@ -72,6 +73,7 @@ final class LatticeSearch {
     timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
     int maxLhs = session.options.maxLhs();
     targetLevel = maxLhs < 0 || maxLhs >= selectedColumns.length ? PivotResults.ALL_LEVELS : maxLhs;
+    history = new SearchHistory(session, specification, selectedColumns, targetLevel);
   }
 
   /** Searches up to the target level, or throws {@link ResultTooLargeException}. */
@@ -142,8 +144,11 @@ final class LatticeSearch {
 
   private void runOnEncoding() {
     session.phases.startPhase("seed");
-    shuffler.retainSmallTable(selectedColumns);
+    // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
+    if (!history.loadBaseline()) {
+      shuffler.retainSmallTable(selectedColumns);
+    }
     Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;
     if (checkpoint != null) {
       session.statistics.addCount("checkpoints_restored", 1);
@@ -151,7 +156,8 @@ final class LatticeSearch {
     }
     if (state == null) {
       if (seedState == null) {
-        seedState = new SampleSeeder(session, sample).createState(selectedColumns, memoryBytes);
+        seedState =
+            new SampleSeeder(session, sample).createState(selectedColumns, memoryBytes, history);
       }
       ColumnMerger merger = new ColumnMerger(session, sample, shuffler, seedState, memoryBytes);
       levelZeroSpace = merger.findConstants();
@@ -159,6 +165,7 @@ final class LatticeSearch {
         return;
       }
       state = merger.mergeEquivalentColumns();
+      history.attachState(state, /* reduced= */ true);
       results = new PivotResults(state, session.options.keysOnly(), memoryBytes, null);
       levelOneCheckpoint = createCheckpoint();
     }
@@ -170,6 +177,9 @@ final class LatticeSearch {
       throw e;
     }
     rankItems(sample);
+    if (!allLevelsTooLarge) {
+      history.saveBaseline(Objects.requireNonNull(state));
+    }
   }
 
   private void searchLevels(RowSample sample) {
@@ -197,7 +207,7 @@ final class LatticeSearch {
   private void searchBands(BandSearch bands) {
     PivotResults pivots = Objects.requireNonNull(results);
     BandPlanner planner =
-        pivots.getValidatedLevel() >= targetLevel
+        pivots.getValidatedLevel() >= targetLevel || Objects.requireNonNull(state).inheritsCover()
             ? null
             : new BandPlanner(
                 Objects.requireNonNull(state).space,
@@ -292,12 +302,13 @@ final class LatticeSearch {
       return;
     }
     session.phases.startPhase("rank");
+    // The order of enumeration depends on the cover, and a stored result must not.
+    List<ItemBlock> blocks = Objects.requireNonNull(results).listBlocks();
+    session.compute.runAll(blocks.size(), i -> blocks.get(i).sortItems());
     SearchState known = Objects.requireNonNull(state);
     FingerprintValidator narrow =
         new RegionSearch(session, known, sample, shuffler).getFingerprintValidator();
-    lhsStatistics =
-        LhsRanker.rankLeftHandSides(
-            session, known, sample, narrow, Objects.requireNonNull(results).listBlocks());
+    lhsStatistics = LhsRanker.rankLeftHandSides(session, known, sample, narrow, blocks);
   }
 
   private void saveProgress() {
@@ -314,6 +325,7 @@ final class LatticeSearch {
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
     SearchState restored = checkpoint.restoreState(session, memoryBytes);
+    history.attachState(restored, checkpoint.hasReducedColumns());
     if (!checkpoint.hasReducedColumns()) {
       seedState = restored;
       return;

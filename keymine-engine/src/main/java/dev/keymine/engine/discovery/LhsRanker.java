@@ -7,14 +7,20 @@ import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
-/** Finds the non-key left-hand sides with the fewest distinct values, for the summary. */
+/**
+ * Finds the non-key left-hand sides with the fewest distinct values, for the summary. The outcome
+ * depends on the snapshot alone, and not on the checks that the search happened to run.
+ */
 final class LhsRanker {
   private static final int MAX_RANKED_COUNT = 4096;
 
@@ -34,6 +40,7 @@ final class LhsRanker {
       RowSample sample,
       FingerprintValidator narrow,
       List<ItemBlock> blocks) {
+    countDeterminants(session, state, narrow);
     List<Item> items =
         chooseSmallItems(
             blocks,
@@ -83,6 +90,29 @@ final class LhsRanker {
     return listRanked(state, lhsSet);
   }
 
+  /**
+   * Leaves exact counts for the columns that determine another, and no other statistics. Nearly
+   * every search has counted those.
+   */
+  private static void countDeterminants(
+      ClusterSession session, SearchState state, FingerprintValidator narrow) {
+    Set<ColumnSet> determinants = new LinkedHashSet<>();
+    for (int bit :
+        state.universe.without(ItemBlock.KEY_BIT).minus(state.space.uniqueColumns()).toArray()) {
+      ColumnSet lhs = state.space.getEmptySet().with(bit);
+      if (state.space.classes().get(bit).length > 1
+          || (!session.options.keysOnly() && state.computeClosure(lhs).size() > 1)) {
+        determinants.add(lhs);
+      }
+    }
+    state.retainLhsStatistics(determinants);
+    determinants.removeAll(state.getLhsStatistics().keySet());
+    narrow.countDistinctValues(
+        determinants.stream()
+            .map(lhs -> narrow.createCheck(new Item(lhs, lhs), /* tentative= */ false))
+            .toList());
+  }
+
   private static long estimateDistinctCount(
       ClusterSession session, SearchState state, RowSample sample, ColumnSet lhs) {
     return Math.round(
@@ -106,6 +136,7 @@ final class LhsRanker {
             ranked.add(statistics);
           }
         });
+    ranked.sort((a, b) -> Arrays.compare(a.classIndexes(), b.classIndexes()));
     ranked.sort((a, b) -> Long.compare(a.distinctCount(), b.distinctCount()));
     return List.copyOf(ranked.subList(0, Math.min(MAX_RANKED_COUNT, ranked.size())));
   }
@@ -115,8 +146,12 @@ final class LhsRanker {
    * accidental.
    */
   private static List<Item> chooseSmallItems(List<ItemBlock> blocks, int limit) {
-    List<List<Item>> itemsBySize = new ArrayList<>();
-    int count = 0;
+    TreeSet<Item> items =
+        new TreeSet<>((a, b) ->
+            a.lhs().size() == b.lhs().size()
+                ? Arrays.compare(a.lhs().words(), b.lhs().words())
+                : a.lhs().size() - b.lhs().size());
+    int maxSize = Integer.MAX_VALUE;
     for (ItemBlock block : blocks) {
       for (int i = 0; i < block.size(); i++) {
         int size = 0;
@@ -124,23 +159,13 @@ final class LhsRanker {
           size += Long.bitCount(words[i]);
         }
         if ((block.rhs()[0][i] & 1L << ItemBlock.KEY_BIT) == 0
-            && (count < limit || size < itemsBySize.size() - 1)) {
-          while (itemsBySize.size() <= size) {
-            itemsBySize.add(new ArrayList<>());
-          }
-          itemsBySize.get(size).add(Item.read(block, i));
-          if (++count > limit) {
-            itemsBySize.getLast().removeLast();
-            count--;
-          }
-          while (itemsBySize.getLast().isEmpty()) {
-            itemsBySize.removeLast();
-          }
+            && size <= maxSize
+            && items.add(Item.read(block, i))
+            && items.size() > limit) {
+          maxSize = items.removeLast().lhs().size();
         }
       }
     }
-    List<Item> items = new ArrayList<>();
-    itemsBySize.forEach(items::addAll);
-    return items;
+    return List.copyOf(items);
   }
 }

@@ -45,6 +45,7 @@ final class RegionSearch {
   private final Semaphore narrowPermit;
   private final FingerprintValidator narrow;
   private final FullRowValidator wide;
+  private final Shuffler shuffler;
 
   private final Set<ColumnSet> checkedEarlyRoutes = new HashSet<>();
 
@@ -71,6 +72,7 @@ final class RegionSearch {
     this.sample = sample;
     this.narrowPermit = narrowPermit;
     streams = new StreamFactory(session, state.space);
+    this.shuffler = shuffler;
     narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
     wide = new FullRowValidator(session, state, sample, shuffler, streams);
   }
@@ -106,8 +108,16 @@ final class RegionSearch {
       return List.of();
     }
     FullRowValidator.Plan plan = planShuffle(part, splitCount);
-    boolean piloted = isWorthPiloting(region, plan) && wide.runPilot(region, plan);
-    if (searchNarrow(region, plan, following)) {
+    NewPairValidator newPairs =
+        part.scope.isEmpty()
+                && state.newPairs != null
+                && state.newPairs.canValidate(region, shuffler)
+            ? state.newPairs
+            : null;
+    boolean piloted =
+        newPairs == null && isWorthPiloting(region, plan) && wide.runPilot(region, plan);
+    if (searchNarrow(region, plan, following)
+        || (newPairs != null && newPairs.validateRegion(region, shuffler))) {
       return List.of();
     }
 

@@ -37,7 +37,7 @@ final class SampleEvidence {
     this.session = session;
     this.space = space;
     this.sample = sample;
-    long[][] sets = sample.compareAdjacentRows(space.listFirstMembers());
+    long[][] sets = sample.compareAdjacentRows(space.listFirstMembers(), new int[0]).agreeSets();
     for (int i = 0; i < sets[0].length; i++) {
       adjacentAgreeSets.add(ColumnSet.read(sets, i));
     }
@@ -87,7 +87,10 @@ final class SampleEvidence {
       pairCount += secondRows[pairCount] < 0 ? 0 : 1;
     }
     long[] unrefuted = space.getUniverse().words();
-    long[][] sets = sample.compareRows(space.listFirstMembers(), firstRows, secondRows, pairCount);
+    long[][] sets =
+        sample
+            .compareRows(space.listFirstMembers(), new int[0], firstRows, secondRows, pairCount)
+            .agreeSets();
     for (int w = 0; w < unrefuted.length; w++) {
       for (long word : sets[w]) {
         unrefuted[w] &= word;

@@ -3,12 +3,15 @@ package dev.keymine.engine.discovery;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Orders the columns by their selectivity in the sample, and takes the first agree sets from it.
@@ -27,7 +30,7 @@ final class SampleSeeder {
     this.sample = sample;
   }
 
-  SearchState createState(int[] columnIndexes, long memoryBytes) {
+  SearchState createState(int[] columnIndexes, long memoryBytes, SearchHistory history) {
     Frequencies[] frequencies = new Frequencies[session.snapshot.schema().columns().size()];
     session.compute.runAll(
         columnIndexes.length,
@@ -54,6 +57,7 @@ final class SampleSeeder {
             empty,
             new int[0]);
     SearchState state = new SearchState(session, space, false, memoryBytes);
+    history.attachState(state, /* reduced= */ false);
     seedCover(state, frequencies);
     SparseColumnSeeder.seedCover(session, state);
     return state;
@@ -69,8 +73,19 @@ final class SampleSeeder {
         Math.max(MIN_SEED_PAIR_COUNT, SEED_COMPARISON_COUNT / classes.size() / classes.size());
     AgreeSetCollector agreeSets = new AgreeSetCollector(state.universe.words().length);
     int[] columnIndexes = state.space.listFirstMembers();
-    long[][] adjacentSets = sample.compareAdjacentRows(columnIndexes);
-    agreeSets.addAll(adjacentSets, adjacentSets[0].length);
+    int[] digestColumnIndexes =
+        Objects.requireNonNullElse(state.findDigestColumnIndexes(), new int[0]);
+    Witnesses.Builder witnesses = new Witnesses.Builder(state.universe.words().length);
+    Consumer<Witnesses> addPairs =
+        pairs -> {
+          for (int i = 0; i < pairs.size(); i++) {
+            long[] agreeSet = ColumnSet.read(pairs.agreeSets(), i).words();
+            if (agreeSets.add(agreeSet)) {
+              witnesses.addWitness(agreeSet, pairs.firstDigests()[i], pairs.secondDigests()[i]);
+            }
+          }
+        };
+    addPairs.accept(sample.compareAdjacentRows(columnIndexes, digestColumnIndexes));
     session.compute.runAll(
         classes.size(),
         bit -> {
@@ -85,9 +100,11 @@ final class SampleSeeder {
                     : frequencies[classes.get(bit)[0]].previousRows()[row];
             pairCount += secondRows[pairCount] < 0 ? 0 : 1;
           }
-          agreeSets.addAll(
-              sample.compareRows(columnIndexes, firstRows, secondRows, pairCount), pairCount);
+          addPairs.accept(
+              sample.compareRows(
+                  columnIndexes, digestColumnIndexes, firstRows, secondRows, pairCount));
         });
+    state.recordWitnesses(witnesses.build());
     state.addAgreeSets(agreeSets.toArrays());
   }
 }

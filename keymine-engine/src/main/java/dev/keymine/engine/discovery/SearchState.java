@@ -1,6 +1,7 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.CandidateEnumerator;
 import dev.keymine.lattice.Candidates;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,15 @@ final class SearchState {
   private static final int MAX_EXTENDED_ITEM_COUNT = 128;
 
   /** The memory of a cover as a multiple of its size, since enumeration and compaction copy it. */
-  private static final int COVER_COPY_COUNT = 12;
+  static final int COVER_COPY_COUNT = 12;
 
   final SearchSpace space;
   final NegativeCover cover;
   final ColumnSet universe;
+
+  // Set by SearchHistory. Without a baseline, there is no validator of new pairs.
+  @Nullable WitnessSink witnessSink;
+  @Nullable NewPairValidator newPairs;
 
   private final ClusterSession session;
   private final long memoryBytes;
@@ -129,6 +135,8 @@ final class SearchState {
     regionState.copiedDecidedCount = decidedItems.size();
     regionState.decidedLevels.putAll(decidedLevels);
     regionState.validatedLevel = validatedLevel;
+    regionState.witnessSink = witnessSink;
+    regionState.newPairs = newPairs == null ? null : newPairs.copyFor(regionState);
     return regionState;
   }
 
@@ -193,6 +201,27 @@ final class SearchState {
     if ((long) cover.getSets().size() * agreeSets.length * Long.BYTES * COVER_COPY_COUNT
         > memoryBytes) {
       throw new ResultTooLargeException();
+    }
+  }
+
+  /**
+   * Returns whether the cover is complete for all but a few new rows, so that most candidates hold.
+   */
+  boolean inheritsCover() {
+    return newPairs != null && newPairs.coversMostPairs();
+  }
+
+  /** Returns the table columns that the digests of witnesses cover, or null if none are needed. */
+  int @Nullable [] findDigestColumnIndexes() {
+    return witnessSink != null && witnessSink.acceptsWitnesses()
+        ? witnessSink.getDigestColumnIndexes()
+        : null;
+  }
+
+  /** Records the rows behind some agree sets, without adding those to the cover. Thread-safe. */
+  void recordWitnesses(Witnesses witnesses) {
+    if (witnessSink != null) {
+      witnessSink.addWitnesses(witnesses);
     }
   }
 
@@ -386,6 +415,11 @@ final class SearchState {
     if (previous == null || !previous.exact()) {
       lhsStatistics.put(lhs, new LhsStatistics(lhs.toArray(), distinctCount, exact));
     }
+  }
+
+  void retainLhsStatistics(Set<ColumnSet> lhsSet) {
+    lhsStatistics.keySet().retainAll(lhsSet);
+    lhsStatistics.values().removeIf(statistics -> !statistics.exact());
   }
 
   Map<ColumnSet, LhsStatistics> getLhsStatistics() {

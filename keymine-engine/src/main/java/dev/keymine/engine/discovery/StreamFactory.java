@@ -36,7 +36,7 @@ final class StreamFactory {
   /** Returns a key that is sent: the codes if they are short or {@code exact}, or else a hash. */
   ShuffleKey createFingerprint(ColumnSet columns, boolean exact) {
     int pairCountBits = 2 * (Long.SIZE - Long.numberOfLeadingZeros(session.rowCount)) - 1;
-    int bits = pairCountBits + FINGERPRINT_MARGIN_BITS;
+    int bits = exact ? Long.SIZE : pairCountBits + FINGERPRINT_MARGIN_BITS;
     return createKey(
         columns, Math.min(bits, session.context.config().hashBits()), exact || columns.size() == 1);
   }

@@ -2,22 +2,17 @@ package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.Wave;
-import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
-import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.MaximalSetFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** One wide stream of a wave, on which batches of candidates are validated until it is finished. */
 final class WaveValidator {
@@ -25,12 +20,11 @@ final class WaveValidator {
   private static final int MIN_PARTITION_ROW_COUNT = 64;
   private static final int PARTITIONS_PER_THREAD = 16;
 
-  private final ClusterSession session;
-  private final SearchState state;
+  private final TaskSender tasks;
   private final Wave wave;
   private final int streamIndex;
   private final ColumnSet route;
-  private final ColumnSet sentColumns;
+
   private final List<Reducer> reducers = new ArrayList<>();
 
   /**
@@ -59,12 +53,11 @@ final class WaveValidator {
       int streamIndex,
       ColumnSet route,
       ColumnSet sentColumns) {
-    this.session = session;
-    this.state = state;
+    tasks = new TaskSender(session, state, wave.getLaneIndex(), route, sentColumns);
     this.wave = wave;
     this.streamIndex = streamIndex;
     this.route = route;
-    this.sentColumns = sentColumns;
+
     int chunkRowCount = session.config.validation().chunkRowCount();
     for (int i = 0; i < wave.getReducerCount(); i++) {
       long recordCount = wave.getPart(i).getRecordCount(streamIndex);
@@ -138,32 +131,25 @@ final class WaveValidator {
     if (pending.isEmpty()) {
       return new Round(new long[candidates.wordCount()][0], pending);
     }
-    ValidateRows.Task task =
-        new ValidateRows.Task(
-            wave.getPart(0).getInput(streamIndex),
-            route,
-            sentColumns,
-            state.space.computeClosure(route).minus(route),
-            state.space.weights(),
-            anomalies,
-            candidates,
-            state.cover.getRhs(),
-            Math.clamp(witnessBudget / pending.size(), 1, Integer.MAX_VALUE),
-            session.config.validation());
     Map<Integer, boolean[]> finishedByReducer = new LinkedHashMap<>();
-    pending.forEach(reducer -> finishedByReducer.put(reducer.index(), reducer.finished()));
-    boolean inline =
-        (pending.size() - 1L) * candidates.size() <= session.config.maxInlineCandidateCount();
-    long taskId = inline ? 0 : storeTask(task, pending);
+    List<String> workerIds = new ArrayList<>();
+    for (Reducer reducer : pending) {
+      finishedByReducer.put(reducer.index(), reducer.finished());
+      workerIds.add(wave.getPart(reducer.index()).getWorkerId());
+    }
+    TaskSender.SentTask task =
+        tasks.sendTask(
+            tasks.createTask(
+                wave.getPart(0).getInput(streamIndex),
+                candidates,
+                anomalies,
+                witnessBudget / pending.size()),
+            workerIds);
     List<ValidateRows.Reply> replies =
         wave.callReducers(
             List.copyOf(finishedByReducer.keySet()),
             (index, part) ->
-                new ValidateRows(
-                    session.tag,
-                    inline ? task : null,
-                    wave.getLaneIndex(),
-                    taskId,
+                task.createRequest(
                     part.getInput(streamIndex),
                     part.getRecordCount(streamIndex),
                     Objects.requireNonNull(finishedByReducer.get(index))));
@@ -172,36 +158,6 @@ final class WaveValidator {
       unfinished.add(new Reducer(pending.get(i).index(), replies.get(i).finished()));
     }
     unfinished.removeIf(Reducer::isFinished);
-    return new Round(mergeAgreeSets(replies), unfinished);
-  }
-
-  /** Sends {@code task} to the reducers through a tree, and returns its id. */
-  private long storeTask(ValidateRows.Task task, List<Reducer> pending) {
-    // The root is the driver's own worker, which saves a hop.
-    Set<String> workerIds = new LinkedHashSet<>(List.of(session.context.config().workerId()));
-    pending.forEach(reducer -> workerIds.add(wave.getPart(reducer.index()).getWorkerId()));
-    StoreTask request =
-        new StoreTask(
-            session.tag, wave.getLaneIndex(), session.createTaskId(), task, List.copyOf(workerIds));
-    StoreTask.Reply reply =
-        session.statistics.measureTime(
-            "broadcast_microseconds",
-            () -> session.client.getTransport().call(request.workerIds().getFirst(), request));
-    if (reply.failedWorkerId() != null) {
-      throw session.workers.excludeReducer(reply.failedWorkerId());
-    }
-    return request.taskId();
-  }
-
-  private long[][] mergeAgreeSets(List<ValidateRows.Reply> replies) {
-    if (replies.size() == 1) {
-      return replies.getFirst().agreeSets();
-    }
-    AgreeSetCollector agreeSets = new AgreeSetCollector(route.words().length);
-    session.compute.runAll(
-        replies.size(),
-        i -> agreeSets.addAll(replies.get(i).agreeSets(), replies.get(i).agreeSets()[0].length));
-    return MaximalSetFilter.retainMaximal(
-        agreeSets.toArrays(), state.cover.getRhs(), session.compute);
+    return new Round(tasks.mergeReplies(replies), unfinished);
   }
 }

@@ -23,7 +23,7 @@ public final class JobLog {
     }
   }
 
-  void logMessage(String message) {
+  public void logMessage(String message) {
     System.getLogger(getClass().getName())
         .log(System.Logger.Level.INFO, "job=" + jobId + " " + message);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a job's statistics, and reports its progress. Thread-safe. */
 public final class JobStatisticsCollector {
@@ -55,6 +56,9 @@ public final class JobStatisticsCollector {
   @GuardedBy("this")
   private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
 
+  @GuardedBy("this")
+  private JobStatistics.@Nullable Reuse reuse;
+
   public record SearchProgress(
       int finishedPivotCount,
       int pivotCount,
@@ -77,6 +81,10 @@ public final class JobStatisticsCollector {
     T result = work.get();
     addCount(name, (System.nanoTime() - startNanos) / 1000);
     return result;
+  }
+
+  public synchronized void setReuse(JobStatistics.Reuse reuse) {
+    this.reuse = reuse;
   }
 
   public synchronized void countShuffle() {
@@ -150,7 +158,8 @@ public final class JobStatisticsCollector {
         validatedCandidateCount,
         new TreeMap<>(receivedBytesByWorker),
         List.copyOf(phases),
-        new TreeMap<>(counters));
+        new TreeMap<>(counters),
+        reuse);
   }
 
   @GuardedBy("this")

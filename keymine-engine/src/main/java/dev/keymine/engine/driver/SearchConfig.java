@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param maxInlineCandidateCount the most copies of candidates that the driver itself sends in one
  *     round
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
+ * @param forcesNewRowChecks whether new rows are checked in place however many they are; for tests
  */
 public record SearchConfig(
     int sampleRowCount,
@@ -35,7 +36,8 @@ public record SearchConfig(
     Duration checkpointInterval,
     long maxSingleBandKeyCount,
     int maxInlineCandidateCount,
-    Duration stragglerMargin) {
+    Duration stragglerMargin,
+    boolean forcesNewRowChecks) {
   public static final SearchConfig DEFAULT = builder().build();
 
   /** Returns a builder that starts with the default thresholds. */
@@ -70,6 +72,8 @@ public record SearchConfig(
     private long maxSingleBandKeyCount = 5_000_000;
     private int maxInlineCandidateCount = 1 << 16;
     private Duration stragglerMargin = Duration.ofSeconds(3);
+
+    private boolean forcesNewRowChecks;
 
     private Builder() {}
 
@@ -143,6 +147,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setForcesNewRowChecks(boolean forcesNewRowChecks) {
+      this.forcesNewRowChecks = forcesNewRowChecks;
+      return this;
+    }
+
     public SearchConfig build() {
       return new SearchConfig(
           sampleRowCount,
@@ -158,7 +167,8 @@ public record SearchConfig(
           checkpointInterval,
           maxSingleBandKeyCount,
           maxInlineCandidateCount,
-          stragglerMargin);
+          stragglerMargin,
+          forcesNewRowChecks);
     }
   }
 }

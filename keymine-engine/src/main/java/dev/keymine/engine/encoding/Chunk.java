@@ -25,6 +25,18 @@ public record Chunk(int shardIndex, EncodedShard shard, int chunkIndex) {
     return rowCount;
   }
 
+  /**
+   * Returns the index in its shard of the first row of each of the {@code chunks} of whole shards.
+   */
+  public static long[] listFirstRows(List<Chunk> chunks) {
+    long[] firstRows = new long[chunks.size()];
+    for (int i = 1; i < firstRows.length; i++) {
+      firstRows[i] =
+          chunks.get(i).chunkIndex == 0 ? 0 : firstRows[i - 1] + chunks.get(i - 1).getRowCount();
+    }
+    return firstRows;
+  }
+
   public int getRowCount() {
     return shard.getRowCount(chunkIndex);
   }

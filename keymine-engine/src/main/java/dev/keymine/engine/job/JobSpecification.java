@@ -2,16 +2,31 @@ package dev.keymine.engine.job;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.storage.spi.Snapshot;
+import java.util.List;
 
 /**
  * What a driver runs.
  *
  * @param remainingMillis the rest of the job's timeout, or 0 for none
  * @param driverMemoryBytes the memory for the negative cover, the candidates and the result
+ * @param previousSnapshotIds the snapshots whose baselines the job may start from, best first
+ * @param savesBaseline whether a later job may start from this one
  */
 public record JobSpecification(
     JobTag tag,
     Snapshot snapshot,
     JobOptions options,
     long remainingMillis,
-    long driverMemoryBytes) {}
+    long driverMemoryBytes,
+    List<String> previousSnapshotIds,
+    boolean savesBaseline) {
+  /** Describes a job that neither uses a baseline nor leaves one. */
+  public JobSpecification(
+      JobTag tag,
+      Snapshot snapshot,
+      JobOptions options,
+      long remainingMillis,
+      long driverMemoryBytes) {
+    this(tag, snapshot, options, remainingMillis, driverMemoryBytes, List.of(), false);
+  }
+}

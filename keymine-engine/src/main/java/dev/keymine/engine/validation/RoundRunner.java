@@ -70,7 +70,8 @@ final class RoundRunner {
 
       long[][] agreeSets =
           MaximalSetFilter.retainMaximal(round.getWitnesses(), task.coverRhs(), compute);
-      return new ValidateRows.Reply(agreeSets, round.getFinishedPartitions());
+      return new ValidateRows.Reply(
+          agreeSets, round.getFinishedPartitions(), round.getWitnessRows());
     } finally {
       memory.release(budget.totalBytes());
     }

@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
+import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.protocol.StoreTask;
@@ -22,6 +23,22 @@ public final class ValidationOperators {
 
     router.register(StoreTask.class, tasks::storeTask);
     router.register(ValidateRows.class, this::validateRows);
+  }
+
+  /** Returns the task that {@code request} holds or names, or throws {@code STATE_LOST}. */
+  public ValidateRows.Task getTask(ValidateRows request) {
+    return tasks.getTask(request);
+  }
+
+  /** Validates records that belong to no exchange. Each partition ends in one word of padding. */
+  public ValidateRows.Reply validatePartitions(
+      JobTag tag, ValidateRows.Task task, long[][] partitions) {
+    return RoundRunner.validatePartitions(
+        task,
+        partitions,
+        new boolean[partitions.length],
+        context.getMemory(tag),
+        context.getCompute(tag));
   }
 
   private ValidateRows.Reply validateRows(ValidateRows request) {

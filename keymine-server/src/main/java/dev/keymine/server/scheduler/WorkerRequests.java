@@ -24,6 +24,7 @@ import dev.keymine.server.state.JobExecution;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.TermLog;
+import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.HashSet;
 import java.util.List;
@@ -100,14 +101,17 @@ public final class WorkerRequests {
     JobRecord job = getRunningJob(request.driver());
     JobSubmission submission = job.submission();
     JobOptions options = submission.options();
+    Snapshot snapshot = state.getSnapshot(submission.snapshotName()).snapshot();
     return new JobSpecification(
         new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority()),
-        state.getSnapshot(submission.snapshotName()).snapshot(),
+        snapshot,
         options,
         options.timeoutMillis() == 0
             ? 0
             : Math.max(1, submission.getRemainingMillis(System.currentTimeMillis())),
-        job.getPlacement().memoryBytes());
+        job.getPlacement().memoryBytes(),
+        PreviousSnapshots.listSnapshotIds(state, submission, snapshot),
+        /* savesBaseline= */ true);
   }
 
   public Acknowledgement deliverResult(DeliverResult request) {

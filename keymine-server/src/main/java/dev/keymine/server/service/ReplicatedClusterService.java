@@ -199,6 +199,9 @@ public final class ReplicatedClusterService implements ClusterService {
     if (repeated != null) {
       return term.jobViews().createView(repeated);
     }
+    if (options.previous() != null && !options.previous().equals(JobOptions.NO_PREVIOUS)) {
+      checkReader(caller, getVisibleJob(caller, options.previous()).submission());
+    }
     JobSubmission submission =
         JobSubmission.create(
             Identifiers.generateId(),

@@ -78,6 +78,16 @@ public record JobSubmission(
         submitTimeMillis);
   }
 
+  /** Returns the {@link #resultKey} of the same options on another snapshot of the same schema. */
+  public String createResultKey(String otherSnapshotId) {
+    return otherSnapshotId + resultKey.substring(snapshotId.length());
+  }
+
+  /** Returns whether the stored result of another job may answer this one. */
+  boolean acceptsStoredResult() {
+    return !JobOptions.NO_PREVIOUS.equals(options.previous());
+  }
+
   /** Returns the rest of the timeout, which is negative once it has passed. */
   public long getRemainingMillis(long nowMillis) {
     return options.timeoutMillis() == 0

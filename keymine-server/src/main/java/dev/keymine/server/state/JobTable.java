@@ -43,6 +43,14 @@ public final class JobTable {
     return job;
   }
 
+  public @Nullable JobRecord findJob(String jobId) {
+    return jobs.get(jobId);
+  }
+
+  public boolean hasReusableResult(String resultKey) {
+    return reusableJobIdsByResultKey.containsKey(resultKey);
+  }
+
   /** Returns the job of {@code driver}, or throws {@code STALE_EPOCH} if that epoch is over. */
   public JobRecord getCurrentJob(DriverId driver) {
     JobRecord job = findCurrentJob(driver);
@@ -105,6 +113,7 @@ public final class JobTable {
   /** Returns the stored results that can answer {@code submission}, in order of preference. */
   public List<StoredResult> listReusableResults(JobSubmission submission) {
     return reusableJobIdsByResultKey.getOrDefault(submission.resultKey(), new TreeSet<>()).stream()
+        .filter(_ -> submission.acceptsStoredResult())
         .map(jobId -> Objects.requireNonNull(getJob(jobId).result()))
         .toList();
   }
@@ -188,6 +197,7 @@ public final class JobTable {
     if (result.allowsReuse()) {
       for (JobRecord other : listActiveJobs()) {
         if (other.state() == JobState.QUEUED
+            && other.submission().acceptsStoredResult()
             && other.submission().resultKey().equals(job.submission().resultKey())) {
           putJob(other.finishJob(result, timeMillis));
         }

@@ -778,6 +778,9 @@ components:
         nulls: {enum: [equal, distinct], default: equal}
         priority: {enum: [low, normal, high], default: normal}
         reducers: {type: [integer, "null"], format: int64, minimum: 1}
+        previous:
+          type: [string, "null"]
+          description: The id of the job to start from, or `none` to search all rows. By default, the best earlier job is chosen.
         contract:
           description: Makes the job a check. A string is the contract's YAML text. Omitted in lists.
           oneOf: [{$ref: "#/components/schemas/Contract"}, {type: string}]
@@ -911,6 +914,15 @@ components:
         queue_position: {type: [integer, "null"], format: int64, minimum: 1}
         driver_worker: {type: [string, "null"]}
         reused_job: {type: [string, "null"], description: The job whose stored result answered this one}
+        previous:
+          type: [object, "null"]
+          description: What the search took over from an earlier job. Null if it searched all rows.
+          additionalProperties: false
+          properties:
+            job: {type: string}
+            old_row_count: {type: integer, format: int64, description: The rows in files that the earlier job had too}
+            new_row_count: {type: integer, format: int64}
+            agree_set_count: {type: integer, format: int64, description: The earlier counterexamples whose rows still exist}
         submitted_at: {type: [string, "null"], format: date-time}
         started_at: {type: [string, "null"], format: date-time}
         finished_at: {type: [string, "null"], format: date-time}

@@ -70,7 +70,7 @@ public final class EncodingOperators implements AutoCloseable {
 
   public void registerHandlers(RequestRouter router) {
     router.register(ScanShard.class, caches.staging()::scanShard);
-    router.register(DropSnapshot.class, this::dropSnapshot);
+
     router.register(ListColumns.class, this::listColumns);
     router.register(DiscardStagedShards.class, this::discardStagedShards);
     router.register(EncodeSnapshot.class, sharedRuns::joinRun);
@@ -139,7 +139,7 @@ public final class EncodingOperators implements AutoCloseable {
     return Acknowledgement.INSTANCE;
   }
 
-  private Acknowledgement dropSnapshot(DropSnapshot request) {
+  public Acknowledgement dropSnapshot(DropSnapshot request) {
     caches.staging().discardSnapshot(request.snapshotId());
     caches.shards().dropSnapshot(request.snapshotId());
     caches.dictionaries().dropSnapshot(request.snapshotId());

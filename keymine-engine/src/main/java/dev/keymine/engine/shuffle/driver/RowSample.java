@@ -1,11 +1,11 @@
 package dev.keymine.engine.shuffle.driver;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.SetList;
 import java.util.Arrays;
 import java.util.List;
@@ -90,30 +90,30 @@ public final class RowSample implements CodeSource {
    * Returns the word-major agree sets of the first {@code pairCount} pairs of rows. Bit {@code i +
    * 1} stands for the table column {@code columnIndexes[i]}.
    */
-  public long[][] compareRows(
-      int[] columnIndexes, int[] firstRows, int[] secondRows, int pairCount) {
-    long[][] sets = new long[columnIndexes.length / Long.SIZE + 1][pairCount];
-    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
-    for (int bit = 1; bit <= columnIndexes.length; bit++) {
-      long[] codes = codesByColumn[columnIndexes[bit - 1]];
-      long[] words = sets[bit >>> 6];
-      for (int i = 0; i < pairCount; i++) {
-        long code = codes[firstRows[i]];
-        words[i] |= (code == codes[secondRows[i]] && code != unequalCode ? 1L : 0) << bit;
-      }
-    }
-    return sets;
+  public Witnesses compareRows(
+      int[] columnIndexes,
+      int[] digestColumnIndexes,
+      int[] firstRows,
+      int[] secondRows,
+      int pairCount) {
+    return Witnesses.compareRows(
+        CodeSource.gather(this::readColumn, firstRows, pairCount),
+        CodeSource.gather(this::readColumn, secondRows, pairCount),
+        columnIndexes,
+        digestColumnIndexes,
+        session.options.nullsDistinct());
   }
 
   /** As {@link #compareRows}, for the sampled pairs of adjacent rows. */
-  public long[][] compareAdjacentRows(int[] columnIndexes) {
+  public Witnesses compareAdjacentRows(int[] columnIndexes, int[] digestColumnIndexes) {
     int[] firstRows = new int[adjacentPairCount];
     int[] secondRows = new int[adjacentPairCount];
     for (int i = 0; i < adjacentPairCount; i++) {
       firstRows[i] = rowCount + 2 * i;
       secondRows[i] = firstRows[i] + 1;
     }
-    return compareRows(columnIndexes, firstRows, secondRows, adjacentPairCount);
+    return compareRows(
+        columnIndexes, digestColumnIndexes, firstRows, secondRows, adjacentPairCount);
   }
 
   /** Returns a few thousand of the sampled rows that pass {@code scope}. */

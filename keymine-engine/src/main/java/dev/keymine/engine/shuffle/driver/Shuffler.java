@@ -119,6 +119,10 @@ public final class Shuffler {
         .toList();
   }
 
+  public int getLaneIndex() {
+    return laneIndex;
+  }
+
   /** Returns the most record bytes that a reducer holds at once. */
   public double getWaveCapacityBytes() {
     return Math.min((double) session.config.maxWaveBytes(), getMemoryCapacityBytes());

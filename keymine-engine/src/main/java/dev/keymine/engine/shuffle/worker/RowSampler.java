@@ -8,16 +8,21 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Draws the same sample of a worker's rows on every run. */
+/** Draws the same sample of a shard's rows on every run, wherever its chunks end. */
 final class RowSampler {
   /** One sampled row in this many is also sent with its successor. */
   private static final int ROWS_PER_ADJACENT_PAIR = 8;
+
+  /** Each block of this many rows of a shard has its own random sequence. */
+  private static final int BLOCK_ROW_COUNT = 4096;
 
   private RowSampler() {}
 
   static SampleRows.Reply sampleRows(List<Chunk> chunks, SampleRows request, Compute compute) {
     SampleRows.Reply[] samples = new SampleRows.Reply[chunks.size()];
-    compute.runAll(chunks.size(), i -> samples[i] = sampleChunk(chunks.get(i), request));
+    long[] firstRows = Chunk.listFirstRows(chunks);
+    compute.runAll(
+        chunks.size(), i -> samples[i] = sampleChunk(chunks.get(i), firstRows[i], request));
     SetList rows = new SetList(request.columnIndexes().length);
     SetList adjacentRows = new SetList(request.columnIndexes().length);
     for (SampleRows.Reply sample : samples) {
@@ -28,20 +33,28 @@ final class RowSampler {
   }
 
   /** Takes each row with the requested probability, by drawing the gaps between sampled rows. */
-  private static SampleRows.Reply sampleChunk(Chunk chunk, SampleRows request) {
-    SplittableRandom random =
-        new SplittableRandom((long) chunk.shardIndex() << 32 | chunk.chunkIndex());
+  private static SampleRows.Reply sampleChunk(Chunk chunk, long firstRow, SampleRows request) {
     double gapScale = request.rate() >= 1 ? 0 : 1 / Math.log1p(-request.rate());
     IntStream.Builder sampled = IntStream.builder();
     IntStream.Builder adjacent = IntStream.builder();
-    for (double row = -1; row < chunk.getRowCount(); ) {
-      row += 1 + Math.floor(Math.log1p(-random.nextDouble()) * gapScale);
-      if (row < chunk.getRowCount()) {
-        sampled.add((int) row);
-      }
-      if (row + 1 < chunk.getRowCount()
-          && (long) row % ROWS_PER_ADJACENT_PAIR == chunk.chunkIndex() % ROWS_PER_ADJACENT_PAIR) {
-        adjacent.add((int) row).add((int) row + 1);
+    for (long start = -(firstRow % BLOCK_ROW_COUNT);
+        start < chunk.getRowCount();
+        start += BLOCK_ROW_COUNT) {
+      SplittableRandom random =
+          new SplittableRandom(
+              (long) chunk.shardIndex() << 32 | (firstRow + start) / BLOCK_ROW_COUNT);
+      double end = (double) Math.min(start + BLOCK_ROW_COUNT, chunk.getRowCount());
+      for (double row = start - 1.0; row < end; ) {
+        row += 1 + Math.floor(Math.log1p(-random.nextDouble()) * gapScale);
+
+        if (row >= 0 && row < end) {
+          sampled.add((int) row);
+          if (row + 1 < chunk.getRowCount()
+              && (long) row % ROWS_PER_ADJACENT_PAIR
+                  == chunk.chunkIndex() % ROWS_PER_ADJACENT_PAIR) {
+            adjacent.add((int) row).add((int) row + 1);
+          }
+        }
       }
     }
     return new SampleRows.Reply(

@@ -129,12 +129,12 @@ public final class ShuffleOperators {
         .getCompute(request.tag())
         .runAll(chunks.size(), i -> matchesByChunk[i] = findRowsInChunk(chunks.get(i), request));
     List<FindRows.RowId> rows = new ArrayList<>();
-    long firstRowIndex = 0;
+    long[] firstRows = Chunk.listFirstRows(chunks);
     for (int i = 0; i < chunks.size() && rows.size() < FindRows.ROW_LIMIT; i++) {
       Chunk chunk = chunks.get(i);
-      firstRowIndex = chunk.chunkIndex() == 0 ? 0 : firstRowIndex + chunks.get(i - 1).getRowCount();
+
       for (int rowIndex : matchesByChunk[i]) {
-        rows.add(new FindRows.RowId(chunk.shardIndex(), firstRowIndex + rowIndex));
+        rows.add(new FindRows.RowId(chunk.shardIndex(), firstRows[i] + rowIndex));
       }
     }
     return new FindRows.Reply(rows);

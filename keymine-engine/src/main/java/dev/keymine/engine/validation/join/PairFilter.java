@@ -128,10 +128,10 @@ final class PairFilter {
     if (violated) {
       round.comparator.computeAgreeSet(
           records, firsts[pair], seconds[pair], comparator.getWordCount(), agreeSet);
-      if (plan.view.complete) {
-        round.addWitness(agreeSet);
-      } else {
-        round.checkDescendants(round.getRoot(), agreeSet);
+      if (plan.view.complete
+          ? round.addWitness(agreeSet)
+          : round.checkDescendants(round.getRoot(), agreeSet)) {
+        round.recordWitnessRows(agreeSet, records, firsts[pair], seconds[pair]);
       }
     }
     if (!violated || plan.view.complete) {

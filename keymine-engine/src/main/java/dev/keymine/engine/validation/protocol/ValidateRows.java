@@ -2,6 +2,7 @@ package dev.keymine.engine.validation.protocol;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.Anomaly;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnWeights;
@@ -40,6 +41,8 @@ public record ValidateRows(
    * @param anomalies heaviest first
    * @param coverRhs the right-hand sides for which the driver keeps agree sets
    * @param witnessBudget the number of distinct agree sets at which a reducer stops
+   * @param digestColumnIndexes the sent table columns that the digests of witnesses cover, or null
+   *     for no digests
    */
   public record Task(
       StreamInput input,
@@ -51,11 +54,12 @@ public record ValidateRows(
       ItemBlock candidates,
       ColumnSet coverRhs,
       int witnessBudget,
-      ValidationLimits limits) {}
+      ValidationLimits limits,
+      int @Nullable [] digestColumnIndexes) {}
 
   /**
    * What the reducer found. A partition is finished once {@code agreeSets} refute all that its
    * violating pairs refute; that decides every superset of the candidates on it.
    */
-  public record Reply(long[][] agreeSets, boolean[] finished) {}
+  public record Reply(long[][] agreeSets, boolean[] finished, Witnesses witnesses) {}
 }

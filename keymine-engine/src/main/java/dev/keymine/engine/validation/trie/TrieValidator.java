@@ -255,15 +255,15 @@ public final class TrieValidator {
         comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
       }
       if (cachesSets) {
-        round.checkAgreeSet(agreeSet[0]);
+        round.checkAgreeSet(agreeSet[0], records, first, second);
       } else if (isOverdue()) {
         System.arraycopy(agreeSet, 0, deferredSets, deferredLength, agreeSet.length);
         deferredLength += agreeSet.length;
         if (deferredLength == deferredSets.length) {
           flushDeferredSets(node);
         }
-      } else {
-        round.checkDescendants(node, agreeSet);
+      } else if (round.checkDescendants(node, agreeSet)) {
+        round.recordWitnessRows(agreeSet, records, first, second);
       }
     }
   }

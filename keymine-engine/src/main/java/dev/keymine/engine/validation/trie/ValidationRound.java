@@ -2,6 +2,8 @@ package dev.keymine.engine.validation.trie;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.group.Groups;
 import dev.keymine.engine.validation.group.RowComparator;
 import dev.keymine.engine.validation.protocol.ValidateRows;
@@ -36,6 +38,7 @@ public final class ValidationRound {
 
   private final Compute.TaskGroup tasks;
   private final AgreeSetCollector witnesses;
+  private final Witnesses.Builder witnessRows;
   private final AtomicInteger witnessCount = new AtomicInteger();
   private final AtomicLong freeForkBytes;
 
@@ -70,6 +73,7 @@ public final class ValidationRound {
     anomalyTable = new AnomalyTable(task.anomalies(), task.candidates().wordCount());
     this.tasks = tasks;
     witnesses = new AgreeSetCollector(task.candidates().wordCount());
+    witnessRows = new Witnesses.Builder(task.candidates().wordCount());
     freeForkBytes = new AtomicLong(forkBytes);
     finished = new boolean[partitionCount];
     Arrays.fill(finished, true);
@@ -88,6 +92,30 @@ public final class ValidationRound {
   /** Returns the refuting agree sets. All tasks must have ended. */
   public long[][] getWitnesses() {
     return witnesses.toArrays();
+  }
+
+  public Witnesses getWitnessRows() {
+    return witnessRows.build();
+  }
+
+  /**
+   * Records the two records behind {@code agreeSet}, which has just been reported for the first
+   * time.
+   */
+  public void recordWitnessRows(long[] agreeSet, long[] records, int first, int second) {
+    int[] columnIndexes = task.digestColumnIndexes();
+    if (columnIndexes != null) {
+      RecordLayout layout = task.input().layout();
+      long firstDigest = 0;
+      long secondDigest = 0;
+      for (int columnIndex : columnIndexes) {
+        int field = layout.findField(columnIndex);
+        firstDigest = Witnesses.extendDigest(firstDigest, layout.readField(records, first, field));
+        secondDigest =
+            Witnesses.extendDigest(secondDigest, layout.readField(records, second, field));
+      }
+      witnessRows.addWitness(agreeSet, firstDigest, secondDigest);
+    }
   }
 
   /** Returns, by partition, whether all of its pairs were examined. All tasks must have ended. */
@@ -133,33 +161,35 @@ public final class ValidationRound {
       Predicate<long[]> refutes, long[] records, int first, int second, long[] agreeSet) {
     comparator.computeAgreeSet(records, first, second, comparator.getWordCount(), agreeSet);
     boolean refuted = refutes.test(agreeSet);
-    if (refuted && (agreeSet.length > 1 || testedSets.add(agreeSet[0]))) {
-      addWitness(agreeSet);
+    if (refuted && (agreeSet.length > 1 || testedSets.add(agreeSet[0])) && addWitness(agreeSet)) {
+      recordWitnessRows(agreeSet, records, first, second);
     }
     return refuted;
   }
 
   /** Reports a one-word {@code agreeSet} if it refutes any candidate, unless it was just tested. */
-  void checkAgreeSet(long agreeSet) {
-    if (testedSets.add(agreeSet)) {
-      checkDescendants(getRoot(), new long[] {agreeSet});
+  void checkAgreeSet(long agreeSet, long[] records, int first, int second) {
+    if (testedSets.add(agreeSet) && checkDescendants(getRoot(), new long[] {agreeSet})) {
+      recordWitnessRows(new long[] {agreeSet}, records, first, second);
     }
   }
 
   /**
    * Reports {@code agreeSet}, which contains the path of {@code node}, if it refutes a descendant.
+   * Returns whether it is a new witness.
    */
-  public void checkDescendants(CandidateTrie node, long[] agreeSet) {
-    if (node.refutesDescendant(agreeSet, anomalyTable.weighPair(agreeSet))) {
-      addWitness(agreeSet);
-    }
+  public boolean checkDescendants(CandidateTrie node, long[] agreeSet) {
+    return node.refutesDescendant(agreeSet, anomalyTable.weighPair(agreeSet))
+        && addWitness(agreeSet);
   }
 
-  /** Reports {@code agreeSet}, which refutes a candidate. */
-  public void addWitness(long[] agreeSet) {
-    if (witnesses.add(agreeSet) && witnessCount.incrementAndGet() >= task.witnessBudget()) {
+  /** Reports {@code agreeSet}, which refutes a candidate, and returns whether it is new. */
+  public boolean addWitness(long[] agreeSet) {
+    boolean added = witnesses.add(agreeSet);
+    if (added && witnessCount.incrementAndGet() >= task.witnessBudget()) {
       budgetSpent = true;
     }
+    return added;
   }
 
   /** Returns whether to stop. The caller then skips work, so its partition is not finished. */

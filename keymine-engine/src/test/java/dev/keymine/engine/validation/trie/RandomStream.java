@@ -82,7 +82,8 @@ public final class RandomStream {
         Item.toBlock(empty.words().length, candidates),
         sentColumns.union(equalColumns).with(ItemBlock.KEY_BIT),
         Integer.MAX_VALUE,
-        limits);
+        limits,
+        null);
   }
 
   public long[] packRecords(List<long[]> selectedRows) {

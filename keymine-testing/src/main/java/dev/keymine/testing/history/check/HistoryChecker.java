@@ -150,6 +150,8 @@ public final class HistoryChecker {
                   .strip());
           if (status.hasValue("reused_job")) {
             increment.accept("jobs answered from a stored result");
+          } else if (status.hasValue("previous")) {
+            increment.accept("jobs that started from an earlier job's baseline");
           }
         });
   }

@@ -58,12 +58,18 @@ final class JobClient {
     }
   }
 
-  /** Varies the columns too, because an equal job is answered from the stored result. */
+  /**
+   * Varies the columns too, because an equal job is answered from the stored result. A third of the
+   * jobs keep them all, so that they find the baseline of an earlier job.
+   */
   private JsonObject createOptions(List<String> columnNames) {
     List<String> shuffledNames = new ArrayList<>(columnNames);
     Collections.shuffle(shuffledNames, random);
     return new JsonObject()
-        .set("exclude_columns", List.copyOf(shuffledNames.subList(0, random.nextInt(4))))
+        .set(
+            "exclude_columns",
+            List.copyOf(shuffledNames.subList(0, random.nextInt(3) == 0 ? 0 : random.nextInt(4))))
+        .set("previous", random.nextInt(8) == 0 ? "none" : null)
         .set("nulls", random.nextInt(3) == 0 ? "distinct" : "equal")
         .set("keys_only", random.nextInt(8) == 0)
         .set("max_lhs", random.nextInt(5) == 0 ? random.nextInt(5) : null)

@@ -44,18 +44,29 @@ public final class SeededTable {
 
   private final int shardCount;
   private final int blockCount;
+  private final long seed;
+
+  /** Whether a further shard has one near-duplicate of an earlier row. */
+  private final boolean hasLateShard;
+
   private final int[][] block;
   private final boolean[] localColumns;
   private final List<int[]> basePairs = new ArrayList<>();
   private final Map<Boolean, List<Item>> resultsByNullsDistinct = new ConcurrentHashMap<>();
 
   public SeededTable(long seed, int shardCount, int blockCount) {
+    this(seed, shardCount, blockCount, false);
+  }
+
+  private SeededTable(long seed, int shardCount, int blockCount, boolean hasLateShard) {
     if (shardCount < 2 || shardCount > MAX_SHARDS || blockCount < 2) {
       throw new IllegalArgumentException(
           "Unsupported shardCount=%d or blockCount=%d".formatted(shardCount, blockCount));
     }
     this.shardCount = shardCount;
     this.blockCount = blockCount;
+    this.seed = seed;
+    this.hasLateShard = hasLateShard;
     Random random = new Random(seed);
     for (int first = 0; first < BASE_COLUMNS; first++) {
       for (int second = first + 1; second < BASE_COLUMNS; second++) {
@@ -74,12 +85,21 @@ public final class SeededTable {
     }
   }
 
+  /** Returns the table with the same shards and one more, whose only row refutes many items. */
+  public SeededTable createNextNight() {
+    return new SeededTable(seed, shardCount, blockCount, true);
+  }
+
   public int getShardCount() {
-    return shardCount;
+    return shardCount + (hasLateShard ? 1 : 0);
+  }
+
+  boolean isLateShard(int shardIndex) {
+    return shardIndex == shardCount;
   }
 
   public long getRowCount() {
-    return (long) blockCount * BLOCK_ROWS + shardCount;
+    return (long) blockCount * BLOCK_ROWS + getShardCount();
   }
 
   public List<String> getColumnNames() {
@@ -92,7 +112,7 @@ public final class SeededTable {
         nullsDistinct,
         _ ->
             ReferenceProfiler.profileTable(
-                IntStream.range(0, shardCount)
+                IntStream.range(0, getShardCount())
                     .boxed()
                     .flatMap(index -> streamRows(index, 2))
                     .toList(),
@@ -147,6 +167,12 @@ public final class SeededTable {
    * Deals the rows of {@code copyCount} blocks to the shards in turn, then adds the violating row.
    */
   private Stream<List<@Nullable String>> streamRows(int shardIndex, int copyCount) {
+    if (isLateShard(shardIndex)) {
+      List<@Nullable String> row = createRow(0, BLOCK_ROWS - 1);
+      row.set(0, "late");
+      row.set(row.size() - 1, "late");
+      return Stream.<List<@Nullable String>>of(row);
+    }
     return Stream.concat(
         IntStream.iterate(
                 shardIndex, index -> index < copyCount * BLOCK_ROWS, index -> index + shardCount)

@@ -19,6 +19,9 @@ public final class TableCatalog {
     400, 3000, 20_000, 20_000, 100_000, 200_000, 500_000, 1_000_000
   };
 
+  /** The tables that are in the catalog a second time, with a further shard. */
+  private static final int[] NEXT_NIGHT_INDEXES = {1, 3, 4};
+
   private final long seed;
   private final List<String> workerIds;
   private final List<SeededTable> tables = new ArrayList<>();
@@ -37,6 +40,9 @@ public final class TableCatalog {
       tables.add(
           new SeededTable(
               random.nextLong(), random.nextInt(3, 11), rowCount / SeededTable.BLOCK_ROWS));
+    }
+    for (int tableIndex : NEXT_NIGHT_INDEXES) {
+      tables.add(tables.get(tableIndex).createNextNight());
     }
   }
 
@@ -66,7 +72,9 @@ public final class TableCatalog {
 
   /** Returns the glob of the primary copies, or of both copies. */
   public String getGlob(int tableIndex, boolean replicated) {
-    return getDirectory(tableIndex) + (replicated ? "/*.csv" : "/*-primary.csv");
+    return getDirectory(tableIndex)
+        + (tableIndex < ROW_COUNTS.length ? "/shard-*" : "/*")
+        + (replicated ? ".csv" : "-primary.csv");
   }
 
   /** Returns the primary copy and, if {@code replicated}, the replica on the next worker. */
@@ -75,9 +83,10 @@ public final class TableCatalog {
     return IntStream.range(0, copyNames.size())
         .mapToObj(copyIndex ->
             new Location(
-                workerIds.get((3 * tableIndex + shardIndex + copyIndex) % workerIds.size()),
+                workerIds.get(
+                    (3 * getFirstNight(tableIndex) + shardIndex + copyIndex) % workerIds.size()),
                 getDirectory(tableIndex)
-                    + "/shard-"
+                    + (getTable(tableIndex).isLateShard(shardIndex) ? "/late-" : "/shard-")
                     + shardIndex
                     + "-"
                     + copyNames.get(copyIndex)
@@ -92,7 +101,8 @@ public final class TableCatalog {
       Files.createDirectories(dataRoot.resolve(getDirectory(tableIndex)));
       for (int shardIndex = 0; shardIndex < table.getShardCount(); shardIndex++) {
         for (Location location : listLocations(tableIndex, shardIndex, true)) {
-          if (location.workerId().equals(workerId)) {
+          if (location.workerId().equals(workerId)
+              && (tableIndex < ROW_COUNTS.length || table.isLateShard(shardIndex))) {
             Path file = dataRoot.resolve(location.path());
             table.writeShard(shardIndex, file);
             // A source file that a real power cut truncates is lost through no fault of the
@@ -107,6 +117,13 @@ public final class TableCatalog {
   }
 
   private String getDirectory(int tableIndex) {
-    return "history-" + seed + "/table-" + tableIndex;
+    return "history-" + seed + "/table-" + getFirstNight(tableIndex);
+  }
+
+  /** Returns the index of the table whose files the given one has. */
+  private static int getFirstNight(int tableIndex) {
+    return tableIndex < ROW_COUNTS.length
+        ? tableIndex
+        : NEXT_NIGHT_INDEXES[tableIndex - ROW_COUNTS.length];
   }
 }

@@ -21,7 +21,8 @@ class SeededTableTest {
   @Test
   void twoBlocksGiveTheResultOfAllBlocks() throws IOException {
     for (int seed = 0; seed < 4; seed++) {
-      SeededTable table = new SeededTable(seed, 3 + seed, 5);
+      SeededTable firstNight = new SeededTable(seed, 3 + seed, 5);
+      SeededTable table = seed % 2 == 0 ? firstNight : firstNight.createNextNight();
       List<List<@Nullable String>> rows = readRows(table, -1);
       assertThat(rows).hasSize((int) table.getRowCount());
       for (boolean nullsDistinct : List.of(false, true)) {

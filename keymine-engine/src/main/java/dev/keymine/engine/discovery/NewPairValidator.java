@@ -1,0 +1,234 @@
+package dev.keymine.engine.discovery;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.driver.Baseline;
+import dev.keymine.engine.incremental.driver.Inheritance;
+import dev.keymine.engine.incremental.driver.JoinProgress;
+import dev.keymine.engine.incremental.driver.NewRowClient;
+import dev.keymine.engine.incremental.protocol.ProbeNewRows;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.lattice.Anomaly;
+import dev.keymine.lattice.Candidates;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.Region;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Validates items on the pairs that have a new row, where the other pairs cannot matter. The cover
+ * has the valid sets of an {@link Inheritance}. So if no lost set refutes an item, the cover
+ * already refutes whatever a pair of old rows refutes of that item and of its supersets.
+ */
+final class NewPairValidator {
+  private final ClusterSession session;
+  private final SearchState state;
+  private final Inheritance inheritance;
+  private final NewRowClient client;
+  private final StreamFactory streams;
+  private final List<ColumnSet> lostSets;
+
+  /**
+   * A search for keys verifies dependencies until it has reduced the columns, but its baseline says
+   * nothing about them.
+   */
+  private final boolean knowsOnlyKeys;
+
+  NewPairValidator(
+      ClusterSession session,
+      SearchState state,
+      Inheritance inheritance,
+      NewRowClient client,
+      List<ColumnSet> lostSets,
+      boolean knowsOnlyKeys) {
+    this.session = session;
+    this.state = state;
+    this.inheritance = inheritance;
+    this.client = client;
+    this.lostSets = lostSets;
+    this.knowsOnlyKeys = knowsOnlyKeys;
+    streams = new StreamFactory(session, state.space);
+  }
+
+  /**
+   * Returns a validator for the state of a region, which has the sets of this state that concern
+   * it.
+   */
+  NewPairValidator copyFor(SearchState regionState) {
+    return new NewPairValidator(session, regionState, inheritance, client, lostSets, knowsOnlyKeys);
+  }
+
+  boolean coversMostPairs() {
+    return lostSets.isEmpty()
+        && inheritance.newRowCount() <= NewRowClient.MAX_NEW_ROW_SHARE * session.rowCount;
+  }
+
+  /** Runs those of {@code checks} that need only the new pairs, and returns the others. */
+  List<Check> runChecks(List<Check> checks) {
+    List<Item> items = new ArrayList<>();
+    List<Check> others = new ArrayList<>();
+    for (Check check : checks) {
+      if (coversOldPairs(check.item())) {
+        items.add(check.item());
+      } else {
+        others.add(check);
+      }
+    }
+    return items.isEmpty() || probeItems(items) ? others : checks;
+  }
+
+  /** Returns whether {@code region} needs only the new pairs, and they can be joined in place. */
+  boolean canValidate(Region region, Shuffler lane) {
+    ColumnSet route = region.required();
+    return !knowsOnlyKeys
+        && lostSets.stream().noneMatch(set -> set.containsAll(route))
+        && (inheritance.newRowCount() == 0
+            || client.canJoin(
+                streams.createLayout(streams.getWideColumns(route)), lane.getWaveCapacityBytes()));
+  }
+
+  /**
+   * Decides every candidate of a region that {@link #canValidate} accepts, or returns false if that
+   * keeps failing.
+   */
+  boolean validateRegion(Region region, Shuffler shuffler) {
+    if (inheritance.newRowCount() == 0) {
+      return true;
+    }
+    ColumnSet route = region.required();
+    RecordLayout layout = streams.createLayout(streams.getWideColumns(route));
+    session.statistics.addCount("new_row_joins", 1);
+    StreamInput input =
+        new StreamInput(
+            0,
+            new long[0],
+            0,
+            streams.createRouteKey(route),
+            layout,
+            session.options.nullsDistinct());
+    return joinBatches(region, route, input, client.startJoin(), shuffler);
+  }
+
+  private boolean coversOldPairs(Item item) {
+    return (!knowsOnlyKeys || (item.isKey() && isUnrefuted(item)))
+        && lostSets.stream().noneMatch(item::isRefutedBy);
+  }
+
+  private boolean isUnrefuted(Item item) {
+    return state.cover.findUnrefuted(item.lhs()).containsAll(item.rhs());
+  }
+
+  private boolean probeItems(List<Item> items) {
+    List<List<ProbeNewRows.Outcome>> outcomes;
+    if (inheritance.newRowCount() == 0) {
+      outcomes = Collections.nCopies(items.size(), List.of());
+    } else {
+      outcomes =
+          client.canProbe()
+              ? client.runProbes(
+                  items.stream().map(this::createProbe).toList(),
+                  state.space.listFirstMembers(),
+                  Objects.requireNonNull(state.witnessSink).getDigestColumnIndexes())
+              : null;
+    }
+    if (outcomes == null) {
+      return false;
+    }
+    session.statistics.countCandidates(items.size());
+    session.statistics.addCount("new_row_probes", items.size());
+    for (int i = 0; i < items.size(); i++) {
+      applyOutcomes(items.get(i), outcomes.get(i));
+    }
+    return true;
+  }
+
+  private ProbeNewRows.Probe createProbe(Item item) {
+    return new ProbeNewRows.Probe(
+        item,
+        streams.createFingerprint(item.lhs(), /* exact= */ true),
+        item.isKey() ? new int[0] : streams.getColumnIndexes(item.rhs()),
+        findOldDistinctCount(item) != Baseline.UNKNOWN_COUNT);
+  }
+
+  private long findOldDistinctCount(Item item) {
+    return item.lhs().size() == 1
+        ? inheritance.oldDistinctCounts()[streams.getColumnIndexes(item.lhs())[0]]
+        : Baseline.UNKNOWN_COUNT;
+  }
+
+  private void applyOutcomes(Item item, List<ProbeNewRows.Outcome> outcomes) {
+    for (ProbeNewRows.Outcome outcome : outcomes) {
+      state.recordWitnesses(outcome.witnesses());
+      state.addAgreeSets(outcome.witnesses().agreeSets());
+    }
+    if (outcomes.stream().anyMatch(ProbeNewRows.Outcome::truncated)) {
+      return;
+    }
+    if (isUnrefuted(item)) {
+      state.addChecked(item);
+    } else {
+      state.addDecided(item);
+    }
+    if (findOldDistinctCount(item) != Baseline.UNKNOWN_COUNT) {
+      BitSet newValues =
+          outcomes.isEmpty() ? new BitSet() : BitSet.valueOf(outcomes.getFirst().unmatchedRows());
+      outcomes.forEach(outcome -> newValues.and(BitSet.valueOf(outcome.unmatchedRows())));
+      state.recordDistinctCount(
+          item.lhs(), findOldDistinctCount(item) + newValues.cardinality(), /* exact= */ true);
+    }
+  }
+
+  /**
+   * Alternates enumeration and validation until all rows are joined. A region beyond one batch is
+   * bisected.
+   */
+  private boolean joinBatches(
+      Region region, ColumnSet route, StreamInput input, JoinProgress progress, Shuffler shuffler) {
+    TaskSender tasks =
+        new TaskSender(
+            session, state, shuffler.getLaneIndex(), route, streams.getWideColumns(route));
+    while (!progress.isFinished()) {
+      shuffler.saveProgress();
+      Candidates candidates = state.enumerateOpenCandidates(region);
+      ItemBlock items = candidates.items();
+      if (candidates.overflowed() && region.isSplittable()) {
+        return region
+            .bisectRegion(state.enumerateCandidates(region, state.getBatchSize()).items())
+            .stream()
+            .allMatch(part -> joinBatches(part, route, input, progress.copyProgress(), shuffler));
+      }
+      if (items.size() == 0) {
+        break;
+      }
+      // A spent budget repeats a worker's rows, and few pairs with a new row refute anything.
+      long budget =
+          Math.max(
+              session.config.minWitnessBudget(),
+              state.getBatchSize() / session.table.holders.getShardIndexesByWorker().size());
+      ValidateRows.Task task = tasks.createTask(input, items, new Anomaly[0], budget);
+      List<ValidateRows.Reply> replies =
+          session.statistics.measureTime(
+              "validate_microseconds",
+              () ->
+                  client.joinRows(
+                      workerIds ->
+                          tasks.sendTask(task, workerIds).createRequest(input, 0, new boolean[0]),
+                      progress,
+                      shuffler.getWaveCapacityBytes()));
+      if (replies == null) {
+        return false;
+      }
+      session.statistics.countCandidates(items.size());
+      session.statistics.addCount("new_row_rounds", 1);
+      state.addAgreeSets(tasks.mergeReplies(replies));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.keymine.engine.incremental.driver;
+
+import dev.keymine.lattice.ColumnSet;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Translates agree sets between the bits of a search and those of a {@link Baseline}.
+ *
+ * @param classes by bit of the search, the table indexes of columns that agree on the same pairs
+ * @param constantColumns table indexes of the columns on which all pairs agree
+ */
+public record ColumnMapping(List<int[]> classes, int[] constantColumns, int tableColumnCount) {
+  /** Returns word-major {@code sets} of the search in the bits of a baseline. */
+  public long[][] expandSets(long[][] sets) {
+    long[][] expanded = new long[tableColumnCount / Long.SIZE + 1][sets[0].length];
+    long[] constants =
+        ColumnSet.empty(tableColumnCount + 1)
+            .with(Arrays.stream(constantColumns).map(column -> column + 1).toArray())
+            .words();
+    for (int w = 0; w < expanded.length; w++) {
+      Arrays.fill(expanded[w], constants[w]);
+    }
+    for (int bit = 1; bit < classes.size(); bit++) {
+      for (int column : classes.get(bit)) {
+        copyBit(sets, bit, expanded, column + 1);
+      }
+    }
+    return expanded;
+  }
+
+  /**
+   * Returns word-major {@code sets} of a baseline in the bits of the search. A class is its first
+   * member.
+   */
+  public long[][] projectSets(long[][] sets) {
+    long[][] projected = new long[Math.ceilDiv(classes.size(), Long.SIZE)][sets[0].length];
+    for (int bit = 1; bit < classes.size(); bit++) {
+      copyBit(sets, classes.get(bit)[0] + 1, projected, bit);
+    }
+    return projected;
+  }
+
+  private static void copyBit(long[][] source, int sourceBit, long[][] target, int targetBit) {
+    long[] from = source[sourceBit >>> 6];
+    long[] to = target[targetBit >>> 6];
+    for (int i = 0; i < from.length; i++) {
+      to[i] |= (from[i] >>> sourceBit & 1) << targetBit;
+    }
+  }
+}

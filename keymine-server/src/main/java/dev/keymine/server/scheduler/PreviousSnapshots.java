@@ -1,0 +1,77 @@
+package dev.keymine.server.scheduler;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.SnapshotView;
+import dev.keymine.api.User;
+import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Chooses the snapshots whose baselines a job may start from. */
+final class PreviousSnapshots {
+  private static final int MAX_SNAPSHOT_COUNT = 4;
+
+  private PreviousSnapshots() {}
+
+  /**
+   * Returns ids of snapshots that the job's owner may read: that of the job that it names or, by
+   * default, those that have a stored result under the same options and share the most rows with
+   * its own.
+   */
+  static List<String> listSnapshotIds(ClusterState state, JobSubmission job, Snapshot snapshot) {
+    String previous = job.options().previous();
+    User owner =
+        Stream.concat(Stream.of(User.ADMIN), state.listUsers().stream())
+            .filter(user -> user.name().equals(job.owner()))
+            .findFirst()
+            .orElse(null);
+    if (owner == null || JobOptions.NO_PREVIOUS.equals(previous)) {
+      return List.of();
+    }
+    Stream<SnapshotView> readable =
+        state.listSnapshots().stream()
+            .filter(view ->
+                view.snapshot().schema().equals(snapshot.schema())
+                    && Permissions.allowsRead(owner, SnapshotAccess.of(view)));
+    if (previous != null) {
+      JobRecord named = state.readJobs(jobs -> jobs.findJob(previous));
+      return named == null
+          ? List.of()
+          : readable
+              .map(view -> view.snapshot().id())
+              .filter(named.submission().snapshotId()::equals)
+              .toList();
+    }
+    Set<String> checksums =
+        snapshot.shards().stream().map(Shard::checksum).collect(Collectors.toSet());
+    record Candidate(SnapshotView view, long sharedRowCount) {}
+    return readable
+        .filter(view ->
+            state.readJobs(
+                jobs -> jobs.hasReusableResult(job.createResultKey(view.snapshot().id()))))
+        .map(view ->
+            new Candidate(
+                view,
+                view.snapshot().shards().stream()
+                    .filter(shard -> checksums.contains(shard.checksum()))
+                    .mapToLong(Shard::rowCount)
+                    .sum()))
+        .filter(candidate -> candidate.sharedRowCount > 0)
+        .sorted(
+            Comparator.comparingLong(Candidate::sharedRowCount)
+                .thenComparingLong(candidate -> candidate.view.createTimeMillis())
+                .reversed())
+        .limit(MAX_SNAPSHOT_COUNT)
+        .map(candidate -> candidate.view.snapshot().id())
+        .toList();
+  }
+}
