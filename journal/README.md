@@ -26,6 +26,8 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [result-listing](result-listing.md) | Listing millions of items in canonical order |
 | | [result-ranking](result-ranking.md) | Ranking dependencies for the summary |
 | | [result-diff](result-diff.md) | Comparing two results |
+| | [accidental-items](accidental-items.md) | Telling real items from accidental ones |
+| | [rule-jobs](rule-jobs.md) | Checks, listings and approximate search |
 | Cluster | [transport](transport.md) | Transport between nodes |
 | | [raft-transport](raft-transport.md) | Ratis over the node transport |
 | | [rejoin-guard](rejoin-guard.md) | Rejoining with an empty or old disk |

@@ -25,8 +25,7 @@ At 1 million rows the estimate for `(o_totalprice, o_orderdate) -> l_orderkey` w
 many distinct values as any column that it determines. Estimates are now raised to that bound.
 
 Three or four of the 12 lines on the dense table are still accidental composite left-hand sides.
-Nothing in a single snapshot tells them from real ones such as
-`(l_quantity, p_retailprice) -> l_extendedprice`.
+[A prediction of their violations](accidental-items.md) later told them from real ones such as `(l_quantity, p_retailprice) -> l_extendedprice`.
 
 Sorting the chosen groups by redundancy alone put accidental left-hand sides on top. On
 `nycflights13-flights` the first line was `(carrier, dest, distance) -> origin`, above

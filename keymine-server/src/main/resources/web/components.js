@@ -28,6 +28,11 @@ export function createColumnList(names) {
       names.map((name) => html('code', {class: 'column'}, escapeInvisible(name))));
 }
 
+/** Names a dependency, or a key if `rhs` is null. */
+export function createItemLabel({lhs, rhs}) {
+  return [rhs === null && 'Key ', lhs.length > 0 ? createColumnList(lhs) : '(no columns)', rhs !== null && [' → ', createColumnList([rhs])]];
+}
+
 /** Takes [label, link, isCurrent] triples. */
 export function createLinks(links) {
   return links.map(([label, href, isCurrent]) => html('a', {href, 'aria-current': isCurrent && 'page'}, label));

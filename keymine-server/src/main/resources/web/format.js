@@ -17,8 +17,9 @@ export function formatQuantity(count, singular, plural = `${singular}s`) {
   return `${formatCount(count)} ${count === 1 ? singular : plural}`;
 }
 
+/** An estimate can be off severalfold, so it is not shown. */
 export function formatEstimate(count, exact) {
-  return (exact ? '' : '~') + formatCount(count);
+  return exact ? formatCount(count) : '?';
 }
 
 export function formatBytes(bytes) {

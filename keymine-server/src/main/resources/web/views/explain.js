@@ -1,11 +1,12 @@
 import {fetchJson} from '../api.js';
 import {
-  createCard, createColumnList, createColumnPicker, createField, createHint, createNotice,
+  createCard, createColumnList, createColumnPicker, createField, createHint, createItemLabel, createNotice,
   createNullsField, createSelect, createSubmitButton, createTable, listNameOptions,
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {navigateTo, showError} from '../tasks.js';
+import {createListRowsButton} from './rule-forms.js';
 import {createValue} from './values.js';
 
 /** Creates the form, whose check has its own URL under the path `segments`. */
@@ -35,8 +36,8 @@ export function createExplainPanel(segments, snapshot, query, signal, defaultNul
   return createCard('Explain', createHint('Checks one key or dependency on all rows, and shows two rows that violate it.'), form, outcome);
 }
 
-function createOutcome(snapshot, names, {lhs, rhs}, explanation) {
-  const item = [rhs === null && 'Key ', lhs.length > 0 ? createColumnList(lhs) : '(no columns)', rhs !== null && [' → ', createColumnList([rhs])]];
+function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation) {
+  const item = createItemLabel({lhs, rhs});
   if (explanation.holds) {
     return createNotice('success', item, html('strong', {}, ' holds'), ` on all ${formatQuantity(explanation.row_count, 'row')}.`);
   }
@@ -54,6 +55,7 @@ function createOutcome(snapshot, names, {lhs, rhs}, explanation) {
         ` in ${formatQuantity(explanation.violating_group_count, 'group')} of rows. Removing ` +
         `${formatCount(explanation.removal_row_count)} of ${formatQuantity(explanation.row_count, 'row')} would make it hold.`),
     createTable(columns, shownNames),
+    html('p', {}, createListRowsButton({snapshot: snapshot.name, snapshot_id: snapshot.id}, {lhs, rhs}, nulls)),
   ];
 }
 

@@ -1,5 +1,5 @@
 import {fetchJson, fetchText} from '../api.js';
-import {createCard, createField, createHint, createNotice, createSelect, createSubmitButton} from '../components.js';
+import {createCard, createColumnPicker, createField, createHint, createNotice, createSelect, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
 import {saveToFile, streamToFile} from '../download.js';
 import {formatBytes, formatCount, formatLink} from '../format.js';
@@ -9,11 +9,17 @@ const RANKED_FORMATS = [
   ['sql', 'SQL key constraints'],
   ['decomposition', 'SQL decomposition into tables'],
   ['dbt', 'dbt uniqueness tests'],
+  ['contract', 'Contract for nightly checks'],
+  ['columns', 'Distinct and NULL counts'],
+  ['pg-statistics', 'PostgreSQL statistics'],
+  ['snowflake', 'Snowflake RELY constraints'],
+  ['databricks', 'Databricks RELY constraint'],
   ['summary', 'Text summary'],
 ];
 
 const FILE_EXTENSIONS = {
   sql: 'sql', decomposition: 'sql', dbt: 'yml', summary: 'txt', csv: 'csv', jsonl: 'jsonl', canonical: 'txt',
+  contract: 'yml', columns: 'csv', 'pg-statistics': 'sql', snowflake: 'sql', databricks: 'sql',
 };
 
 const SAMPLE_ITEM_COUNT = 100;
@@ -59,7 +65,13 @@ export async function createExportPanel(job, query, signal) {
   if (!RANKED_FORMATS.some(([format]) => format === options.format)) {
     options.format = 'sql';
   }
-  const preview = await fetchText(['jobs', job.id, 'result'], {query: options, signal})
+  const isDecomposition = options.format === 'decomposition';
+  const readChoices = (extract, keep) => ({extract: (extract ?? '').split(';').map((key) => key.trim()).filter(Boolean), keep});
+  const choices = isDecomposition ? readChoices(query.get('extract'), query.getAll('keep')) : {};
+  const {columns} = isDecomposition ? await fetchJson(['jobs', job.id, 'items'], {query: {limit: 0}, signal}) : {columns: []};
+  const kept = createColumnPicker('keep', 'Keep in the main table', columns, choices.keep);
+  const readForm = () => ({...Object.fromEntries(new FormData(form)), keep: kept.getSelection()});
+  const preview = await fetchText(['jobs', job.id, 'result'], {query: {...options, ...choices}, signal})
       .then((text) => html('pre', {}, text))
       .catch((error) => {
         // The form stays available, so that the user can choose other options.
@@ -71,7 +83,7 @@ export async function createExportPanel(job, query, signal) {
   const showPreview = (event) => {
     event.preventDefault();
     if (form.reportValidity()) {
-      location.hash = formatLink(['jobs', job.id, 'export'], Object.fromEntries(new FormData(form)));
+      location.hash = formatLink(['jobs', job.id, 'export'], readForm());
     }
   };
   const formatSelect = createSelect('format', RANKED_FORMATS, options.format);
@@ -80,9 +92,16 @@ export async function createExportPanel(job, query, signal) {
       createField('Format', formatSelect),
       createField('Table name', html('input', {name: 'table', value: options.table, placeholder: job.snapshot})),
       createField('Top', html('input', {name: 'top', type: 'number', min: 1, max: 1000, value: options.top, placeholder: 'default'})),
+      isDecomposition && [
+        createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c'})),
+        kept.element],
       createSubmitButton('Preview'));
+  const readQuery = () => {
+    const {extract, keep, ...fields} = readForm();
+    return form.reportValidity() ? {...fields, ...readChoices(extract, keep)} : null;
+  };
   return [
-    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', () => form.reportValidity() ? Object.fromEntries(new FormData(form)) : null)),
+    createCard('Top-ranked items', form, preview, createDownloadButton(job, 'Download', readQuery)),
     createCard('All items',
         createHint(`${formatCount(job.key_count + job.dependency_count)} lines`, createSizeEstimate(job, signal),
             '. The browser\'s list of downloads shows the progress, and can stop it.'),

@@ -7,7 +7,7 @@ import {createActionListener} from '../tasks.js';
 
 export const ACTIVE_STATES = ['running', 'held', 'queued'];
 
-const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking'};
+const PHASE_LABELS = {encode: 'Encoding', seed: 'Sampling', search: 'Searching', rank: 'Ranking', check: 'Checking'};
 
 export function isActive(job) {
   return ACTIVE_STATES.includes(job.state);
@@ -15,6 +15,11 @@ export function isActive(job) {
 
 export function hasResult(job) {
   return job.state === 'complete' || job.state === 'partial';
+}
+
+/** Returns whether the job counts keys and dependencies. */
+export function isSearch(job) {
+  return job.kind === 'profile' || job.kind === 'approximate';
 }
 
 export function formatDependencyCount(job) {

@@ -6,7 +6,8 @@ import {formatError, startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {createDownloadButton, createExportPanel} from './export.js';
 import {createItemsPanel} from './items.js';
-import {createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
+import {createCancelButton, createProgress, formatDependencyCount, hasResult, isActive, isSearch} from './job-status.js';
+import {RULE_PANELS} from './rule-reports.js';
 import {createSummaryPanel} from './summary.js';
 
 const MAX_LISTED_SHARDS = 20;
@@ -34,10 +35,10 @@ export async function showJob({container, segments: [id, tabName], query, signal
     return !isActive(job);
   });
   if (job && hasResult(job)) {
-    const currentTab = TABS.get(tabName) ?? TABS.get('summary');
+    const currentTab = job.kind === 'profile' ? TABS.get(tabName) ?? TABS.get('summary') : {createPanel: RULE_PANELS.get(job.kind)};
     const panel = html('div', {}, createHint('Loading…'));
     container.append(
-        html('nav', {class: 'tabs', 'aria-label': 'Result'}, createLinks(
+        job.kind !== 'profile' ? '' : html('nav', {class: 'tabs', 'aria-label': 'Result'}, createLinks(
             [...TABS].map(([name, tab]) => [tab.label, formatLink(['jobs', id, name]), tab === currentTab]))),
         panel);
     try {
@@ -62,9 +63,10 @@ function createStatus(job, user) {
     job.interim_levels.length > 0 && createInterimCard(job),
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],
-      [`Keys${suffix}`, formatCount(counts.key_count)],
-      [`Dependencies${suffix}`, formatDependencyCount(job)],
-      ['Levels checked', job.state === 'complete' ? 'all' : formatLevels(counts.levels_checked)],
+      ...(!isSearch(job) ? [] : [
+        [`Keys${suffix}`, formatCount(counts.key_count)],
+        [`Dependencies${suffix}`, formatDependencyCount(job)],
+        ['Levels checked', job.state === 'complete' && job.kind === 'profile' ? 'all' : formatLevels(counts.levels_checked)]]),
       ['Time', formatDuration(job.stats.elapsed_seconds)],
       ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
   ];
@@ -79,6 +81,7 @@ function createInterimCard(job) {
 
 function describeOptions({options, previous, reused_job: reusedJob}) {
   return [
+    options.max_error && `up to ${options.max_error} of the rows removed`,
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
     options.timeout_millis && `timeout ${formatDuration(options.timeout_millis / 1000)}`,
     options.columns.length > 0 && `${formatQuantity(options.columns.length, 'column')} selected`,
@@ -103,7 +106,7 @@ function createStateNotice(job) {
       return createNotice('warning', 'The job resumes when its shards return.', shardText, html('p', {}, formatError(job.message ?? '')));
     case 'partial':
       return createNotice('warning', html('strong', {}, `Partial result (${job.reason}). `),
-          'Every listed item holds on all rows, but ',
+          job.kind === 'profile' ? 'Every listed item holds on all rows, but ' : 'Every count is exact, but ',
           job.levels_checked.length === 0
             ? 'items of any size may be missing.'
             : `items with more than ${formatQuantity(job.levels_checked.at(-1), 'LHS column')} may be missing.`,

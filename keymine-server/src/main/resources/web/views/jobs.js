@@ -6,7 +6,7 @@ import {
 import {html, patchChildren, setChildren} from '../dom.js';
 import {formatCount, formatDuration, formatLink, formatTime} from '../format.js';
 import {navigateTo, startPolling} from '../tasks.js';
-import {ACTIVE_STATES, createCancelButton, createProgress, formatDependencyCount, hasResult, isActive} from './job-status.js';
+import {ACTIVE_STATES, createCancelButton, createProgress, formatDependencyCount, hasResult, isActive, isSearch} from './job-status.js';
 
 const PAGE_SIZE = 50;
 const ACTIVE_JOB_LIMIT = 1000;
@@ -15,6 +15,7 @@ const FINAL_STATES = ['complete', 'partial', 'failed', 'cancelled'];
 const COMMON_COLUMNS = [
   ['Job', ({id}) => html('a', {href: formatLink(['jobs', id])}, id)],
   ['State', (job) => [createBadge(job.state), ' ', html('span', {class: 'hint'}, job.reason)]],
+  ['Kind', (job) => job.kind],
   ['Snapshot', (job) => job.snapshot],
   ['Owner', (job) => job.owner],
   ['Submitted', (job) => formatTime(job.submitted_at)],
@@ -22,8 +23,8 @@ const COMMON_COLUMNS = [
 
 export const JOB_COLUMNS = [
   ...COMMON_COLUMNS,
-  ['Keys', (job) => hasResult(job) && formatCount(job.key_count), 'number'],
-  ['Dependencies', (job) => hasResult(job) && formatDependencyCount(job), 'number'],
+  ['Keys', (job) => hasResult(job) && isSearch(job) && formatCount(job.key_count), 'number'],
+  ['Dependencies', (job) => hasResult(job) && isSearch(job) && formatDependencyCount(job), 'number'],
   ['Time', (job) => formatDuration(job.stats.elapsed_seconds), 'number'],
 ];
 

@@ -5,6 +5,7 @@ import {escapeInvisible, formatBytes, formatCount, formatLink, formatTime} from 
 import {startPolling} from '../tasks.js';
 import {createExplainPanel} from './explain.js';
 import {JOB_COLUMNS} from './jobs.js';
+import {createContractCard} from './rule-forms.js';
 
 const MAX_LISTED_SHARDS = 500;
 const MAX_LISTED_JOBS = 10;
@@ -59,6 +60,7 @@ export async function showSnapshot({container, segments: [name], query, signal})
         ['Size', formatBytes(snapshot.size_bytes)]]),
       createCard('Columns', createColumnList(snapshot.columns.map((column) => column.name))),
       createExplainPanel(['snapshots', name], snapshot, query, signal),
+      createContractCard(snapshot),
       createCard('Jobs',
           createTable(JOB_COLUMNS, jobs.filter((job) => job.snapshot_id === snapshot.id), 'No job has used this snapshot.', 'stacked'),
           createHint(html('a', {href: formatLink(['jobs'], {snapshot: name})}, 'All jobs on a snapshot of this name'))),

@@ -4,8 +4,9 @@ import {
   createSelect, createSubmitButton, listNameOptions,
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
-import {escapeInvisible, formatLink} from '../format.js';
+import {escapeInvisible} from '../format.js';
 import {createActionListener} from '../tasks.js';
+import {createJobSubmitter} from './rule-forms.js';
 
 export async function showSubmitForm({container, query, signal, user}) {
   const {snapshots} = await fetchJson(['snapshots'], {signal});
@@ -37,11 +38,10 @@ export async function showSubmitForm({container, query, signal, user}) {
   snapshotSelect.addEventListener('change', resetPickers);
   resetPickers();
 
-  // Submitting the same form again after a lost response returns the same job.
-  const requestIds = new Map();
+  const submitJob = createJobSubmitter();
   const onsubmit = createActionListener(async () => {
     const fields = form.elements;
-    const request = {
+    await submitJob({
       snapshot: snapshotSelect.value,
       snapshot_id: snapshots[snapshotSelect.selectedIndex].id,
       options: {
@@ -52,12 +52,9 @@ export async function showSubmitForm({container, query, signal, user}) {
         keys_only: fields.kinds.value === 'keys',
         nulls: fields.nulls.value,
         priority: fields.priority.value,
+        max_error: fields.max_error.value.trim() || null,
       },
-    };
-    const requestKey = JSON.stringify(request);
-    requestIds.set(requestKey, requestIds.get(requestKey) ?? crypto.randomUUID());
-    const job = await fetchJson(['jobs'], {method: 'POST', body: {...request, request_id: requestIds.get(requestKey)}});
-    location.hash = formatLink(['jobs', job.id]);
+    });
   });
   const priorities = ['low', 'normal', ...(user.admin || user.high_priority ? ['high'] : [])];
   const form = html('form', {onsubmit},
@@ -67,6 +64,7 @@ export async function showSubmitForm({container, query, signal, user}) {
           createNullsField('equal')),
       html('div', {class: 'fields'},
           createField('Largest LHS', html('input', {name: 'max_lhs', type: 'number', min: 0, placeholder: 'no limit'})),
+          createField('Rows that may break an item', html('input', {name: 'max_error', placeholder: 'none; or 10, or 0.1%'})),
           createField('Timeout in seconds', html('input', {name: 'timeout', type: 'number', min: 1, placeholder: 'none'})),
           createField('Priority', createSelect('priority', listNameOptions(priorities), 'normal'))),
       pickerRow,

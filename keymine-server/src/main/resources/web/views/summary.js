@@ -1,8 +1,9 @@
 import {fetchJson} from '../api.js';
-import {createCard, createColumnList, createHint, createTable} from '../components.js';
+import {createCard, createColumnList, createHint, createItemLabel, createTable} from '../components.js';
 import {html} from '../dom.js';
 import {formatCount, formatEstimate, formatLink} from '../format.js';
 import {createDiagram} from './diagram.js';
+import {createListRowsButton} from './rule-forms.js';
 
 const EXTENDED_TOP = 50;
 
@@ -20,17 +21,35 @@ export async function createSummaryPanel(job, query, signal) {
           html('div', {class: 'scroll'}, createDiagram(summary, linkToGroup))),
       createCard('Top dependencies',
           createHint('Redundancy is the number of rows minus the number of distinct LHS values.',
-              ' An LHS of over two columns is more often accidental, and ranks last.',
-              hasEstimates && ' ~ marks an estimate.'),
+              ' A dependency is real if chance predicts many violations, and there are none.',
+              hasEstimates && ' ? marks an LHS that the job has not counted.'),
           createDependencyTable(summary, linkToGroup)),
     ],
+    createNearMissCard(job, summary),
     !top && createHint(html('a', {href: formatLink(['jobs', job.id, 'summary'], {top: EXTENDED_TOP})}, `Show the top ${EXTENDED_TOP}`)),
   ];
 }
 
+function createEvidence({accidental, expected_violations: count}) {
+  return (accidental || count !== null) && html('div', {class: 'hint'},
+      accidental ? 'Accidental: chance explains it' : `Real: chance predicts ${formatCount(Number(count.toPrecision(2)))} violations`);
+}
+
+function createNearMissCard(job, summary) {
+  const items = [
+    ...summary.nearly_unique_columns.map(({column, duplicate_row_count: count}) => ({lhs: [column], rhs: null, count})),
+    ...summary.broken_dependencies,
+  ];
+  return items.length > 0 && createCard('Broken by a few rows', createTable([
+    ['Item', createItemLabel],
+    ['Rows to remove', ({count}) => formatEstimate(count, count !== undefined), 'number'],
+    ['', (item) => createListRowsButton(job, item, job.options.nulls), 'number'],
+  ], items));
+}
+
 function createKeysCard(summary, allKeysLink) {
   const columns = [
-    ['Columns', (key) => key.columns.length > 0 ? createColumnList(key.columns) : 'None: the table has fewer than two rows'],
+    ['Columns', (key) => key.columns.length > 0 ? [createColumnList(key.columns), createEvidence(key)] : 'None: the table has fewer than two rows'],
     ['NULLs in', (key) => key.nullable_columns.length > 0 ? createColumnList(key.nullable_columns) : 'none'],
     ['Mean width', (key) => `${key.average_bytes.toFixed(1)} B`, 'number'],
   ];
@@ -39,7 +58,7 @@ function createKeysCard(summary, allKeysLink) {
     : 'No key was found in the checked levels.';
   return createCard('Best keys',
       createTable(columns, summary.keys, emptyText),
-      summary.key_count > summary.keys.length && createHint('By size, NULLs and value width. ',
+      summary.key_count > summary.keys.length && createHint('By evidence, size and NULLs. ',
           html('a', {href: allKeysLink}, `All ${formatCount(summary.key_count)} keys`)));
 }
 
@@ -55,7 +74,7 @@ function createColumnsCard({equivalent_columns: groups, constant_columns: consta
 
 function createDependencyTable(summary, linkToGroup) {
   return createTable([
-    ['LHS', (group) => createColumnList(group.lhs)],
+    ['LHS', (group) => [createColumnList(group.lhs), createEvidence(group)]],
     ['Determines', (group) => [
       createColumnList(group.rhs), ' ',
       group.other_rhs.length > 0 && html('a', {class: 'more', href: linkToGroup(group)}, `+${group.other_rhs.length} more`)]],

@@ -20,6 +20,7 @@ import java.util.List;
  *     selected columns for a complete result
  * @param lhsStatistics for the non-key left-hand sides with the most redundancy; each one that is
  *     not listed is estimated to have less
+ * @param classStatistics by class; empty if the job did not rank its items
  */
 public record ProfileResult(
     List<ColumnStatistics> columns,
@@ -31,4 +32,32 @@ public record ProfileResult(
     List<int[]> columnClasses,
     List<ItemBlock> items,
     int checkedLevel,
-    List<LhsStatistics> lhsStatistics) {}
+    List<LhsStatistics> lhsStatistics,
+    List<ClassStatistics> classStatistics) {
+
+  /** Creates a result without statistics of its classes. */
+  public ProfileResult(
+      List<ColumnStatistics> columns,
+      long rowCount,
+      int[] selectedColumns,
+      boolean keysOnly,
+      boolean nullsDistinct,
+      int[] constantColumns,
+      List<int[]> columnClasses,
+      List<ItemBlock> items,
+      int checkedLevel,
+      List<LhsStatistics> lhsStatistics) {
+    this(
+        columns,
+        rowCount,
+        selectedColumns,
+        keysOnly,
+        nullsDistinct,
+        constantColumns,
+        columnClasses,
+        items,
+        checkedLevel,
+        lhsStatistics,
+        List.of());
+  }
+}

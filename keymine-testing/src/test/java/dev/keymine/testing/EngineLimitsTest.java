@@ -191,7 +191,7 @@ class EngineLimitsTest {
                   .explain(snapshot, List.of("column_0"), "column_1", false)
                   .violatingGroupCount())
           .isEqualTo(3);
-      assertThat(sendCount).as("one wave each for the light and the heavy values").hasValue(2);
+      assertThat(sendCount).as("waves for values whose rows the sender merges").hasValue(1);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keymine.cli.option;
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.RuleTask;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.NullSemantics;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;

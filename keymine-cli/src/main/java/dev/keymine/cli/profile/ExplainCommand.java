@@ -2,7 +2,6 @@ package dev.keymine.cli.profile;
 
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.command.BaseCommand;
-import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ExitStatus;
@@ -10,6 +9,7 @@ import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.RemoteSnapshots;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.ExplanationJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.NullSemantics;

@@ -2,9 +2,9 @@ package dev.keymine.cli.profile;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.cli.command.BaseCommand;
-import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.result.ViolationOutput;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.cli.option.ColumnLists;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ItemKind;
 import java.util.ArrayList;

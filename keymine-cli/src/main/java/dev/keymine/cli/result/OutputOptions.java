@@ -3,11 +3,14 @@ package dev.keymine.cli.result;
 import dev.keymine.cli.option.OptionGroup;
 import dev.keymine.cli.option.OptionValue;
 import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.report.format.FormatOptions;
 import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +21,21 @@ public final class OutputOptions extends OptionGroup {
           "--format",
           "FORMAT",
           ResultFormat.class,
-          "summary (default), canonical, jsonl, csv, sql, dbt or decomposition.");
+          "summary (default), canonical, jsonl, csv, contract, sql, dbt, decomposition, columns, pg-statistics, snowflake or databricks.");
   private final OptionValue<Integer> top =
       declareOption(
           "--top",
           "N",
           Integer.class,
-          "How many top-ranked items summary, sql, dbt and decomposition use.");
+          "How many top-ranked items the summary and the exports use.");
+  private final OptionValue<List<String>> extractedKeys =
+      declareRepeatableOption(
+          "--extract",
+          "A,B",
+          "In a decomposition, the key of a table to extract. Repeat it for each table.");
+  private final OptionValue<List<String>> keptColumns =
+      declareRepeatableOption(
+          "--keep", "A,B", "In a decomposition, columns that stay in the main table.");
   private final OptionValue<String> tableName =
       declareOption(
           "--table",
@@ -98,6 +109,14 @@ public final class OutputOptions extends OptionGroup {
   }
 
   private FormatOptions toFormatOptions(String defaultTableName, ItemFilter filter) {
-    return new FormatOptions(tableName.getOrDefault(defaultTableName), filter, getTop());
+    return new FormatOptions(
+        tableName.getOrDefault(defaultTableName),
+        filter,
+        getTop(),
+        new Decomposition.Choices(
+            ColumnLists.parseLists(keptColumns.getOrDefault(List.of())),
+            extractedKeys.getOrDefault(List.of()).stream()
+                .map(key -> ColumnLists.parseLists(List.of(key)))
+                .toList()));
   }
 }

@@ -2,11 +2,13 @@ package dev.keymine.cli.result;
 
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.report.format.FormatOptions;
 import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.model.ItemFilter;
 import java.io.OutputStream;
+import java.util.List;
 
 /**
  * The stored result of a job on a cluster; with {@code interim}, the latest one of an unfinished
@@ -20,12 +22,18 @@ public record RemoteResult(ApiClient client, String jobId, boolean interim)
 
   @Override
   public void writeFormat(ResultFormat format, FormatOptions options, OutputStream output) {
-    client.downloadResponse(
+    ApiRequest request =
         createRequest("result", options.filter())
-            .withParameter("format", format)
+            .withParameter("format", format.toString())
             .withParameter("table", options.tableName())
-            .withParameter("top", options.top()),
-        output);
+            .withParameter("top", options.top());
+    for (String column : options.choices().keptColumns()) {
+      request = request.withParameter("keep", column);
+    }
+    for (List<String> key : options.choices().extractedKeys()) {
+      request = request.withParameter("extract", ColumnLists.formatList(key));
+    }
+    client.downloadResponse(request, output);
   }
 
   @Override

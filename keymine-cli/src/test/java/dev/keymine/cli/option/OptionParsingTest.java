@@ -3,6 +3,7 @@ package dev.keymine.cli.option;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.storage.spi.InputOptions;
 import java.time.Duration;
 import java.util.List;

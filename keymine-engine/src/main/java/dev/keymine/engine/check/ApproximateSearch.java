@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -186,11 +187,13 @@ final class ApproximateSearch {
           .computeIfAbsent(each.getCandidate().lhs()[0], _ -> new ArrayList<>())
           .add(each);
     }
-    int finishedCount = 0;
-    for (List<CandidateCounts> pivotCandidates : candidatesByPivot.values()) {
-      splitList(pivotCandidates, batchSize).forEach(counter::countByPivot);
-      reportProgress(++finishedCount, candidatesByPivot.size());
-    }
+    List<List<CandidateCounts>> batches =
+        candidatesByPivot.values().stream()
+            .flatMap(each -> splitList(each, batchSize).stream())
+            .toList();
+    AtomicInteger finishedCount = new AtomicInteger();
+    counter.countBatches(
+        batches, () -> reportProgress(finishedCount.incrementAndGet(), batches.size()));
   }
 
   private void reportProgress(int finishedPivotCount, int pivotCount) {

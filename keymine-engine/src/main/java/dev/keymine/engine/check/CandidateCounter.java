@@ -2,6 +2,7 @@ package dev.keymine.engine.check;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
@@ -68,16 +69,31 @@ final class CandidateCounter {
   }
 
   /**
-   * Refutes or exactly counts candidates whose LHS starts with the same column. Each step shuffles
-   * further buckets of that column, with only the columns that open items need.
+   * Refutes or exactly counts the candidates. In each batch, every LHS starts with the same column.
    */
-  void countByPivot(List<CandidateCounts> candidates) {
+  void countBatches(List<List<CandidateCounts>> batches, Runnable reportBatch) {
+    List<List<CandidateCounts>> uncounted =
+        rules.mapOnLanes(
+            batches,
+            (lane, batch) -> {
+              List<CandidateCounts> remaining = countByPivot(lane, batch);
+              reportBatch.run();
+              return remaining;
+            });
+    countExactly(uncounted.stream().flatMap(List::stream).toList());
+  }
+
+  /**
+   * Shuffles ever more buckets of the pivot, with only the columns that open items need. Returns
+   * the candidates that are better counted by themselves.
+   */
+  private List<CandidateCounts> countByPivot(Shuffler shuffler, List<CandidateCounts> candidates) {
     ShuffleKey key =
         GroupShuffler.createKey(
             session, new int[] {candidates.getFirst().getCandidate().lhs()[0]}, 0);
     int bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
     double[] rowCounts = rules.sample.estimateBucketRowCounts(key, List.of(), bucketCount);
-    double maxBucketRowCount = getMaxBucketRowCount(candidates, bucketCount);
+    double maxBucketRowCount = getMaxBucketRowCount(shuffler, candidates, bucketCount);
     boolean skewed = Arrays.stream(rowCounts).anyMatch(rowCount -> rowCount > maxBucketRowCount);
     List<CandidateCounts> open = candidates;
     double countedRowCount = 0;
@@ -87,8 +103,7 @@ final class CandidateCounter {
           open.stream().anyMatch(each -> each.getMaxCount() > share * limit);
       boolean settled = share >= PILOT_SHARE && !expectsRefutation;
       if (settled && (skewed || isNarrowCheaper(open, 1 - share))) {
-        countExactly(open);
-        return;
+        return open;
       }
       double targetRowCount =
           settled
@@ -99,12 +114,10 @@ final class CandidateCounter {
         stepRowCounts[bucket] = rowCounts[bucket] > maxBucketRowCount ? 0 : rowCounts[bucket];
         countedRowCount += stepRowCounts[bucket++];
       } while (bucket < bucketCount && countedRowCount < targetRowCount);
-      countBuckets(open, key, stepRowCounts);
+      countBuckets(shuffler, open, key, stepRowCounts);
       open = CandidateCounts.selectOpen(open);
     }
-    if (skewed) {
-      countExactly(open);
-    }
+    return skewed ? open : List.of();
   }
 
   /** Counts each candidate by itself on all rows, whatever their skew. */
@@ -119,12 +132,13 @@ final class CandidateCounter {
     }
   }
 
-  private double getMaxBucketRowCount(List<CandidateCounts> candidates, int bucketCount) {
+  private double getMaxBucketRowCount(
+      Shuffler shuffler, List<CandidateCounts> candidates, int bucketCount) {
     double rowBytes =
         CountRemovals.BYTES_PER_ROW
             + Integer.BYTES * createLayout(candidates).columnIndexes().length;
     return Math.min(
-        rules.shuffler.getMemoryCapacityBytes() / session.workers.getMaxThreadCount() / rowBytes,
+        shuffler.getMemoryCapacityBytes() / session.workers.getMaxThreadCount() / rowBytes,
         Math.max(
             (double) MAX_BUCKET_FACTOR * session.config.minHeavyRowCount(),
             (double) MAX_BUCKET_FACTOR * session.rowCount / bucketCount));
@@ -136,21 +150,31 @@ final class CandidateCounter {
       Candidate candidate = each.getCandidate();
       int[] rhs = candidate.includesKey() ? new int[0] : candidate.rhs();
       narrowBytes += ROW_OVERHEAD_BYTES + Arrays.stream(session.table.getCodeBits(rhs)).sum() / 8.0;
+      double conflictCount = each.getMaxCount() / (1 - remainingShare);
+      if (conflictCount > 0) {
+        // The conflicting groups cost a further scan, and too many of them a shuffle of all rows.
+        narrowBytes +=
+            ROW_OVERHEAD_BYTES
+                + (conflictCount > session.config.maxConflictCount()
+                    ? 2 * createLayout(List.of(each)).getByteCount()
+                    : 0);
+      }
     }
     return narrowBytes
         < remainingShare * 2 * (createLayout(candidates).getByteCount() + ROW_OVERHEAD_BYTES);
   }
 
-  private void countBuckets(List<CandidateCounts> candidates, ShuffleKey key, double[] rowCounts) {
+  private void countBuckets(
+      Shuffler shuffler, List<CandidateCounts> candidates, ShuffleKey key, double[] rowCounts) {
     RecordLayout layout = createLayout(candidates);
     double rowCount = Arrays.stream(rowCounts).sum();
     boolean nullsDistinct = session.options.nullsDistinct();
     session.statistics.addCount("approximate_steps", 1);
-    rules.shuffler.shuffleRows(
+    shuffler.shuffleRows(
         new ShufflePlan(
             List.of(new StreamPlan(key, layout, List.of(), nullsDistinct, null)),
             Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
-            rules.shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
+            shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
         null,
         wave -> {
           CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);

@@ -3,6 +3,7 @@ package dev.keymine.engine.check;
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
@@ -25,7 +26,7 @@ final class GroupShuffler {
   private static final int MIN_BUCKET_COUNT = 1 << 10;
   private static final int MAX_BUCKET_COUNT = 1 << 16;
 
-  /** A bucket is heavy if it has this many times the mean row count. */
+  /** A bucket is heavy if it has this many times the mean row count in records. */
   private static final int HEAVY_FACTOR = 64;
 
   /** The driver combines every value of the heavy buckets, so few others may share them. */
@@ -40,7 +41,7 @@ final class GroupShuffler {
     this.session = session;
     this.shuffler = shuffler;
     this.sample = sample;
-    bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
+    bucketCount = Math.clamp(session.rowCount / 16, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
   }
 
   /**
@@ -50,6 +51,7 @@ final class GroupShuffler {
    */
   List<Tally> countViolations(Candidate candidate, List<BucketFilter> groupFilter, int groupLimit) {
     RecordLayout layout = createLayout(candidate);
+    Frequencies frequencies = sample.countValues(candidate.listColumns());
     double rowBytes = estimateRowBytes(candidate);
     List<List<Tally>> parts = new ArrayList<>();
     List<BucketFilter> scope = new ArrayList<>(groupFilter);
@@ -63,14 +65,16 @@ final class GroupShuffler {
     do {
       ShuffleKey lhsKey = createKey(session, candidate.lhs(), scope.size());
       double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, scope, bucketCount);
+      double[] recordShares = estimateRecordShares(lhsKey, frequencies);
       boolean[] heavy = new boolean[bucketCount];
       int heavyCount = 0;
       heavyRowCount = 0;
       for (int bucket = 0; bucket < bucketCount; bucket++) {
-        heavy[bucket] = bucketBytes[bucket] > maxLightRowCount;
+        heavy[bucket] = bucketBytes[bucket] * recordShares[bucket] > maxLightRowCount;
         heavyCount += heavy[bucket] ? 1 : 0;
         heavyRowCount += heavy[bucket] ? bucketBytes[bucket] : 0;
-        bucketBytes[bucket] *= heavy[bucket] ? 0 : rowBytes;
+        bucketBytes[bucket] *=
+            heavy[bucket] ? 0 : Math.min(rowBytes, recordShares[bucket] * layout.getPlannedBytes());
       }
       StreamPlan stream = new StreamPlan(lhsKey, layout, List.copyOf(scope), false, null);
       parts.addAll(shuffleStream(stream, bucketBytes, candidate, false, groupLimit));
@@ -99,6 +103,30 @@ final class GroupShuffler {
         session.table.getCodeBits(columnIndexes),
         session.context.config().hashBits(),
         Hashes.mixBits(seedIndex + 1L));
+  }
+
+  /**
+   * Returns, by bucket, the share of its rows that is left once senders have merged equal ones. A
+   * frequent value for which the rules nearly hold thus has few records, and needs no spreading.
+   */
+  private double[] estimateRecordShares(ShuffleKey key, Frequencies records) {
+    long[] keys = new long[sample.getRowCount()];
+    key.computeKeys(sample, keys, null);
+    int[] rowCounts = new int[bucketCount];
+    double[] shares = new double[bucketCount];
+    for (int row = 0; row < keys.length; row++) {
+      int bucket = key.getBucket(keys[row], bucketCount);
+      rowCounts[bucket]++;
+      shares[bucket] += records.previousRows()[row] < 0 ? 1 : 0;
+    }
+    Arrays.setAll(
+        shares,
+        bucket ->
+            Math.min(
+                1,
+                (shares[bucket] + 1)
+                    / (Math.min(rowCounts[bucket], EncodedShard.MIN_CHUNK_ROW_COUNT) + 1)));
+    return shares;
   }
 
   /** Spreads each heavy LHS value over the reducers by its RHS, and combines its parts. */
@@ -131,7 +159,7 @@ final class GroupShuffler {
     List<List<Tally>> replies = new ArrayList<>();
     double totalBytes = Arrays.stream(bucketBytes).sum();
     int reducerCount =
-        shuffler.chooseReducerCount(totalBytes / estimateRowBytes(candidate), totalBytes);
+        shuffler.chooseReducerCount(totalBytes / stream.layout().getPlannedBytes(), totalBytes);
     shuffler.shuffleRows(
         new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
         null,

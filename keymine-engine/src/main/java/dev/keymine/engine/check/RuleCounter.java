@@ -1,7 +1,10 @@
 package dev.keymine.engine.check;
 
+import dev.keymine.common.Futures;
 import dev.keymine.common.Hashes;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.EncodingReplacedException;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
@@ -12,10 +15,13 @@ import dev.keymine.engine.validation.driver.FingerprintShuffler;
 import dev.keymine.engine.validation.driver.KeyEstimate;
 import dev.keymine.engine.validation.protocol.Candidate;
 import dev.keymine.engine.validation.protocol.CountViolations.Tally;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * Counts the violations of given rules exactly. All rules first go through fingerprint checks
@@ -29,19 +35,36 @@ final class RuleCounter {
   private static final int MAX_FILTER_BUCKET_COUNT = 1 << 20;
   private static final long SAMPLE_MEMORY_DIVISOR = 4;
 
-  final Shuffler shuffler;
   final RowSample sample;
   private final ClusterSession session;
   private final FingerprintShuffler fingerprints;
-  private final GroupShuffler groups;
+  private final List<Shuffler> lanes;
 
   /** Prepares for rules on the table columns {@code columnIndexes}, which must not be empty. */
   RuleCounter(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
-    shuffler = new Shuffler(session, () -> {});
+    Shuffler shuffler = new Shuffler(session, () -> {});
     sample = RowSample.collectSample(session, columnIndexes, memoryBytes / SAMPLE_MEMORY_DIVISOR);
     fingerprints = new FingerprintShuffler(session, shuffler);
-    groups = new GroupShuffler(session, shuffler, sample);
+    lanes = shuffler.createLanes();
+  }
+
+  /** Maps {@code inputs} on several shufflers at once, since small shuffles mostly wait. */
+  <T, R> List<R> mapOnLanes(List<T> inputs, BiFunction<Shuffler, T, R> function) {
+    Queue<Shuffler> idleLanes = new ConcurrentLinkedQueue<>(lanes);
+    try {
+      return Futures.mapConcurrently(
+          inputs,
+          lanes.size(),
+          input -> {
+            Shuffler lane = idleLanes.remove();
+            R result = function.apply(lane, input);
+            idleLanes.add(lane);
+            return result;
+          });
+    } catch (KeymineException e) {
+      throw e.getCause() instanceof EncodingReplacedException replaced ? replaced : e;
+    }
   }
 
   /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */
@@ -50,21 +73,21 @@ final class RuleCounter {
     FingerprintCheck[] checks = new FingerprintCheck[candidates.size()];
     session.compute.runAll(checks.length, i -> checks[i] = planCheck(candidates.get(i)));
     fingerprints.runChecks(List.of(checks), _ -> {});
-    List<List<Tally>> tallies = new ArrayList<>();
-    for (FingerprintCheck check : checks) {
-      Candidate candidate = candidates.get(tallies.size());
-      if (check.isVerified()) {
-        tallies.add(Collections.nCopies(candidate.rhs().length, Tally.EMPTY));
-      } else {
-        session.statistics.addCount(check.hasOverflowed() ? "full_counts" : "conflict_counts", 1);
-        tallies.add(
-            groups.countViolations(
-                candidate,
-                check.hasOverflowed() ? List.of() : List.of(createFilter(check)),
-                groupLimit));
-      }
-    }
-    return tallies;
+    return mapOnLanes(
+        IntStream.range(0, checks.length).boxed().toList(),
+        (lane, index) -> {
+          FingerprintCheck check = checks[index];
+          Candidate candidate = candidates.get(index);
+          if (check.isVerified()) {
+            return Collections.nCopies(candidate.rhs().length, Tally.EMPTY);
+          }
+          session.statistics.addCount(check.hasOverflowed() ? "full_counts" : "conflict_counts", 1);
+          return new GroupShuffler(session, lane, sample)
+              .countViolations(
+                  candidate,
+                  check.hasOverflowed() ? List.of() : List.of(createFilter(check)),
+                  groupLimit);
+        });
   }
 
   /** Every violation of a dependency also violates its LHS as a key. */

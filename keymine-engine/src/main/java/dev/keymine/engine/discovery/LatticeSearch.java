@@ -13,7 +13,6 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.storage.spi.TableColumn;
 import java.time.Duration;
@@ -54,7 +53,8 @@ final class LatticeSearch {
 
   private @Nullable SearchState state;
   private @Nullable PivotResults results;
-  private List<LhsStatistics> lhsStatistics = List.of();
+  private @Nullable RowSample lastSample;
+  private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
 
   private boolean allLevelsTooLarge;
   private boolean singleLevelsOnly;
@@ -121,6 +121,13 @@ final class LatticeSearch {
       constants = selectedColumns;
       blocks = List.of(Item.toBlock(1, List.of(new Item(empty, empty.with(ItemBlock.KEY_BIT)))));
     }
+    if (ranking.classStatistics().isEmpty()
+        && state != null
+        && lastSample != null
+        && session.listener.needsRanking()) {
+      // An interim or timed-out result must also tell real items from accidental ones.
+      ranking = LhsRanker.rankLeftHandSides(session, state, lastSample, null, List.of());
+    }
     return new ProfileResult(
         columns,
         session.rowCount,
@@ -131,7 +138,8 @@ final class LatticeSearch {
         space == null ? List.of(new int[0]) : space.classes(),
         blocks,
         Math.min(getCheckedLevel(), selectedColumns.length),
-        lhsStatistics);
+        ranking.lhsStatistics(),
+        ranking.classStatistics());
   }
 
   private int getCheckedLevel() {
@@ -146,6 +154,7 @@ final class LatticeSearch {
     session.phases.startPhase("seed");
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
+    lastSample = sample;
     if (!history.loadBaseline()) {
       shuffler.retainSmallTable(selectedColumns);
     }
@@ -308,7 +317,7 @@ final class LatticeSearch {
     SearchState known = Objects.requireNonNull(state);
     FingerprintValidator narrow =
         new RegionSearch(session, known, sample, shuffler).getFingerprintValidator();
-    lhsStatistics = LhsRanker.rankLeftHandSides(session, known, sample, narrow, blocks);
+    ranking = LhsRanker.rankLeftHandSides(session, known, sample, narrow, blocks);
   }
 
   private void saveProgress() {

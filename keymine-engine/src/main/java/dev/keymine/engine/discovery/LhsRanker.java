@@ -2,143 +2,217 @@ package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.lattice.ChanceModel;
+import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the non-key left-hand sides with the fewest distinct values, for the summary. The outcome
- * depends on the snapshot alone, and not on the checks that the search happened to run.
+ * Measures every class and some small left-hand sides, for summaries and exports. The figures
+ * depend on the rows alone, and not on the codes or on the checks that the search has run.
  */
 final class LhsRanker {
   private static final int MAX_RANKED_COUNT = 4096;
 
+  /** The smallest items, among which the real ones are looked for. */
+  private static final int MAX_JUDGED_COUNT = 1 << 14;
+
   /** The most sampled rows that are read to estimate distinct counts, over all left-hand sides. */
-  private static final int ESTIMATE_ROW_BUDGET = 1 << 21;
+  private static final int ESTIMATE_ROW_BUDGET = 1 << 22;
 
-  /** Bounds the rows that are shuffled to replace estimates by exact counts. */
-  private static final long COUNT_ROW_BUDGET = 1 << 22;
+  /** The most rows that a worker sorts for exact counts, which takes it about a CPU second. */
+  private static final double COUNT_ROW_BUDGET = 1 << 26;
 
-  private static final int MAX_COUNTED_LHS_COUNT = 24;
+  /** Senders merge the rows of an LHS with few values, whose count costs only this share. */
+  private static final double MERGED_COST_SHARE = 0.25;
 
-  private LhsRanker() {}
+  private static final int MAX_MERGED_VALUE_COUNT = 2048;
+  private static final int MAX_COUNTED_COMPOSITE_COUNT = 24;
 
-  static List<LhsStatistics> rankLeftHandSides(
+  private final ClusterSession session;
+  private final SearchState state;
+  private final RowSample sample;
+  private final @Nullable FingerprintValidator narrow;
+
+  /** In rows of one worker. A job of level 1 is run for its columns, and so counts all of them. */
+  private double remainingBudget;
+
+  /** The statistics of a {@link ProfileResult}. */
+  record Ranking(List<LhsStatistics> lhsStatistics, List<ClassStatistics> classStatistics) {
+    static final Ranking EMPTY = new Ranking(List.of(), List.of());
+  }
+
+  private LhsRanker(
       ClusterSession session,
       SearchState state,
       RowSample sample,
-      FingerprintValidator narrow,
+      @Nullable FingerprintValidator narrow) {
+    this.session = session;
+    this.state = state;
+    this.sample = sample;
+    this.narrow = narrow;
+    remainingBudget = session.options.maxLhs() == 1 ? Double.POSITIVE_INFINITY : COUNT_ROW_BUDGET;
+  }
+
+  /** Without {@code narrow}, it uses only the sample and contacts no worker. */
+  static Ranking rankLeftHandSides(
+      ClusterSession session,
+      SearchState state,
+      RowSample sample,
+      @Nullable FingerprintValidator narrow,
       List<ItemBlock> blocks) {
-    countDeterminants(session, state, narrow);
-    List<Item> items =
-        chooseSmallItems(
-            blocks,
-            Math.max(
-                state.space.getBitCount(),
-                ESTIMATE_ROW_BUDGET / Math.max(1024, sample.getRowCount())));
-    long[] estimates = new long[items.size()];
-    int taskCount = session.compute.getThreadCount();
+    return new LhsRanker(session, state, sample, narrow).measureItems(blocks);
+  }
+
+  private Ranking measureItems(List<ItemBlock> blocks) {
+    SearchSpace space = state.space;
+    List<LhsStatistics> singles =
+        estimateCounts(
+            Arrays.stream(
+                    space
+                        .getUniverse()
+                        .without(ItemBlock.KEY_BIT)
+                        .minus(space.uniqueColumns())
+                        .toArray())
+                .mapToObj(bit -> space.getEmptySet().with(bit))
+                .toList());
+    countExactly(singles, singles.size());
+    LhsStatistics[] countsByBit = new LhsStatistics[space.getBitCount()];
+    Arrays.setAll(countsByBit, bit -> new LhsStatistics(new int[] {bit}, session.rowCount, true));
+    singles.forEach(single -> countsByBit[single.classIndexes()[0]] = single);
+    List<ClassStatistics> classes =
+        ClassMeasurer.measureClasses(session, space, sample, List.of(countsByBit));
+
+    int limit = ESTIMATE_ROW_BUDGET / Math.max(1024, sample.getRowCount());
+    List<LhsStatistics> composites =
+        estimateCounts(chooseComposites(blocks, new ChanceModel(session.rowCount, classes), limit));
+    countExactly(composites, MAX_COUNTED_COMPOSITE_COUNT);
+    List<LhsStatistics> ranked = new ArrayList<>(singles);
+    ranked.addAll(composites);
+    ranked.sort(Comparator.comparingLong(LhsStatistics::distinctCount));
+    return new Ranking(
+        List.copyOf(ranked.subList(0, Math.min(MAX_RANKED_COUNT, ranked.size()))), classes);
+  }
+
+  /** Estimates left-hand sides that are not keys, and so have at least one redundant row. */
+  private List<LhsStatistics> estimateCounts(List<ColumnSet> lhsList) {
+    LhsStatistics[] estimates = new LhsStatistics[lhsList.size()];
     session.compute.runAll(
-        taskCount,
-        task -> {
-          for (int i = task; i < estimates.length; i += taskCount) {
-            estimates[i] = estimateDistinctCount(session, state, sample, items.get(i).lhs());
-          }
+        estimates.length,
+        i -> {
+          double estimate =
+              sample
+                  .countValues(getColumns(lhsList.get(i)))
+                  .estimateDistinctCount(session.rowCount);
+          estimates[i] =
+              new LhsStatistics(
+                  lhsList.get(i).toArray(),
+                  Math.min(Math.round(estimate), session.rowCount - 1),
+                  false);
         });
-    Map<ColumnSet, Item> itemsByLhs = new LinkedHashMap<>();
-    for (int i = 0; i < estimates.length; i++) {
-      ColumnSet lhs = items.get(i).lhs();
-      if (!state.getLhsStatistics().containsKey(lhs)) {
-        recordEstimate(session, state, lhs, estimates[i]);
-      }
-      itemsByLhs.put(lhs, items.get(i));
+    return Arrays.asList(estimates);
+  }
+
+  /** Replaces estimates among the first {@code limit} by counts, the cheapest first. */
+  private void countExactly(List<LhsStatistics> estimates, int limit) {
+    FingerprintValidator validator = narrow;
+    if (validator == null) {
+      return;
     }
-    List<Check> checks = new ArrayList<>();
-    long checkLimit = Math.min(MAX_COUNTED_LHS_COUNT, COUNT_ROW_BUDGET / session.rowCount);
-    for (LhsStatistics statistics : listRanked(state, itemsByLhs.keySet())) {
-      Item item =
-          Objects.requireNonNull(
-              itemsByLhs.get(state.space.getEmptySet().with(statistics.classIndexes())));
-      if (!statistics.exact() && checks.size() < checkLimit) {
-        checks.add(
-            narrow.createCheck(
-                new Item(item.lhs(), state.space.getEmptySet().with(item.rhs().toArray()[0])),
-                /* tentative= */ false));
+    long workerCount =
+        session.snapshot.shards().stream()
+            .flatMap(shard -> shard.locations().stream().limit(1))
+            .map(ShardLocation::workerId)
+            .distinct()
+            .count();
+    List<Integer> indexes =
+        new ArrayList<>(IntStream.range(0, Math.min(limit, estimates.size())).boxed().toList());
+    indexes.sort(Comparator.comparingLong(i -> estimates.get(i).distinctCount()));
+    Map<Integer, ColumnSet> counted = new LinkedHashMap<>();
+    for (int i : indexes) {
+      ColumnSet lhs = state.space.getEmptySet().with(estimates.get(i).classIndexes());
+      double cost =
+          isDeterminant(lhs)
+              ? 0
+              : (double) session.rowCount
+                  / Math.max(1, workerCount)
+                  * (estimates.get(i).distinctCount() <= MAX_MERGED_VALUE_COUNT
+                      ? MERGED_COST_SHARE
+                      : 1);
+      if (cost <= remainingBudget
+          && Arrays.stream(session.table.getCodeBits(getColumns(lhs))).sum() <= Long.SIZE) {
+        remainingBudget -= cost;
+        counted.put(i, lhs);
       }
     }
-    narrow.countDistinctValues(checks);
-    Set<ColumnSet> lhsSet = new HashSet<>(itemsByLhs.keySet());
-    for (int bit = 1; bit < state.space.getBitCount(); bit++) {
-      ColumnSet lhs = state.space.getEmptySet().with(bit);
-      if (!state.space.uniqueColumns().contains(bit)
-          && lhsSet.add(lhs)
-          && !state.getLhsStatistics().containsKey(lhs)) {
-        recordEstimate(session, state, lhs, estimateDistinctCount(session, state, sample, lhs));
-      }
-    }
-    return listRanked(state, lhsSet);
+    // A trivial dependency holds, and its check counts the values of the LHS.
+    validator.countDistinctValues(
+        counted.values().stream()
+            .filter(lhs -> !isCounted(lhs))
+            .map(lhs ->
+                validator.createCheck(
+                    new Item(lhs, state.space.getEmptySet().with(lhs.toArray()[0])),
+                    /* tentative= */ false))
+            .toList());
+    counted.forEach(
+        (i, lhs) -> estimates.set(i, Objects.requireNonNull(state.getLhsStatistics().get(lhs))));
+  }
+
+  /** Returns whether one column determines another. Nearly every search has counted those. */
+  private boolean isDeterminant(ColumnSet lhs) {
+    return lhs.size() == 1
+        && (state.space.classes().get(lhs.toArray()[0]).length > 1
+            || (!session.options.keysOnly() && state.computeClosure(lhs).size() > 1));
+  }
+
+  private boolean isCounted(ColumnSet lhs) {
+    LhsStatistics known = state.getLhsStatistics().get(lhs);
+    return known != null && known.exact();
+  }
+
+  private int[] getColumns(ColumnSet lhs) {
+    return state.space.getRepresentatives(lhs, session.table.getEncoding());
   }
 
   /**
-   * Leaves exact counts for the columns that determine another, and no other statistics. Nearly
-   * every search has counted those.
+   * Returns up to {@code limit} composite non-key left-hand sides: the real ones, and then the
+   * accidental ones, each by size and by how often their columns would collide.
    */
-  private static void countDeterminants(
-      ClusterSession session, SearchState state, FingerprintValidator narrow) {
-    Set<ColumnSet> determinants = new LinkedHashSet<>();
-    for (int bit :
-        state.universe.without(ItemBlock.KEY_BIT).minus(state.space.uniqueColumns()).toArray()) {
-      ColumnSet lhs = state.space.getEmptySet().with(bit);
-      if (state.space.classes().get(bit).length > 1
-          || (!session.options.keysOnly() && state.computeClosure(lhs).size() > 1)) {
-        determinants.add(lhs);
-      }
-    }
-    state.retainLhsStatistics(determinants);
-    determinants.removeAll(state.getLhsStatistics().keySet());
-    narrow.countDistinctValues(
-        determinants.stream()
-            .map(lhs -> narrow.createCheck(new Item(lhs, lhs), /* tentative= */ false))
-            .toList());
-  }
-
-  private static long estimateDistinctCount(
-      ClusterSession session, SearchState state, RowSample sample, ColumnSet lhs) {
-    return Math.round(
-        sample
-            .countValues(state.space.getRepresentatives(lhs, session.table.getEncoding()))
-            .estimateDistinctCount(session.rowCount));
-  }
-
-  private static void recordEstimate(
-      ClusterSession session, SearchState state, ColumnSet lhs, long estimate) {
-    // The LHS is not a key, so at least one row is redundant.
-    state.recordDistinctCount(lhs, Math.min(estimate, session.rowCount - 1), false);
-  }
-
-  private static List<LhsStatistics> listRanked(SearchState state, Set<ColumnSet> lhsSet) {
-    List<LhsStatistics> ranked = new ArrayList<>();
-    state
-        .getLhsStatistics()
-        .forEach((lhs, statistics) -> {
-          if (lhsSet.contains(lhs)) {
-            ranked.add(statistics);
-          }
-        });
-    ranked.sort((a, b) -> Arrays.compare(a.classIndexes(), b.classIndexes()));
-    ranked.sort((a, b) -> Long.compare(a.distinctCount(), b.distinctCount()));
-    return List.copyOf(ranked.subList(0, Math.min(MAX_RANKED_COUNT, ranked.size())));
+  private List<ColumnSet> chooseComposites(List<ItemBlock> blocks, ChanceModel model, int limit) {
+    record Ranked(int[] lhs, boolean accidental, double collisionCount) {}
+    Comparator<Ranked> order =
+        Comparator.comparing(Ranked::accidental)
+            .thenComparingInt(ranked -> ranked.lhs.length)
+            .thenComparingDouble(ranked -> -ranked.collisionCount)
+            .thenComparing(Ranked::lhs, Arrays::compare);
+    return chooseSmallItems(blocks, MAX_JUDGED_COUNT).stream()
+        .filter(item -> item.lhs().size() > 1)
+        .map(item -> {
+          int[] lhs = item.lhs().toArray();
+          return new Ranked(
+              lhs,
+              Arrays.stream(item.rhs().toArray())
+                  .allMatch(
+                      rhs -> model.isAccidental(model.estimateViolations(lhs, rhs), lhs.length)),
+              model.estimateCollisions(lhs));
+        })
+        .sorted(order)
+        .limit(limit)
+        .map(ranked -> state.space.getEmptySet().with(ranked.lhs))
+        .toList();
   }
 
   /**

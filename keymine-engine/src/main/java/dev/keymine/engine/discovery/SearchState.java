@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -415,11 +414,6 @@ final class SearchState {
     if (previous == null || !previous.exact()) {
       lhsStatistics.put(lhs, new LhsStatistics(lhs.toArray(), distinctCount, exact));
     }
-  }
-
-  void retainLhsStatistics(Set<ColumnSet> lhsSet) {
-    lhsStatistics.keySet().retainAll(lhsSet);
-    lhsStatistics.values().removeIf(statistics -> !statistics.exact());
   }
 
   Map<ColumnSet, LhsStatistics> getLhsStatistics() {

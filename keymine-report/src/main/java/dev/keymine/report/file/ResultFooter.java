@@ -1,5 +1,6 @@
 package dev.keymine.report.file;
 
+import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.lattice.LhsStatistics;
@@ -61,9 +62,20 @@ record ResultFooter(
       output.writeInt(block.itemCount());
       output.writeInt(block.crc());
     }
-    // Last, because the files of release 0.1.0 end before it.
+    // The files of release 0.1.0 end here.
     writeIndexes(
         output, header.columns().stream().mapToInt(ColumnStatistics::maxValueBytes).toArray());
+    output.writeInt(header.classStatistics().size());
+    for (ClassStatistics statistics : header.classStatistics()) {
+      output.writeLong(statistics.distinctCount());
+      output.writeBoolean(statistics.exact());
+      output.writeFloat(statistics.agreeRate());
+      output.writeInt(statistics.comparedPairCount());
+      output.writeInt(statistics.violationRates().length);
+      for (float rate : statistics.violationRates()) {
+        output.writeFloat(rate);
+      }
+    }
     return bytes.toByteArray();
   }
 
@@ -71,6 +83,7 @@ record ResultFooter(
   static ResultFooter decode(byte[] bytes) throws IOException {
     DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
     List<ColumnStatistics> columns = readList(input, ResultFooter::readColumn);
+    List<ClassStatistics> classStatistics = new ArrayList<>();
     ProfileResult header =
         new ProfileResult(
             columns,
@@ -83,7 +96,8 @@ record ResultFooter(
             List.of(),
             input.readInt(),
             readList(
-                input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())));
+                input, in -> new LhsStatistics(readIndexes(in), in.readLong(), in.readBoolean())),
+            classStatistics);
     ItemCounts counts = new ItemCounts(input.readLong(), input.readLong());
     String checksum = input.readUTF();
     List<BlockEntry> blocks =
@@ -99,7 +113,27 @@ record ResultFooter(
                 column.name(), column.nullCount(), column.averageValueBytes(), maxValueBytes[i]));
       }
     }
+    if (input.available() > 0) {
+      classStatistics.addAll(
+          readList(
+              input,
+              in ->
+                  new ClassStatistics(
+                      in.readLong(),
+                      in.readBoolean(),
+                      in.readFloat(),
+                      in.readInt(),
+                      readRates(in))));
+    }
     return new ResultFooter(header, counts, checksum, blocks);
+  }
+
+  private static float[] readRates(DataInputStream input) throws IOException {
+    float[] rates = new float[input.readInt()];
+    for (int i = 0; i < rates.length; i++) {
+      rates[i] = input.readFloat();
+    }
+    return rates;
   }
 
   private interface ElementReader<T> {

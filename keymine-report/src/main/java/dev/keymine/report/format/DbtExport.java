@@ -4,9 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.report.rank.Summary;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,18 +26,18 @@ final class DbtExport {
           ErrorCode.INVALID_ARGUMENT,
           "The table name " + Names.quote(options.tableName()) + " is not a valid dbt model name");
     }
-    List<Summary.Key> keys = new KeyRanker(reader, _ -> true).findTopKeys(options.getExportCount());
-    List<String> notes = new ArrayList<>(List.of(Phrases.describeExportedKeys(reader, keys)));
+    ExportedKeys exported = ExportedKeys.select(reader, options.getExportCount());
+    List<String> notes = exported.notes();
     StringBuilder columnTests = new StringBuilder();
     StringBuilder modelTests = new StringBuilder();
-    for (Summary.Key key : keys) {
+    for (Summary.Key key : exported.realKeys()) {
       if (key.columns().stream().anyMatch(DbtExport::isUnsafe)) {
         notes.add(
             "Omitted, because dbt would evaluate a column name as code: "
                 + Names.formatNames(key.columns()));
       } else if (key.columns().size() == 1) {
         columnTests.append(formatColumnTest(key));
-      } else if (!key.columns().isEmpty()) {
+      } else {
         modelTests.append(formatModelTest(key, reader.getHeader().nullsDistinct()));
       }
     }

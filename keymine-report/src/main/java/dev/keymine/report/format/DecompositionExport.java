@@ -1,10 +1,8 @@
 package dev.keymine.report.format;
 
-import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.Decomposition;
-import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.report.rank.Summary;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A {@link Decomposition} as PostgreSQL statements that leave the source table unchanged. */
 final class DecompositionExport {
@@ -28,7 +27,9 @@ final class DecompositionExport {
     sourceName = options.tableName();
     decomposition =
         Decomposition.create(
-            reader, options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top());
+            reader,
+            options.top() == 0 ? Summary.DEFAULT_GROUP_COUNT : options.top(),
+            options.choices());
     identifiers = new SqlIdentifiers(reader.getColumnNames());
     limits = new IndexLimits(reader.getHeader().columns());
     usedNames.add(SqlIdentifiers.truncate(sourceName, ""));
@@ -40,16 +41,27 @@ final class DecompositionExport {
       String reason =
           reader.getHeader().keysOnly()
               ? "dependencies were not searched."
-              : "no ranked dependency has an LHS without NULLs that repeats enough to save space.";
-      return Phrases.formatExportHeader(reader, "--", List.of("No decomposition: " + reason));
+              : "no real dependency has an LHS without NULLs that repeats enough to save space.";
+      return Phrases.formatExportHeader(reader, "--", List.of("No decomposition: " + reason))
+          + export.formatAccidentalKeys();
     }
     export.appendStatements();
     return Phrases.formatExportHeader(
             reader,
             "--",
             List.of(
-                "A lossless decomposition by the top-ranked dependencies; --top N limits the extracted tables."))
+                "A lossless decomposition. Steer it with --extract A,B, --keep A,B and --top N."))
+        + export.formatAccidentalKeys()
         + export.sql;
+  }
+
+  private String formatAccidentalKeys() {
+    return decomposition.accidentalKeys().stream()
+        .map(key ->
+            "-- Not extracted, because chance explains what it determines: "
+                + Names.formatNames(listNames(key))
+                + "\n")
+        .collect(Collectors.joining());
   }
 
   private void appendStatements() {
@@ -57,12 +69,13 @@ final class DecompositionExport {
     List<String> names = new ArrayList<>();
     for (Decomposition.Table table : tables) {
       List<String> key = listNames(table.keyColumns());
-      LhsStatistics statistics = table.statistics();
+
       names.add(reserveName(String.join("_", key)));
       appendTable(
           names.getLast(),
-          (statistics.exact() ? "" : "An estimated ")
-              + Phrases.formatCount(statistics.distinctCount(), "row", "rows"),
+          table.rowCount() < 0
+              ? "One row for each value of its key"
+              : Phrases.formatCount(table.rowCount(), "row", "rows"),
           "DISTINCT ",
           table.columns(),
           Optional.of(key));
@@ -74,7 +87,7 @@ final class DecompositionExport {
         "One row for each source row",
         "",
         mainColumns,
-        KeyRanker.findPrimaryKey(reader, mainColumns::get));
+        decomposition.primaryKey());
     sql.append('\n');
     for (int i = 0; i < tables.size(); i++) {
       appendForeignKey(names, i);

@@ -3,6 +3,7 @@ package dev.keymine.report.format;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.rank.Decomposition;
 import dev.keymine.report.rank.Summary;
 
 /**
@@ -12,8 +13,10 @@ import dev.keymine.report.rank.Summary;
  * @param filter the items to list; only {@code canonical}, {@code jsonl} and {@code csv} take one
  * @param top the number of top-ranked keys and dependencies in the other formats, or 0 for the
  *     format's default
+ * @param choices how the user steers a decomposition
  */
-public record FormatOptions(String tableName, ItemFilter filter, int top) {
+public record FormatOptions(
+    String tableName, ItemFilter filter, int top, Decomposition.Choices choices) {
   public static final FormatOptions DEFAULT =
       new FormatOptions("profiled_table", ItemFilter.ALL, 0);
   private static final int DEFAULT_EXPORT_COUNT = 10;
@@ -23,6 +26,10 @@ public record FormatOptions(String tableName, ItemFilter filter, int top) {
     if (tableName.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The table name must not be empty");
     }
+  }
+
+  public FormatOptions(String tableName, ItemFilter filter, int top) {
+    this(tableName, filter, top, Decomposition.Choices.NONE);
   }
 
   /** Returns the number of keys to export as constraints. */

@@ -49,6 +49,10 @@ public final class Phrases {
     if (!reader.isComplete()) {
       allLines.add("PARTIAL RESULT: " + describePartialResult(reader.getCheckedLevel()));
     }
+    if (reader.getHeader().classStatistics().isEmpty() && reader.getHeader().rowCount() > 1) {
+      allLines.add(
+          "This result has no statistics, so accidental items are not told from real ones.");
+    }
     allLines.addAll(lines);
     return allLines.stream()
         .map(line -> commentMarker + " " + line + "\n")
@@ -69,6 +73,6 @@ public final class Phrases {
             + keys.size()
             + " of "
             + formatCount(keyCount)
-            + " minimal keys, ranked by size, NULLs and value width; --top N changes the number.";
+            + " minimal keys, ranked by evidence, size and NULLs; --top N changes the number.";
   }
 }

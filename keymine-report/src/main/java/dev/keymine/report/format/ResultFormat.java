@@ -3,6 +3,7 @@ package dev.keymine.report.format;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,12 @@ public enum ResultFormat {
   CSV("text/csv"),
   SQL("application/sql"),
   DBT("application/yaml"),
-  DECOMPOSITION("application/sql");
+  DECOMPOSITION("application/sql"),
+  CONTRACT("application/yaml"),
+  COLUMNS("text/csv"),
+  PG_STATISTICS("application/sql"),
+  SNOWFLAKE("application/sql"),
+  DATABRICKS("application/sql");
 
   /** The heap that a listing of all items may use. */
   public static final long DEFAULT_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -32,7 +38,7 @@ public enum ResultFormat {
   /** Returns the format called {@code name}, or throws {@code INVALID_ARGUMENT}. */
   public static ResultFormat parse(String name) {
     for (ResultFormat format : values()) {
-      if (format.name().equalsIgnoreCase(name)) {
+      if (format.toString().equalsIgnoreCase(name)) {
         return format;
       }
     }
@@ -64,6 +70,11 @@ public enum ResultFormat {
   public void write(
       ResultReader reader, FormatOptions options, long budgetBytes, OutputStream output)
       throws IOException {
+    if (this != DECOMPOSITION && !options.choices().equals(Decomposition.Choices.NONE)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'extract' and 'keep' apply only to the format decomposition");
+    }
     switch (this) {
       case CANONICAL ->
           writeLines(reader, options, new LineSyntax.Canonical(), budgetBytes, output);
@@ -81,6 +92,12 @@ public enum ResultFormat {
       case SQL -> writeRanked(reader, options, SqlExport::format, output);
       case DBT -> writeRanked(reader, options, DbtExport::format, output);
       case DECOMPOSITION -> writeRanked(reader, options, DecompositionExport::format, output);
+      case CONTRACT -> writeRanked(reader, options, ContractExport::format, output);
+      case COLUMNS ->
+          writeRanked(reader, options, (result, _) -> ColumnsExport.format(result), output);
+      case PG_STATISTICS -> writeRanked(reader, options, StatisticsExport::format, output);
+      case SNOWFLAKE -> writeRanked(reader, options, RelyExport.SNOWFLAKE::format, output);
+      case DATABRICKS -> writeRanked(reader, options, RelyExport.DATABRICKS::format, output);
     }
     output.flush();
   }
@@ -113,6 +130,6 @@ public enum ResultFormat {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

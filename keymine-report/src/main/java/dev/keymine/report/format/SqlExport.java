@@ -4,7 +4,6 @@ import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.report.rank.Summary;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -13,20 +12,21 @@ final class SqlExport {
   private SqlExport() {}
 
   static String format(ResultReader reader, FormatOptions options) {
-    List<Summary.Key> keys = new KeyRanker(reader, _ -> true).findTopKeys(options.getExportCount());
+    ExportedKeys exported = ExportedKeys.select(reader, options.getExportCount());
+    List<Summary.Key> keys = exported.realKeys();
     SqlIdentifiers identifiers = new SqlIdentifiers(reader.getColumnNames());
-    Optional<List<String>> primaryKey = KeyRanker.findPrimaryKey(reader, _ -> true);
+    Optional<List<String>> primaryKey = KeyRanker.findPrimaryKey(reader);
     IndexLimits limits = new IndexLimits(reader.getHeader().columns());
-    List<String> notes = new ArrayList<>(List.of(Phrases.describeExportedKeys(reader, keys)));
+    List<String> notes = exported.notes();
     if (primaryKey.isEmpty() && keys.stream().anyMatch(key -> !key.nullableColumns().isEmpty())) {
-      notes.add("No PRIMARY KEY: every key found contains a NULL.");
+      notes.add("No PRIMARY KEY: every real key contains a NULL.");
     }
     StringBuilder sql = new StringBuilder(Phrases.formatExportHeader(reader, "--", notes));
     primaryKey.ifPresent(key ->
         sql.append(
             formatKeyConstraint(identifiers, limits, options.tableName(), "PRIMARY KEY", key)));
     for (Summary.Key key : keys) {
-      if (!key.columns().isEmpty() && !key.columns().equals(primaryKey.orElse(null))) {
+      if (!key.columns().equals(primaryKey.orElse(null))) {
         // Plain UNIQUE treats NULLs as distinct, and would enforce less than was verified.
         boolean nullsEqual =
             !reader.getHeader().nullsDistinct() && !key.nullableColumns().isEmpty();

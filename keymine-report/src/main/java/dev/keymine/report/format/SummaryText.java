@@ -4,6 +4,8 @@ import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.DependencyRanker;
 import dev.keymine.report.rank.Summary;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,6 +13,9 @@ import java.util.stream.Stream;
 final class SummaryText {
   private static final int LINE_WIDTH = 100;
   private static final int DEFAULT_EQUIVALENCE_COUNT = 10;
+  private static final int DEFAULT_NEAR_KEY_COUNT = 3;
+  private static final String ACCIDENTAL_HEADING =
+      "Explained by chance, so more rows may break them\n";
 
   private final Summary summary;
 
@@ -36,6 +41,7 @@ final class SummaryText {
     layout.appendKeys();
     layout.appendColumns();
     layout.appendDependencies();
+    layout.appendNearMisses();
     layout.text.append(
         "\nMore: --top N. Every item: --format csv. Why one is missing: keymine explain.\n");
     return layout.text.toString();
@@ -71,8 +77,13 @@ final class SummaryText {
     text.append("\nKeys (")
         .append(
             summary.keys().size() < summary.keyCount() ? "top " + summary.keys().size() + ", " : "")
-        .append("by size, NULLs and value width)\n");
+        .append("by evidence, size and NULLs)\n");
+    boolean accidentalReached = false;
     for (Summary.Key key : summary.keys()) {
+      if (!accidentalReached && key.accidental()) {
+        accidentalReached = true;
+        text.append(ACCIDENTAL_HEADING);
+      }
       text.append("  ")
           .append(
               key.columns().isEmpty()
@@ -82,6 +93,12 @@ final class SummaryText {
               key.nullableColumns().isEmpty()
                   ? ""
                   : "  (NULLs in " + Names.formatNames(key.nullableColumns()) + ")")
+          .append(
+              key.expectedViolations() == null
+                  ? ""
+                  : "  (chance predicts "
+                      + formatPrediction(key.expectedViolations())
+                      + " collisions)")
           .append('\n');
     }
   }
@@ -116,15 +133,19 @@ final class SummaryText {
         .append(
             groups.stream().allMatch(Summary.DependencyGroup::exact)
                 ? ")\n"
-                : "; ~ marks an estimate)\n");
+                : "; ? if not counted)\n");
     int width =
         groups.stream().mapToInt(group -> formatRedundancy(group).length()).max().orElseThrow();
-    boolean largeLhsReached = false;
+    String heading = "";
     for (Summary.DependencyGroup group : groups) {
-      if (!largeLhsReached && group.lhs().size() > DependencyRanker.MAX_SMALL_LEVEL) {
-        largeLhsReached = true;
-        text.append("With a larger LHS, which is more often accidental\n");
-      }
+      String groupHeading =
+          group.accidental()
+              ? ACCIDENTAL_HEADING
+              : group.lhs().size() > DependencyRanker.MAX_SMALL_LEVEL
+                  ? "With a larger LHS, which is more often accidental\n"
+                  : "";
+      text.append(groupHeading.equals(heading) ? "" : groupHeading);
+      heading = groupHeading;
       String redundancy = formatRedundancy(group);
       String start =
           " ".repeat(2 + width - redundancy.length())
@@ -144,8 +165,31 @@ final class SummaryText {
     }
   }
 
+  private void appendNearMisses() {
+    List<Summary.NearlyUniqueColumn> columns = summary.nearlyUniqueColumns();
+    if (columns.isEmpty() && summary.brokenDependencies().isEmpty()) {
+      return;
+    }
+    text.append("\nBroken by a few rows (list them: keymine violations; search: --max-error)\n");
+    for (Summary.NearlyUniqueColumn column :
+        columns.subList(
+            0, Math.min(columns.size(), fitsScreen ? DEFAULT_NEAR_KEY_COUNT : columns.size()))) {
+      text.append(
+          "  %s is unique but for %s\n"
+              .formatted(
+                  Names.formatName(column.column()),
+                  Phrases.formatCount(column.duplicateRowCount(), "row", "rows")));
+    }
+    summary.brokenDependencies().forEach(item -> text.append("  " + item.formatText() + "\n"));
+  }
+
+  /** Rounds to two digits, since the prediction is no more precise. */
+  private static String formatPrediction(long count) {
+    return Phrases.formatCount(BigDecimal.valueOf(count).round(new MathContext(2)).longValue());
+  }
+
   private static String formatRedundancy(Summary.DependencyGroup group) {
-    return (group.exact() ? "" : "~") + Phrases.formatCount(group.redundancy());
+    return group.exact() ? Phrases.formatCount(group.redundancy()) : "?";
   }
 
   /**

@@ -94,7 +94,7 @@ public final class ResultReader implements AutoCloseable {
   }
 
   /** Returns the table indexes of {@code names}, or throws {@code INVALID_ARGUMENT}. */
-  int[] findColumns(List<String> names) {
+  public int[] findColumns(List<String> names) {
     int[] columns = new int[names.size()];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = columnNames.indexOf(names.get(i));

@@ -1,12 +1,20 @@
 package dev.keymine.report.rank;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.report.model.ItemFilter;
+import dev.keymine.report.model.ItemSet;
+import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -14,55 +22,146 @@ import java.util.stream.IntStream;
  * to a new one with that LHS as its key (Heath's theorem).
  *
  * @param tables in the order of extraction; joining them in reverse order restores the table
+ * @param primaryKey the source's, whose columns stay in the main table
+ * @param accidentalKeys the left-hand sides that would have been extracted if they were real
  */
-public record Decomposition(List<Table> tables, BitSet mainColumns) {
+public record Decomposition(
+    List<Table> tables,
+    BitSet mainColumns,
+    Optional<List<String>> primaryKey,
+    List<BitSet> accidentalKeys) {
 
-  /** An extracted table. {@code columns} includes {@code keyColumns}. */
-  public record Table(BitSet keyColumns, BitSet columns, LhsStatistics statistics) {}
+  /**
+   * An extracted table. {@code columns} includes {@code keyColumns}.
+   *
+   * @param rowCount -1 if it was not counted
+   */
+  public record Table(BitSet keyColumns, BitSet columns, long rowCount) {}
+
+  /**
+   * The user's choices, by column name.
+   *
+   * @param keptColumns columns that stay in the main table
+   * @param extractedKeys the only left-hand sides to extract, in this order; empty for the
+   *     top-ranked ones
+   */
+  public record Choices(List<String> keptColumns, List<List<String>> extractedKeys) {
+    public static final Choices NONE = new Choices(List.of(), List.of());
+  }
 
   /**
    * Extracts up to {@code maxTableCount} tables. The most redundant LHS of a level goes first, so a
    * nation is extracted before the customer that refers to it.
    */
-  public static Decomposition create(ResultReader reader, int maxTableCount) {
-    ProfileResult header = reader.getHeader();
-    List<int[]> classes = KeyRanker.sortClasses(header);
-    BitSet mainColumns = new BitSet();
-    mainColumns.set(0, header.columns().size());
-    List<Table> tables = new ArrayList<>();
-    for (DependencyRanker.Group group : DependencyRanker.findGroups(reader)) {
-      BitSet keyColumns = new BitSet();
-      BitSet columns = new BitSet();
-      for (int classIndex : group.statistics().classIndexes()) {
-        keyColumns.set(classes.get(classIndex)[0]);
-      }
-      // In a composite LHS, a column's equivalents depend on that column and not on the whole key.
-      IntStream.concat(
-              Arrays.stream(group.rhsClasses()),
-              Arrays.stream(group.statistics().classIndexes()).filter(_ -> group.getLevel() == 1))
-          .flatMap(classIndex -> Arrays.stream(classes.get(classIndex)))
-          .filter(mainColumns::get)
-          .forEach(columns::set);
-      columns.or(keyColumns);
-      Table table = new Table(keyColumns, columns, group.statistics());
-      // A join drops the rows whose key is NULL.
-      boolean joinable =
-          keyColumns.stream()
-              .allMatch(i -> mainColumns.get(i) && header.columns().get(i).nullCount() == 0);
-      if (joinable
-          && tables.size() < maxTableCount
-          && reducesValueCount(table, header.rowCount())) {
-        tables.add(table);
-        mainColumns.andNot(columns);
-        mainColumns.or(keyColumns);
-      }
+  public static Decomposition create(ResultReader reader, int maxTableCount, Choices choices) {
+    Decomposition result =
+        new Decomposition(
+            new ArrayList<>(), new BitSet(), KeyRanker.findPrimaryKey(reader), new ArrayList<>());
+    result.mainColumns.set(0, reader.getHeader().columns().size());
+    BitSet keptColumns = findColumns(reader, choices.keptColumns);
+    result.primaryKey.ifPresent(key -> keptColumns.or(findColumns(reader, key)));
+    if (choices.extractedKeys.isEmpty()) {
+      result.extractTopRanked(reader, maxTableCount, keptColumns);
     }
-    return new Decomposition(tables, mainColumns);
+    for (List<String> key : choices.extractedKeys) {
+      BitSet keyColumns = findColumns(reader, key);
+      Table table =
+          result.planTable(keyColumns, findDetermined(reader, keyColumns), keptColumns, -1);
+      if (!result.isJoinable(reader.getHeader(), keyColumns) || table.columns.equals(keyColumns)) {
+        throw new KeymineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Cannot extract (%s): %s"
+                .formatted(
+                    Names.formatNames(key),
+                    table.columns.equals(keyColumns)
+                        ? "it determines no column that can leave the main table"
+                        : "a column of it has NULLs, or an earlier table took it"));
+      }
+      result.addTable(table);
+    }
+    return result;
   }
 
-  private static boolean reducesValueCount(Table table, long rowCount) {
-    int movedColumnCount = table.columns().cardinality() - table.keyColumns().cardinality();
-    return rowCount * movedColumnCount
-        > table.statistics().distinctCount() * table.columns().cardinality();
+  private void extractTopRanked(ResultReader reader, int maxTableCount, BitSet keptColumns) {
+    ProfileResult header = reader.getHeader();
+    List<int[]> classes = KeyRanker.sortClasses(header);
+    for (DependencyRanker.Group group : DependencyRanker.findGroups(reader)) {
+      LhsStatistics statistics = group.statistics();
+      BitSet keyColumns = new BitSet();
+      Arrays.stream(statistics.classIndexes())
+          .forEach(index -> keyColumns.set(classes.get(index)[0]));
+      BitSet determined = new BitSet();
+      Arrays.stream(group.isAccidental() ? group.rhsClasses() : group.realClasses())
+          .flatMap(index -> Arrays.stream(classes.get(index)))
+          .forEach(determined::set);
+      Table table =
+          planTable(
+              keyColumns,
+              determined,
+              keptColumns,
+              statistics.exact() ? statistics.distinctCount() : -1);
+      int movedColumnCount = table.columns.cardinality() - keyColumns.cardinality();
+      boolean reducesValueCount =
+          header.rowCount() * movedColumnCount
+              > statistics.distinctCount() * table.columns.cardinality();
+      if (reducesValueCount
+          && isJoinable(header, keyColumns)
+          && tables.size() + accidentalKeys.size() < maxTableCount) {
+        if (group.isAccidental()) {
+          accidentalKeys.add(keyColumns);
+        } else {
+          addTable(table);
+        }
+      }
+    }
+  }
+
+  private Table planTable(BitSet keyColumns, BitSet determined, BitSet keptColumns, long rowCount) {
+    BitSet columns = (BitSet) determined.clone();
+    columns.and(mainColumns);
+    columns.andNot(keptColumns);
+    columns.or(keyColumns);
+    return new Table(keyColumns, columns, rowCount);
+  }
+
+  private void addTable(Table table) {
+    tables.add(table);
+    mainColumns.andNot(table.columns);
+    mainColumns.or(table.keyColumns);
+  }
+
+  /** A join drops the rows whose key is NULL. */
+  private boolean isJoinable(ProfileResult header, BitSet keyColumns) {
+    return !keyColumns.isEmpty()
+        && keyColumns.stream()
+            .allMatch(i -> mainColumns.get(i) && header.columns().get(i).nullCount() == 0);
+  }
+
+  /** Returns the non-constant columns that the result proves {@code keyColumns} to determine. */
+  private static BitSet findDetermined(ResultReader reader, BitSet keyColumns) {
+    ItemSet items = reader.selectItems(ItemFilter.ALL);
+    int[] classIndexes = items.indexClassesByColumn();
+    ColumnSet lhs =
+        ColumnSet.empty(items.classes().size())
+            .with(keyColumns.stream().map(i -> classIndexes[i]).toArray());
+    ColumnSet closure =
+        items
+            .mapBlocks(block ->
+                IntStream.range(0, block.size())
+                    .mapToObj(i -> Item.read(block, i))
+                    .filter(item -> lhs.containsAll(item.lhs()))
+                    .map(Item::rhs)
+                    .reduce(lhs, ColumnSet::union))
+            .stream()
+            .reduce(lhs, ColumnSet::union);
+    BitSet columns = new BitSet();
+    Arrays.stream(items.listColumns(closure.toArray())).forEach(columns::set);
+    return columns;
+  }
+
+  private static BitSet findColumns(ResultReader reader, List<String> names) {
+    BitSet columns = new BitSet();
+    Arrays.stream(reader.findColumns(names)).forEach(columns::set);
+    return columns;
   }
 }

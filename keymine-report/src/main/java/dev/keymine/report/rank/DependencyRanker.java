@@ -31,15 +31,30 @@ public final class DependencyRanker {
    *
    * @param rhsClasses empty for a class whose columns determine only each other
    * @param directClasses those of {@code rhsClasses} for which this LHS is the best determinant:
-   *     the smallest, and among those the most redundant
+   *     the smallest real one, and among those the most redundant
+   * @param realClasses those of {@code rhsClasses} for which chance does not explain the
+   *     dependency, and a single LHS's own class if that has further columns
+   * @param expectedViolationCount the most violations that chance predicts for any RHS
    */
-  record Group(LhsStatistics statistics, int[] rhsClasses, int[] directClasses) {
+  record Group(
+      LhsStatistics statistics,
+      int[] rhsClasses,
+      int[] directClasses,
+      int[] realClasses,
+      double expectedViolationCount) {
+    boolean isAccidental() {
+      return realClasses.length == 0;
+    }
+
     int getLevel() {
       return statistics.classIndexes().length;
     }
   }
 
-  /** Returns the groups of non-key left-hand sides, by level and then by descending redundancy. */
+  /**
+   * Returns the groups of non-key left-hand sides: the real ones first, by level and then by
+   * descending redundancy.
+   */
   static List<Group> findGroups(ResultReader reader) {
     ProfileResult header = reader.getHeader();
     if (header.keysOnly()) {
@@ -53,42 +68,81 @@ public final class DependencyRanker {
         exactCounts[lhs.classIndexes()[0]] = lhs.distinctCount();
       }
     }
+    DependencyJudge judge = new DependencyJudge(reader);
     List<Group> candidates = new ArrayList<>();
     for (int i = 0; i < statistics.size(); i++) {
       if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
         int[] rhsClasses = Blocks.listBits(items.rhs(), i);
         candidates.add(
-            new Group(
-                boundEstimate(statistics.get(i), rhsClasses, exactCounts), rhsClasses, new int[0]));
+            judgeGroup(
+                header,
+                judge,
+                boundEstimate(statistics.get(i), rhsClasses, exactCounts),
+                rhsClasses));
       }
     }
     candidates.sort(
-        BY_LEVEL
+        Comparator.comparing(Group::isAccidental)
+            .thenComparing(BY_LEVEL)
             .thenComparing(BY_REDUNDANCY)
             .thenComparing(group -> group.statistics().classIndexes(), Arrays::compare));
     BitSet determinedClasses = new BitSet();
     List<Group> groups = new ArrayList<>();
     for (Group candidate : candidates) {
       int[] direct =
-          Arrays.stream(candidate.rhsClasses()).filter(i -> !determinedClasses.get(i)).toArray();
+          Arrays.stream(candidate.rhsClasses())
+              .filter(i ->
+                  !determinedClasses.get(i)
+                      && (candidate.isAccidental()
+                          || Arrays.binarySearch(candidate.realClasses(), i) >= 0))
+              .toArray();
       Arrays.stream(direct).forEach(determinedClasses::set);
-      groups.add(new Group(candidate.statistics(), candidate.rhsClasses(), direct));
+      groups.add(
+          new Group(
+              candidate.statistics(),
+              candidate.rhsClasses(),
+              direct,
+              candidate.realClasses(),
+              candidate.expectedViolationCount()));
     }
     return groups;
   }
 
+  private static Group judgeGroup(
+      ProfileResult header, DependencyJudge judge, LhsStatistics statistics, int[] rhsClasses) {
+    int[] lhs = statistics.classIndexes();
+    // In a composite LHS, a column's equivalents depend on that column and not on the whole LHS.
+    boolean hasEquivalents = lhs.length == 1 && header.columnClasses().get(lhs[0]).length > 1;
+    int[] judged =
+        IntStream.concat(Arrays.stream(rhsClasses), Arrays.stream(lhs).filter(_ -> hasEquivalents))
+            .sorted()
+            .toArray();
+    return new Group(
+        statistics,
+        rhsClasses,
+        new int[0],
+        Arrays.stream(judged).filter(rhs -> judge.isReal(lhs, rhs)).toArray(),
+        Arrays.stream(judged)
+            .mapToDouble(rhs -> judge.estimateViolations(lhs, rhs))
+            .max()
+            .orElse(0));
+  }
+
   /**
-   * Returns up to {@code count} groups, the small and then the large left-hand sides by descending
-   * redundancy. Best determinants are chosen first, since an entity's columns combine into
-   * thousands of accidental left-hand sides that are as redundant as its identifier.
+   * Returns up to {@code count} groups, the real ones first: the small and then the large left-hand
+   * sides by descending redundancy. Best determinants are chosen first, since an entity's columns
+   * combine into thousands of accidental left-hand sides that are as redundant as its identifier.
    */
-  static List<Group> findTopGroups(ResultReader reader, int count) {
-    return findGroups(reader).stream()
+  static List<Group> selectTopGroups(List<Group> groups, int count) {
+    return groups.stream()
         .filter(group -> group.rhsClasses().length > 0)
-        .sorted(Comparator.comparing(group -> group.directClasses().length == 0))
+        .sorted(
+            Comparator.comparing((Group group) -> group.directClasses().length == 0)
+                .thenComparing(Group::isAccidental))
         .limit(count)
         .sorted(
-            Comparator.comparing((Group group) -> group.getLevel() > MAX_SMALL_LEVEL)
+            Comparator.comparing(Group::isAccidental)
+                .thenComparing(group -> group.getLevel() > MAX_SMALL_LEVEL)
                 .thenComparing(BY_REDUNDANCY)
                 .thenComparing(BY_LEVEL))
         .toList();

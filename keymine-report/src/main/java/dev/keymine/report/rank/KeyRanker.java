@@ -1,5 +1,6 @@
 package dev.keymine.report.rank;
 
+import dev.keymine.lattice.ChanceModel;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
@@ -14,17 +15,30 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** Ranks keys by size, then by their number of columns with NULLs, then by value width. */
+/**
+ * Ranks the real keys before the accidental ones, and then by size, their number of columns with
+ * NULLs, the collisions that chance predicts, and value width.
+ */
 public final class KeyRanker {
-  private static final Comparator<RankedKey> ORDER =
+  /** This many keys that look real by themselves are compared with each other. */
+  private static final int MAX_COMPARED_COUNT = 2048;
+
+  private static final Comparator<RankedKey> SIZE_ORDER =
       Comparator.<RankedKey>comparingInt(key -> key.columns().length)
           .thenComparingInt(RankedKey::nullableCount)
+          .thenComparingDouble(key -> -key.collisionCount())
           .thenComparingDouble(RankedKey::averageBytes)
           .thenComparing(RankedKey::columns, Arrays::compare);
 
+  private static final Comparator<RankedKey> ORDER =
+      Comparator.comparing(RankedKey::accidental).thenComparing(SIZE_ORDER);
+
+  private final ChanceModel model;
   private final ResultReader reader;
   private final List<ColumnStatistics> columns;
 
@@ -34,6 +48,7 @@ public final class KeyRanker {
   /** Considers only keys whose columns {@code allowed} all accepts. */
   public KeyRanker(ResultReader reader, IntPredicate allowed) {
     this.reader = reader;
+    model = new ChanceModel(reader.getHeader().rowCount(), reader.getHeader().classStatistics());
     columns = reader.getHeader().columns();
     classes =
         sortClasses(reader.getHeader()).stream()
@@ -41,8 +56,14 @@ public final class KeyRanker {
             .toList();
   }
 
+  /** {@code collisionCount} is 0 for a single column, of which it cannot be predicted. */
   private record RankedKey(
-      int[] columns, int nullableCount, double averageBytes, Expansion variants) {}
+      int[] classIndexes,
+      int[] columns,
+      int nullableCount,
+      double averageBytes,
+      double collisionCount,
+      boolean accidental) {}
 
   /** Returns the classes with the best identifier of each first: free of NULLs, then narrow. */
   static List<int[]> sortClasses(ProfileResult header) {
@@ -56,11 +77,12 @@ public final class KeyRanker {
         .toList();
   }
 
-  /** Returns the best key without NULLs among the columns that {@code allowed} accepts. */
-  public static Optional<List<String>> findPrimaryKey(ResultReader reader, IntPredicate allowed) {
+  /** Returns the best real key without NULLs. */
+  public static Optional<List<String>> findPrimaryKey(ResultReader reader) {
     IntPredicate hasNoNull = column -> reader.getHeader().columns().get(column).nullCount() == 0;
-    return new KeyRanker(reader, allowed.and(hasNoNull))
+    return new KeyRanker(reader, hasNoNull)
         .findTopKeys(1).stream()
+            .filter(key -> !key.accidental())
             .map(Summary.Key::columns)
             .filter(key -> !key.isEmpty())
             .findFirst();
@@ -71,19 +93,14 @@ public final class KeyRanker {
    * equivalent column is included only if there are too few others.
    */
   public List<Summary.Key> findTopKeys(int count) {
-    TopK<RankedKey> top = new TopK<>(count, ORDER);
-    reader
-        .selectItems(ItemFilter.ALL)
-        .mapBlocks(block -> rankBlock(block, count))
-        .forEach(top::offerAll);
     List<RankedKey> keys = new ArrayList<>();
     List<RankedKey> compositeVariants = new ArrayList<>();
-    for (RankedKey key : top.toSortedList()) {
+    for (RankedKey key : findTopItems(count)) {
       keys.add(key);
-      long variantCount = Math.min(count, key.variants().countItems());
+      long variantCount = Math.min(count, expandKey(key.classIndexes()).countItems());
       List<RankedKey> target = key.columns().length == 1 ? keys : compositeVariants;
       for (long index = 1; index < variantCount && target.size() < 2 * count; index++) {
-        target.add(rankKey(key.variants(), index));
+        target.add(rankKey(key.classIndexes(), index, key.collisionCount()));
       }
     }
     return Stream.concat(keys.stream().sorted(ORDER), compositeVariants.stream())
@@ -93,32 +110,122 @@ public final class KeyRanker {
         .toList();
   }
 
-  private TopK<RankedKey> rankBlock(ItemBlock block, int count) {
-    TopK<RankedKey> top = new TopK<>(count, ORDER);
+  /** Returns the classes of the best real keys. */
+  List<int[]> findRealKeys() {
+    return findTopItems(Summary.DEFAULT_GROUP_COUNT).stream()
+        .filter(key -> !key.accidental())
+        .map(RankedKey::classIndexes)
+        .toList();
+  }
+
+  /** Returns the first variant of each of the best merged keys. */
+  private List<RankedKey> findTopItems(int count) {
+    Selection selection = new Selection(count);
+    for (Selection part :
+        reader.selectItems(ItemFilter.ALL).mapBlocks(block -> rankBlock(block, count))) {
+      selection.smallest.offerAll(part.smallest);
+      selection.unexplained.offerAll(part.unexplained);
+    }
+    SortedSet<RankedKey> candidates = new TreeSet<>(SIZE_ORDER);
+    candidates.addAll(selection.smallest.toSortedList());
+    candidates.addAll(selection.unexplained.toSortedList());
+    // Replacing an order's id by its total price gives a key that owes its evidence to the first.
+    List<RankedKey> judged = new ArrayList<>();
+    Siblings siblings = new Siblings(model);
+    selection
+        .unexplained
+        .toSortedList()
+        .forEach(key -> siblings.addItem(key.classIndexes(), ItemBlock.KEY_BIT));
+    List<int[]> realKeys = new ArrayList<>();
+    for (RankedKey key : candidates) {
+      double collisionCount =
+          siblings.explainsItem(key.classIndexes(), ItemBlock.KEY_BIT) ? 0 : key.collisionCount();
+      for (int[] realKey : realKeys) {
+        collisionCount =
+            Math.min(collisionCount, model.estimateCollisionsBeyond(key.classIndexes(), realKey));
+      }
+      judged.add(rankKey(key.classIndexes(), 0, collisionCount));
+      if (model.hasStatistics() && !judged.getLast().accidental()) {
+        realKeys.add(key.classIndexes());
+      }
+    }
+    return judged.stream().sorted(ORDER).limit(count).toList();
+  }
+
+  /** The smallest keys, and the smallest that chance alone does not explain. */
+  private record Selection(TopK<RankedKey> smallest, TopK<RankedKey> unexplained) {
+    Selection(int count) {
+      this(new TopK<>(count, SIZE_ORDER), new TopK<>(MAX_COMPARED_COUNT, SIZE_ORDER));
+    }
+  }
+
+  private Selection rankBlock(ItemBlock block, int count) {
+    Selection selection = new Selection(count);
     for (int i = 0; i < block.size(); i++) {
-      RankedKey threshold = top.getThreshold();
-      if (Blocks.isKey(block, i)
-          && (threshold == null
-              || Blocks.countBits(block.lhs(), i) <= threshold.columns().length)) {
-        Expansion variants =
-            new Expansion(Blocks.listClasses(block, i, classes), Expansion.createKeyRhs());
-        if (variants.countItems() > 0) {
-          top.offer(rankKey(variants, 0));
+      if (!Blocks.isKey(block, i)) {
+        continue;
+      }
+      int size = Blocks.countBits(block.lhs(), i);
+      boolean small = admitsSize(selection.smallest, size);
+      if (small || (model.hasStatistics() && admitsSize(selection.unexplained, size))) {
+        int[] classIndexes = Blocks.listBits(block.lhs(), i);
+        double collisionCount = size == 1 ? 0 : model.estimateCollisions(classIndexes);
+        if ((small || size == 1 || !model.isAccidental(collisionCount, size))
+            && expandKey(classIndexes).countItems() > 0) {
+          RankedKey key = rankKey(classIndexes, 0, collisionCount);
+          selection.smallest.offer(key);
+          if (model.hasStatistics() && !key.accidental()) {
+            selection.unexplained.offer(key);
+          }
         }
       }
     }
-    return top;
+    return selection;
   }
 
-  private RankedKey rankKey(Expansion variants, long variantIndex) {
-    int[] keyColumns = variants.getLhsColumns(variantIndex);
+  private static boolean admitsSize(TopK<RankedKey> top, int size) {
+    RankedKey threshold = top.getThreshold();
+    return threshold == null || size <= threshold.columns().length;
+  }
+
+  private Expansion expandKey(int[] classIndexes) {
+    return new Expansion(
+        Arrays.stream(classIndexes).mapToObj(classes::get).toList(), Expansion.createKeyRhs());
+  }
+
+  private RankedKey rankKey(int[] classIndexes, long variantIndex, double collisionCount) {
+    int[] keyColumns = expandKey(classIndexes).getLhsColumns(variantIndex);
     int nullableCount = 0;
     double averageBytes = 0;
     for (int column : keyColumns) {
       nullableCount += columns.get(column).nullCount() > 0 ? 1 : 0;
       averageBytes += columns.get(column).averageValueBytes();
     }
-    return new RankedKey(keyColumns, nullableCount, averageBytes, variants);
+    boolean accidental =
+        model.hasStatistics() && isAccidental(classIndexes, keyColumns, collisionCount);
+    return new RankedKey(
+        classIndexes, keyColumns, nullableCount, averageBytes, collisionCount, accidental);
+  }
+
+  private boolean isAccidental(int[] classIndexes, int[] keyColumns, double collisionCount) {
+    ProfileResult header = reader.getHeader();
+    if (keyColumns.length == 1) {
+      ColumnStatistics column = columns.get(keyColumns[0]);
+      return !Identifiers.isIdentifier(column, header.rowCount() - column.nullCount());
+    }
+    // The equivalence that lets another column stand for a class can itself be accidental.
+    for (int classIndex : classIndexes) {
+      int[] members = classes.get(classIndex);
+      for (int i = 1; i < members.length; i++) {
+        if (Arrays.binarySearch(keyColumns, members[i]) >= 0
+            && !Identifiers.hasIdentifierFormat(
+                columns.get(members[i]),
+                header.classStatistics().get(classIndex).distinctCount())) {
+          return true;
+        }
+      }
+    }
+    return model.isAccidental(collisionCount, keyColumns.length);
   }
 
   private Summary.Key describeKey(RankedKey key) {
@@ -127,6 +234,10 @@ public final class KeyRanker {
     return new Summary.Key(
         Names.getNames(reader.getColumnNames(), key.columns()),
         Names.getNames(reader.getColumnNames(), nullable),
-        key.averageBytes());
+        key.averageBytes(),
+        model.hasStatistics() && key.columns().length > 1 && !key.accidental()
+            ? Long.valueOf(Math.round(key.collisionCount()))
+            : null,
+        key.accidental());
   }
 }

@@ -2,14 +2,18 @@ package dev.keymine.report.rank;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.model.Names;
+import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The top-ranked part of a result. A group of equivalent columns appears in dependencies as its
@@ -19,7 +23,10 @@ import java.util.function.Function;
  * @param checkedLevel the highest fully checked level, or -1 for none
  * @param keys best first
  * @param equivalentColumns groups of columns that determine each other
- * @param dependencies by descending redundancy, with left-hand sides of over two columns last
+ * @param dependencies by descending redundancy, the real ones first, with left-hand sides of over
+ *     two columns last
+ * @param nearlyUniqueColumns counted columns in which at most 1% of the rows repeat a value
+ * @param brokenDependencies dependencies that hold on nearly all sampled rows, but not on the table
  */
 public record Summary(
     long rowCount,
@@ -33,7 +40,12 @@ public record Summary(
     List<Key> keys,
     List<String> constantColumns,
     List<List<String>> equivalentColumns,
-    List<DependencyGroup> dependencies) {
+    List<DependencyGroup> dependencies,
+    List<NearlyUniqueColumn> nearlyUniqueColumns,
+    List<ResultItem> brokenDependencies) {
+
+  private static final double MAX_DUPLICATE_SHARE = 0.01;
+
   /** The largest {@code top} of a summary or an export. */
   public static final int MAX_TOP = 1000;
 
@@ -45,8 +57,19 @@ public record Summary(
    *
    * @param nullableColumns those of its columns that contain a NULL
    * @param averageBytes the sum of its columns' mean value lengths
+   * @param expectedViolations the collisions that chance predicts; null for a single column, for an
+   *     accidental key, and in a result without statistics
+   * @param accidental whether chance explains that the key holds
    */
-  public record Key(List<String> columns, List<String> nullableColumns, double averageBytes) {}
+  public record Key(
+      List<String> columns,
+      List<String> nullableColumns,
+      double averageBytes,
+      @Nullable Long expectedViolations,
+      boolean accidental) {}
+
+  /** A column that would be a key without {@code duplicateRowCount} rows, which is exact. */
+  public record NearlyUniqueColumn(String column, long duplicateRowCount) {}
 
   /**
    * The columns that one LHS determines minimally.
@@ -54,7 +77,11 @@ public record Summary(
    * @param rhs the columns that have no better determinant, or all if there is none such
    * @param otherRhs the remaining columns
    * @param redundancy the row count minus {@code distinctCount}
-   * @param exact false if {@code distinctCount} and {@code redundancy} are estimates
+   * @param exact false if {@code distinctCount} and {@code redundancy} are rough estimates, which
+   *     only rank the group
+   * @param expectedViolations the violations that chance predicts; null in a result without
+   *     statistics
+   * @param accidental whether chance explains every dependency of the group
    */
   public record DependencyGroup(
       List<String> lhs,
@@ -62,7 +89,9 @@ public record Summary(
       List<String> otherRhs,
       long distinctCount,
       long redundancy,
-      boolean exact) {}
+      boolean exact,
+      @Nullable Long expectedViolations,
+      boolean accidental) {}
 
   /** Ranks a result. {@code top} limits the keys and the groups; 0 selects what fits a screen. */
   public static Summary create(ResultReader reader, int top) {
@@ -70,6 +99,7 @@ public record Summary(
     ProfileResult header = reader.getHeader();
     List<String> names = reader.getColumnNames();
     List<int[]> classes = KeyRanker.sortClasses(header);
+    List<DependencyRanker.Group> groups = DependencyRanker.findGroups(reader);
     return new Summary(
         header.rowCount(),
         header.selectedColumns().length,
@@ -86,9 +116,31 @@ public record Summary(
             .sorted(Comparator.comparingInt(columnClass -> columnClass[0]))
             .map(columnClass -> Names.getNames(names, columnClass))
             .toList(),
-        DependencyRanker.findTopGroups(reader, top == 0 ? DEFAULT_GROUP_COUNT : top).stream()
+        DependencyRanker.selectTopGroups(groups, top == 0 ? DEFAULT_GROUP_COUNT : top).stream()
             .map(group -> describeGroup(reader, classes, group))
-            .toList());
+            .toList(),
+        findNearlyUniqueColumns(reader, classes),
+        new RealDependencies(reader)
+            .findBrokenDependencies(groups, top == 0 ? DEFAULT_KEY_COUNT : top));
+  }
+
+  private static List<NearlyUniqueColumn> findNearlyUniqueColumns(
+      ResultReader reader, List<int[]> classes) {
+    ProfileResult header = reader.getHeader();
+    List<NearlyUniqueColumn> columns = new ArrayList<>();
+    for (int index = 0; index < header.classStatistics().size(); index++) {
+      ClassStatistics statistics = header.classStatistics().get(index);
+      long duplicateCount = header.rowCount() - statistics.distinctCount();
+      if (statistics.exact()
+          && duplicateCount > 0
+          && duplicateCount <= MAX_DUPLICATE_SHARE * header.rowCount()) {
+        columns.add(
+            new NearlyUniqueColumn(
+                reader.getColumnNames().get(classes.get(index)[0]), duplicateCount));
+      }
+    }
+    columns.sort(Comparator.comparingLong(NearlyUniqueColumn::duplicateRowCount));
+    return columns;
   }
 
   private static DependencyGroup describeGroup(
@@ -110,7 +162,11 @@ public record Summary(
         allRhs.stream().filter(name -> !rhs.contains(name)).toList(),
         statistics.distinctCount(),
         Math.max(0, reader.getHeader().rowCount() - statistics.distinctCount()),
-        statistics.exact());
+        statistics.exact(),
+        reader.getHeader().classStatistics().isEmpty()
+            ? null
+            : Long.valueOf(Math.round(group.expectedViolationCount())),
+        group.isAccidental());
   }
 
   public static void checkTop(int top) {

@@ -14,6 +14,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,21 @@ class PostgresExportTest {
   }
 
   @Test
+  void correctsTheRowEstimateOfDependentColumns() throws IOException {
+    TestTable table =
+        TestTable.parse(
+            Stream.concat(
+                    Stream.of("id postcode city"),
+                    IntStream.range(0, 600)
+                        .mapToObj(row -> row + " p" + row % 30 + " c" + row % 10))
+                .toArray(String[]::new));
+    String explain = "EXPLAIN SELECT * FROM t WHERE postcode = 'p7' AND city = 'c7';";
+    assertThat(runExport(table, ResultFormat.SQL, "t", "ANALYZE t;" + explain))
+        .contains(" rows=2 ");
+    assertThat(runExport(table, ResultFormat.PG_STATISTICS, "t", explain)).contains(" rows=20 ");
+  }
+
+  @Test
   void decomposesIntoEntities() throws IOException {
     String query =
         "SELECT table_name, string_agg(column_name, ' ' ORDER BY ordinal_position) FROM information_schema.columns"
@@ -98,7 +115,10 @@ class PostgresExportTest {
       assertThat(
               runExport(table, ResultFormat.SQL, tableName, "SELECT count(*) FROM " + source + ";"))
           .isEqualTo("30\n");
-      if (!Decomposition.create(ResultReader.of(table.computeResult()), 1).tables().isEmpty()) {
+      if (!Decomposition.create(
+              ResultReader.of(table.computeResult()), 1, Decomposition.Choices.NONE)
+          .tables()
+          .isEmpty()) {
         decomposedCount++;
         String compareRows =
             "SELECT viewname AS joined FROM pg_views WHERE schemaname = 'public' \\gset\n"

@@ -63,10 +63,10 @@ class SummaryTest {
   }
 
   @Test
-  void labelsEstimatesAndMissingKey() throws IOException {
+  void hidesEstimatesAndLabelsMissingKey() throws IOException {
     TestTable table = TestTable.parse("a b sum", "0 0 0", "0 1 1", "1 0 1", "1 1 2", "1 1 2");
     assertThat(TestResults.format(ResultFormat.SUMMARY, table.computeResult()))
-        .contains("No key exists", "~ marks an estimate", "~1  a, b -> sum");
+        .contains("No key exists", "? if not counted", "  ?  a, b -> sum");
   }
 
   @Test

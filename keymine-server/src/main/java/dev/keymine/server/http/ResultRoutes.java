@@ -2,6 +2,7 @@ package dev.keymine.server.http;
 
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
+import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.ReportJson;
 import dev.keymine.report.diff.ResultDiff;
@@ -12,6 +13,7 @@ import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ItemKind;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.query.ResultPage;
+import dev.keymine.report.rank.Decomposition;
 import dev.keymine.report.rank.Summary;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
@@ -65,7 +67,7 @@ final class ResultRoutes {
             "GET",
             "/jobs/{id}/result",
             withResult(this::sendFormat),
-            addFilterNames("format", "table", "top", "interim")),
+            addFilterNames("format", "table", "top", "interim", "extract", "keep")),
         Route.create(
             "GET",
             "/jobs/{id}/items",
@@ -100,14 +102,18 @@ final class ResultRoutes {
   private void sendFormat(Exchange exchange, ResultReader reader) throws IOException {
     QueryParameters query = exchange.query();
     ResultFormat format =
-        Objects.requireNonNullElse(
-            query.findEnum("format", ResultFormat.class), ResultFormat.SUMMARY);
+        ResultFormat.parse(Objects.requireNonNullElse(query.findString("format"), "summary"));
     JobView job = service.getJob(exchange.getCaller(), exchange.pathVariable());
     FormatOptions options =
         new FormatOptions(
             Objects.requireNonNullElse(query.findString("table"), job.snapshot()),
             parseFilter(query),
-            parseTop(query));
+            parseTop(query),
+            new Decomposition.Choices(
+                query.getStrings("keep"),
+                query.getStrings("extract").stream()
+                    .map(key -> ColumnLists.parseLists(List.of(key)))
+                    .toList()));
     exchange.response().getHeaders().put("Keymine-Job-State", JsonObject.formatEnum(job.state()));
     long requestedBytes = format.listsItems() ? estimateHeapBytes(reader) : 0;
     try (ResultMemory.Reservation reservation =

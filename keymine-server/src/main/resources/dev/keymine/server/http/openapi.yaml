@@ -228,7 +228,11 @@ paths:
         - name: format
           in: query
           description: Only canonical, jsonl and csv take a filter
-          schema: {enum: [summary, canonical, jsonl, csv, sql, dbt, decomposition], default: summary}
+          schema:
+            enum: [summary, canonical, jsonl, csv, contract, sql, dbt, decomposition, columns, pg-statistics, snowflake, databricks]
+            default: summary
+        - {name: extract, in: query, description: "For a decomposition, the key of each table to extract, as a line of CSV", schema: {$ref: "#/components/schemas/Names"}}
+        - {name: keep, in: query, description: "For a decomposition, columns that stay in the main table", schema: {$ref: "#/components/schemas/Names"}}
         - {name: table, in: query, description: "The table that exports name; default: the snapshot", schema: {type: string}}
         - {$ref: "#/components/parameters/Top"}
         - {$ref: "#/components/parameters/Kind"}
@@ -999,6 +1003,18 @@ components:
         constant_columns: {$ref: "#/components/schemas/Names"}
         equivalent_columns: {type: array, items: {$ref: "#/components/schemas/Names"}}
         dependencies: {type: array, items: {$ref: "#/components/schemas/DependencyGroup"}}
+        nearly_unique_columns:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              column: {type: string}
+              duplicate_row_count: {type: integer, format: int64}
+        broken_dependencies:
+          type: array
+          description: They hold on nearly all sampled rows, but not on the table
+          items: {$ref: "#/components/schemas/Item"}
     RankedKey:
       type: object
       additionalProperties: false
@@ -1006,9 +1022,11 @@ components:
         columns: {$ref: "#/components/schemas/Names"}
         nullable_columns: {$ref: "#/components/schemas/Names"}
         average_bytes: {type: number}
+        expected_violations: {type: [integer, "null"], format: int64, description: The collisions that chance predicts for a real composite key}
+        accidental: {type: boolean}
     DependencyGroup:
       type: object
-      description: Redundancy is rows minus distinct LHS values; both are estimates unless exact
+      description: Redundancy is rows minus distinct LHS values; unless exact, both are rough and only rank the group
       additionalProperties: false
       properties:
         lhs: {$ref: "#/components/schemas/Names"}
@@ -1017,6 +1035,8 @@ components:
         distinct_count: {type: integer, format: int64}
         redundancy: {type: integer, format: int64}
         exact: {type: boolean}
+        expected_violations: {type: [integer, "null"], format: int64, description: The violations that chance predicts}
+        accidental: {type: boolean}
     Change:
       type: object
       additionalProperties: false

@@ -111,6 +111,30 @@ class WebPageTest {
   }
 
   @Test
+  void checksAContractAndListsTheViolatingRows() throws IOException {
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("orders");
+    browser.typeText("contract", "keys: [{columns: [order, line]}, {columns: [order]}]");
+    browser.clickLabel("Run contract");
+    assertThat(browser.waitForText("Failed: 1 of 2 rules")).contains(", row 1: ");
+    browser.saveScreenshot("check");
+    browser.clickLabel("List rows");
+    assertThat(browser.waitForText("The first 100 rows")).contains("is violated by 1,200 rows");
+    assertThat(browser.listTexts("main img, main script")).isEmpty();
+    browser.saveScreenshot("violations");
+  }
+
+  @Test
+  void findsItemsThatAFewRowsBreak() throws IOException {
+    browser.clickLabel("New job");
+    browser.selectValue("snapshot", "orders");
+    browser.typeText("max_error", "1%");
+    browser.clickLabel("Submit");
+    assertThat(browser.waitForText("after removing at most 12 rows")).contains("Rows to remove");
+    browser.saveScreenshot("approximate");
+  }
+
+  @Test
   void filtersAndPagesItems() throws IOException {
     submitJob();
     browser.clickLabel("All items");

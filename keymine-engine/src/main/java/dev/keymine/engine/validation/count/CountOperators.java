@@ -24,6 +24,7 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
   private static final int PARTITION_RECORD_COUNT = 1 << 12;
 
   private static final int MAX_PARTITION_COUNT = 1 << 14;
+  private static final int FIRST_SLICE_DIVISOR = 16;
 
   public void registerHandlers(RequestRouter router) {
     router.register(CountViolations.class, this::countViolations);
@@ -73,19 +74,30 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
     long rowCount = 0;
     for (Chunk chunk :
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes())) {
-      if (rowCount < request.rowLimit()) {
-        rowCount += chunk.getRowCount();
-        partitions.add(
-            new RemovalCounter.Rows(
-                chunk.getRowCount(),
-                column -> {
-                  long[] codes = new long[chunk.getRowCount()];
-                  chunk.shard().readCodes(chunk.chunkIndex(), column, codes);
-                  return codes;
-                }));
+      // Slices grow, since a small first one refutes most candidates.
+      for (int start = 0; start < chunk.getRowCount() && rowCount < request.rowLimit(); ) {
+        int count =
+            Math.clamp(
+                Math.max(request.rowLimit() / FIRST_SLICE_DIVISOR, 3 * rowCount),
+                1,
+                chunk.getRowCount() - start);
+        partitions.add(sliceChunk(chunk, start, count));
+        start += count;
+        rowCount += count;
       }
     }
     return countRemovals(request.tag(), request.task(), partitions);
+  }
+
+  private static RemovalCounter.Rows sliceChunk(Chunk chunk, int start, int count) {
+    int[] rowIndexes = IntStream.range(start, start + count).toArray();
+    return new RemovalCounter.Rows(
+        count,
+        column -> {
+          long[] codes = new long[count];
+          chunk.shard().gatherCodes(chunk.chunkIndex(), column, rowIndexes, count, codes);
+          return codes;
+        });
   }
 
   private long[][] countRemovals(

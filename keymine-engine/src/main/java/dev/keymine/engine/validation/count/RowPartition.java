@@ -82,6 +82,17 @@ final class RowPartition {
     for (int group = 0; group < groups.count; group++) {
       int start = groups.starts[group];
       int end = groups.starts[group + 1];
+      if (end - start == 2
+          && !keepsSingleRows
+          && weights[source[start]] + weights[source[start + 1]] == 2) {
+        if (isUniform(source, start, end, ids)) {
+          records[starts[count]] = source[start];
+          records[starts[count] + 1] = source[start + 1];
+          starts[count + 1] = starts[count] + 2;
+          count++;
+        }
+        continue;
+      }
       // The upper half of a counter holds the records, and its lowest bit says that they stay.
       int seenCount = 0;
       for (int i = start; i < end; i++) {
@@ -141,6 +152,9 @@ final class RowPartition {
     if (ids == null) {
       return countRows(groups, group) - 1;
     }
+    if (isUniform(records, start, end, ids)) {
+      return 0;
+    }
     long rowCount = 0;
     long keptCount = 1;
     for (int i = start; i < end; i++) {
@@ -169,6 +183,17 @@ final class RowPartition {
       rowCount += weights[groups.records[i]];
     }
     return rowCount;
+  }
+
+  /** Nearly all groups of a surviving candidate are, and need no counters. */
+  private boolean isUniform(int[] records, int start, int end, int[] ids) {
+    int id = ids[records[start]];
+    for (int i = start + 1; i < end; i++) {
+      if (ids[records[i]] != id) {
+        return false;
+      }
+    }
+    return !equalsNothing(id);
   }
 
   private boolean equalsNothing(int id) {

@@ -1,11 +1,15 @@
-package dev.keymine.cli.option;
+package dev.keymine.client.format;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** Lists of column names on the command line: separated by commas, and quoted as in CSV. */
+/**
+ * Lists of column names on the command line and in a query: separated by commas, and quoted as in
+ * CSV.
+ */
 public final class ColumnLists {
   private ColumnLists() {}
 
@@ -21,6 +25,12 @@ public final class ColumnLists {
       }
     }
     return names;
+  }
+
+  public static String formatList(List<String> names) {
+    return names.stream()
+        .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+        .collect(Collectors.joining(","));
   }
 
   /** Appends the name at {@code start}, and returns the index of the comma or the end after it. */

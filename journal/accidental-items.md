@@ -1,0 +1,44 @@
+# Telling real items from accidental ones
+
+## Problem
+
+`dense` at 200,000 rows has 276,184 minimal keys, of which one is real. Eight of the nine exported UNIQUE constraints failed at 600,000
+rows, and the decomposition of nycflights13-flights moved `carrier` out of the main table. Distinct counts from the sample were off by 2.3x.
+
+## Decision
+
+The job stores, from its sample, the share of pairs that agree on each class, and for each two classes the share that agree on the first and
+differ on the second. That is 14 KB at 60 columns and needs no shuffle. Reports then judge any of millions of items without the rows. An item is
+real if the predicted violations exceed ln(items of its size) + 3, since the chance of none is about e^-prediction.
+
+| Item | Prediction |
+|---|---|
+| Key | Pairs of rows x the product of the columns' agreement rates |
+| Composite LHS | The same, x the share that differs on the RHS given the one LHS column that predicts it best |
+| Single LHS | Its repeated values among the entities of the coarsest class that determines both sides, x the chance that the RHS differs |
+
+Pairs are divided by the square of an entity's mean row count, because two customers with equal balances are one collision and not 225. Small
+sampled counts lose two standard deviations. Adjacent rows are sampled too, since 65,536 of 4 billion rows hold only about two pairs of one order.
+
+## What independence got wrong
+
+The first version applied only the product rule, and compared keys with better keys.
+
+| Version | `dense`, 200,000 rows: false composite dependencies | flights: keys | flights: left-hand sides in the contract |
+|---|---|---|---|
+| Product rule | over 100, all with `l_linenumber` and `o_totalprice` or `o_comment` | 7 | over 100 |
+| Also bounded by the real keys, siblings removed, at most 3 LHS columns | 0 | 1 | 13 |
+
+- Rows that agree on `o_totalprice` nearly always belong to one order, and then differ on the line number by the real key. Only pairs that
+  differ on every real key count.
+- `(month, day, carrier, flight)` is nearly a key, and six unrelated columns each complete it. Pairwise rates cannot see that, but the siblings
+  show it. This rule also demotes three real keys that share all but one of at least three columns.
+- The three changes were measured only together. Five of the 13 left-hand sides of flights still look accidental to a reader.
+- `p_name -> l_partkey` passed as real because 126,000 names had no repeat, and failed at 2 million rows. The reverse direction of an
+  equivalence now needs the format of an identifier. A unique column still passes by its count alone, since nothing shows its domain.
+
+## Distinct counts
+
+Sketches of the codes would cost little, but codes differ between a cold and a next-night run, and the result file must not. Sketches of the
+values would slow the scan. Counts are therefore exact or absent: fingerprint checks within a budget of 2^26 rows a worker. A column that determines another is outside the
+budget, since a cold search has counted it. Other counts that the search has learnt only save a check, and never add a figure, because which checks it runs depends on what it reuses.

@@ -1,0 +1,144 @@
+package dev.keymine.lattice;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Predicts how many violations an item would have if nothing made it hold. An item with none, where
+ * chance predicts many, is real; journal/accidental-items.md derives the estimates. All columns are
+ * indexes of classes. Thread-safe.
+ */
+public final class ChanceModel {
+  /**
+   * With this margin, 1 in 20 tables has an accidental item of a given size that passes as real.
+   */
+  private static final double LOG_MARGIN = 3;
+
+  private final long rowCount;
+  private final double pairCount;
+  private final List<ClassStatistics> classes;
+
+  /** The classes from the fewest to the most distinct values. */
+  private final int[] coarsestFirst;
+
+  /** Without {@code classes}, no item counts as accidental. */
+  public ChanceModel(long rowCount, List<ClassStatistics> classes) {
+    this.rowCount = rowCount;
+    this.classes = classes;
+    pairCount = rowCount * (rowCount - 1.0) / 2;
+    coarsestFirst =
+        IntStream.range(1, classes.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> classes.get(index).distinctCount()))
+            .mapToInt(index -> index)
+            .toArray();
+  }
+
+  public boolean hasStatistics() {
+    return !classes.isEmpty();
+  }
+
+  /** Returns whether one of all items with {@code lhsSize} columns could escape that prediction. */
+  public boolean isAccidental(double expectedCount, int lhsSize) {
+    double logItemCount = Math.log(classes.size());
+    for (int i = 0; i < lhsSize; i++) {
+      logItemCount += Math.log(Math.max(1, (classes.size() - 1.0 - i) / (i + 1)));
+    }
+    return hasStatistics() && expectedCount < logItemCount + LOG_MARGIN;
+  }
+
+  /** Returns the pairs of rows that would agree on independent columns, up to the row count. */
+  public double estimateCollisions(int[] key) {
+    if (!hasStatistics()) {
+      return 0;
+    }
+    double count = pairCount;
+    for (int column : key) {
+      count *= classes.get(column).agreeRate();
+    }
+    return Math.min(count, (double) rowCount);
+  }
+
+  /** Returns those of the collisions that the real key {@code otherKey} does not exclude. */
+  public double estimateCollisionsBeyond(int[] key, int[] otherKey) {
+    double count = 0;
+    for (int column : otherKey) {
+      count += Arrays.binarySearch(key, column) >= 0 ? 0 : estimateViolatingPairs(key, column);
+    }
+    return count;
+  }
+
+  /** Returns the independent violations. A single column may have its own class as {@code rhs}. */
+  public double estimateViolations(int[] lhs, int rhs) {
+    if (!hasStatistics()) {
+      return 0;
+    }
+    double differenceRate = 1 - classes.get(rhs).agreeRate();
+    double violatingPairCount = lhs.length == 1 ? 0 : estimateViolatingPairs(lhs, rhs);
+    if (lhs.length > 1 && violatingPairCount < 1) {
+      return violatingPairCount;
+    }
+    // The rows of one entity collide together, so each pair of entities is one trial.
+    int entity = findEntity(lhs, rhs);
+    ClassStatistics entities = entity < 0 ? null : classes.get(entity);
+    double entityCount = entities == null ? rowCount : entities.distinctCount();
+    double pairsPerTrial = Math.pow(rowCount / entityCount, 2);
+    if (lhs.length > 1) {
+      return Math.min(violatingPairCount / pairsPerTrial, entityCount * differenceRate);
+    }
+    ClassStatistics column = classes.get(lhs[0]);
+    double rate = entity < 0 ? column.agreeRate() : getViolationRate(lhs[0], entity);
+    double repeatCount =
+        column.exact() && (entities == null || entities.exact())
+            ? entityCount - column.distinctCount()
+            : Math.min(entityCount, pairCount * rate / pairsPerTrial);
+    return repeatCount * differenceRate;
+  }
+
+  /**
+   * Returns whether the sample has next to no pair that agrees on {@code lhs} and not on {@code
+   * rhs}.
+   */
+  public boolean holdsOnSample(int lhs, int rhs) {
+    return lhs == rhs || getViolationRate(lhs, rhs) == 0;
+  }
+
+  /** Takes the dependence of {@code rhs} on the one column of {@code lhs} that predicts it best. */
+  private double estimateViolatingPairs(int[] lhs, int rhs) {
+    double count = pairCount;
+    double differenceShare = 1;
+    for (int column : lhs) {
+      double agreeRate = classes.get(column).agreeRate();
+      count *= agreeRate;
+      differenceShare =
+          Math.min(differenceShare, agreeRate == 0 ? 0 : getViolationRate(column, rhs) / agreeRate);
+    }
+    return count * differenceShare;
+  }
+
+  /** Returns the coarsest other class that determines all columns of the item, or -1. */
+  private int findEntity(int[] lhs, int rhs) {
+    for (int entity : coarsestFirst) {
+      boolean determinesAll = holdsOnSample(entity, rhs);
+      for (int i = 0; i < lhs.length && determinesAll; i++) {
+        determinesAll =
+            entity != lhs[i]
+                && holdsOnSample(entity, lhs[i])
+                && classes.get(entity).distinctCount() >= classes.get(lhs[i]).distinctCount();
+      }
+      if (determinesAll) {
+        return entity;
+      }
+    }
+    return -1;
+  }
+
+  private double getViolationRate(int lhs, int rhs) {
+    ClassStatistics statistics = classes.get(lhs);
+    return statistics.violationRates().length == 0
+        ? statistics.agreeRate() * (1 - classes.get(rhs).agreeRate())
+        : statistics.violationRates()[rhs];
+  }
+}
