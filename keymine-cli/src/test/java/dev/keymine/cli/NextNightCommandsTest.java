@@ -72,7 +72,7 @@ class NextNightCommandsTest {
         .assertSuccess();
     fixture
         .runCommand("job", "submit", "shared", "--previous", privateJobId, "--config", config)
-        .assertFailure(2, "is not a reader");
+        .assertFailure(1, "is not a reader");
     assertThat(submitJob(fixture, "shared", "--config", config).hasValue("previous")).isFalse();
   }
 

@@ -311,9 +311,9 @@ final class LatticeSearch {
       return;
     }
     session.phases.startPhase("rank");
-    // The order of enumeration depends on the cover, and a stored result must not.
+
     List<ItemBlock> blocks = Objects.requireNonNull(results).listBlocks();
-    session.compute.runAll(blocks.size(), i -> blocks.get(i).sortItems());
+
     SearchState known = Objects.requireNonNull(state);
     FingerprintValidator narrow =
         new RegionSearch(session, known, sample, shuffler).getFingerprintValidator();

@@ -157,6 +157,7 @@ final class PivotResults {
     }
     // Refuting a larger candidate of an earlier pivot can still open candidates of this one.
     boolean exhausted = !candidates.sizeLimited() && storedLevels[pivot - 1] == ALL_LEVELS;
+    state.sortStoredItems(candidates.items());
     storeBlock(pivot, candidates.items(), exhausted ? ALL_LEVELS : level);
     if (candidates.items().size() <= RegionSearch.MAX_INSPECTED_CANDIDATE_COUNT / 16) {
       state.offerVerified(RegionSearch.listItems(candidates.items()));

@@ -353,6 +353,16 @@ final class SearchState {
     return closure;
   }
 
+  /**
+   * Sorts the items of a result that will be stored, since the order of enumeration depends on the
+   * cover.
+   */
+  void sortStoredItems(ItemBlock items) {
+    if (session.listener.needsRanking()) {
+      items.sortItems(session.compute);
+    }
+  }
+
   /** Returns the right-hand side of a key. */
   ColumnSet getKeySet() {
     return space.getEmptySet().with(ItemBlock.KEY_BIT);
