@@ -25,7 +25,12 @@ rows, on 4 worker processes that share 8 cores.
 |---|---|---|---|
 | One shuffle at a time | 65 s | 278 s | 666 |
 | On lanes, and heavy by records | 42 s | 228 s | 510 |
+| Local slices from all over each shard, in growing rounds | 23 s | 155 s | 223 |
 | The exact job after its encoding, for comparison | 8 s | 41 s | 13 |
+
+On 32 machines with 640 million rows, a contract of 113 rules took 9.2 s. The first version of the approximate search was cancelled there after
+161 s, against 23 s for the exact job. It spent 90 s on level 1: the local step read the first rows of each worker, which share their dates, so
+every column seemed to determine every date column until a full count. Each of the first pivots of level 2 then took 11 to 30 s.
 
 A heavy value was first spread over the reducers once for each right-hand side. Senders merge equal rows, though, so a value is now heavy by its
 estimated records. With 1,024 buckets in place of 65,536, separating the heavy values took an extra pass.

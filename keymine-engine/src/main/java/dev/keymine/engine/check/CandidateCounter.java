@@ -22,6 +22,7 @@ final class CandidateCounter {
 
   private static final int MIN_STEP_ROW_COUNT = 1 << 15;
   private static final int STEP_GROWTH_FACTOR = 4;
+  private static final double MAX_LOCAL_SHARE = 0.125;
   private static final int MIN_BUCKET_COUNT = 1 << 8;
   private static final int MAX_BUCKET_COUNT = 1 << 14;
 
@@ -49,8 +50,26 @@ final class CandidateCounter {
             Math.min(MIN_STEP_ROW_COUNT, session.config.sampleRowCount()));
   }
 
-  /** Drops the items that some rows of each worker refute, without a shuffle. */
+  /**
+   * Drops the items that some rows of each worker refute, without a shuffle. More rows are read for
+   * the candidates whose counts promise a refutation within {@link #MAX_LOCAL_SHARE} of the table.
+   */
   void refuteLocally(List<CandidateCounts> candidates) {
+    List<CandidateCounts> promising = candidates;
+    double maxRowCount = MAX_LOCAL_SHARE * session.rowCount;
+    for (double rowCount = firstRowCount; !promising.isEmpty(); rowCount *= STEP_GROWTH_FACTOR) {
+      countLocally(promising, rowCount);
+      double growth = maxRowCount / rowCount;
+      promising =
+          promising.stream()
+              .filter(each -> growth > 2 && each.getMaxCount() * growth > limit)
+              .toList();
+      candidates.forEach(CandidateCounts::clearCounts);
+    }
+  }
+
+  private void countLocally(List<CandidateCounts> candidates, double rowCount) {
+    session.statistics.addCount("local_steps", 1);
     int senderCount = session.table.holders.getShardIndexesByWorker().size();
     // Twice a worker's share of the limit refutes an item that is violated evenly.
     CountRemovals task =
@@ -62,10 +81,9 @@ final class CandidateCounter {
                 session.tag,
                 session.table.getEncoding().id(),
                 shardIndexes,
-                (long) Math.ceil(firstRowCount / senderCount),
+                (long) Math.ceil(rowCount / senderCount),
                 task));
     CandidateCounts.addReplies(candidates, replies, limit);
-    candidates.forEach(CandidateCounts::clearCounts);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.keymine.engine.validation.count;
 
-import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.MemoryAccount;
@@ -24,7 +23,10 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
   private static final int PARTITION_RECORD_COUNT = 1 << 12;
 
   private static final int MAX_PARTITION_COUNT = 1 << 14;
-  private static final int FIRST_SLICE_DIVISOR = 16;
+  private static final int MAX_SLICE_ROW_COUNT = 1 << 15;
+
+  /** The slices of all threads take a few percent of the pool at 60 columns. */
+  private static final int POOL_BYTES_PER_SLICE_ROW = 8192;
 
   public void registerHandlers(RequestRouter router) {
     router.register(CountViolations.class, this::countViolations);
@@ -70,34 +72,14 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
   }
 
   private long[][] countOnShards(CountRemovals.OnShards request) {
-    List<RemovalCounter.Rows> partitions = new ArrayList<>();
-    long rowCount = 0;
-    for (Chunk chunk :
-        shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes())) {
-      // Slices grow, since a small first one refutes most candidates.
-      for (int start = 0; start < chunk.getRowCount() && rowCount < request.rowLimit(); ) {
-        int count =
-            Math.clamp(
-                Math.max(request.rowLimit() / FIRST_SLICE_DIVISOR, 3 * rowCount),
-                1,
-                chunk.getRowCount() - start);
-        partitions.add(sliceChunk(chunk, start, count));
-        start += count;
-        rowCount += count;
-      }
-    }
-    return countRemovals(request.tag(), request.task(), partitions);
-  }
-
-  private static RemovalCounter.Rows sliceChunk(Chunk chunk, int start, int count) {
-    int[] rowIndexes = IntStream.range(start, start + count).toArray();
-    return new RemovalCounter.Rows(
-        count,
-        column -> {
-          long[] codes = new long[count];
-          chunk.shard().gatherCodes(chunk.chunkIndex(), column, rowIndexes, count, codes);
-          return codes;
-        });
+    long threadBytes = context.memory().getCapacityBytes() / context.config().threadCount();
+    return countRemovals(
+        request.tag(),
+        request.task(),
+        ShardSlices.cutSlices(
+            shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes()),
+            request.rowLimit(),
+            Math.clamp(threadBytes / POOL_BYTES_PER_SLICE_ROW, 1, MAX_SLICE_ROW_COUNT)));
   }
 
   private long[][] countRemovals(

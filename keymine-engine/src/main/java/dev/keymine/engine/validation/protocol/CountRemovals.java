@@ -21,9 +21,7 @@ public record CountRemovals(List<Candidate> candidates, long[][] limits, boolean
   public record OnReducer(JobTag tag, StreamInput input, long recordCount, CountRemovals task)
       implements Request<long[][]> {}
 
-  /**
-   * Counts within slices of the first {@code rowLimit} or so rows of some shards, with no shuffle.
-   */
+  /** Counts within slices of about {@code rowLimit} rows of some shards, with no shuffle. */
   public record OnShards(
       JobTag tag, String encodingId, int[] shardIndexes, long rowLimit, CountRemovals task)
       implements Request<long[][]> {}
