@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Advances all pivots to a deeper level, on one encoding. */
 final class BandSearch {
+  /**
+   * On one worker, lanes fill the idle cores of a smaller table too (journal/one-process-speed.md).
+   */
+  private static final int SINGLE_WORKER_SIZE_DIVISOR = 4;
+
   private final ClusterSession session;
   private final RowSample sample;
   private final Shuffler shuffler;
@@ -65,7 +70,10 @@ final class BandSearch {
         new StreamFactory(session, state.space)
             .createLayout(state.space.getRepeatingColumns())
             .getByteCount();
-    return (double) session.rowCount * recordBytes >= (double) session.config.minPilotBytes();
+    long minBytes =
+        session.config.minPilotBytes()
+            / (session.workers.listReducerIds().size() > 1 ? 1 : SINGLE_WORKER_SIZE_DIVISOR);
+    return (double) session.rowCount * recordBytes >= (double) minBytes;
   }
 
   private void searchConcurrently(

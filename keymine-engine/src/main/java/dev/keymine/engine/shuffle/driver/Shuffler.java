@@ -33,10 +33,14 @@ public final class Shuffler {
   /** The share of a worker's memory pool that one wave of one job may reserve. */
   private static final double WAVE_MEMORY_SHARE = 0.25;
 
-  /** The same for each of {@link #LANE_COUNT} concurrent shuffles. */
-  private static final double LANE_MEMORY_SHARE = 0.2;
+  /** The same for the concurrent shuffles of all lanes together. */
+  private static final double LANES_MEMORY_SHARE = 0.6;
 
-  private static final int LANE_COUNT = 3;
+  private static final int MIN_LANE_COUNT = 3;
+  private static final int MAX_LANE_COUNT = 8;
+
+  /** One region of a table that fits a single worker keeps about this many threads busy. */
+  private static final int THREADS_PER_LANE = 4;
 
   private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
 
@@ -79,6 +83,8 @@ public final class Shuffler {
   /** From 1 for a lane, and 0 otherwise. */
   private final int laneIndex;
 
+  private final int laneCount;
+
   /** Lanes send their large waves in turn. Otherwise all would send together, and then reduce. */
   private final Semaphore sendPermit;
 
@@ -97,9 +103,10 @@ public final class Shuffler {
     assignedBytes = new ConcurrentHashMap<>();
     sendPermit = new Semaphore(1, true);
     laneIndex = 0;
+    laneCount = 0;
   }
 
-  private Shuffler(Shuffler parent, int laneIndex) {
+  private Shuffler(Shuffler parent, int laneIndex, int laneCount) {
     session = parent.session;
     exchanges = parent.exchanges;
     speeds = parent.speeds;
@@ -107,6 +114,7 @@ public final class Shuffler {
     sendPermit = parent.sendPermit;
     saveProgress = () -> {};
     this.laneIndex = laneIndex;
+    this.laneCount = laneCount;
   }
 
   /**
@@ -114,8 +122,11 @@ public final class Shuffler {
    * one wave at a time, and saves no progress.
    */
   public List<Shuffler> createLanes() {
-    return IntStream.rangeClosed(1, canOverlapWaves() ? LANE_COUNT : 1)
-        .mapToObj(index -> new Shuffler(this, index))
+    int threadCount =
+        session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
+    int count = Math.clamp(threadCount / THREADS_PER_LANE, MIN_LANE_COUNT, MAX_LANE_COUNT);
+    return IntStream.rangeClosed(1, canOverlapWaves() ? count : 1)
+        .mapToObj(index -> new Shuffler(this, index, count))
         .toList();
   }
 
@@ -132,7 +143,7 @@ public final class Shuffler {
     double share =
         !canOverlapWaves()
             ? SEQUENTIAL_WAVE_MEMORY_SHARE
-            : laneIndex > 0 ? LANE_MEMORY_SHARE : WAVE_MEMORY_SHARE;
+            : laneIndex > 0 ? LANES_MEMORY_SHARE / laneCount : WAVE_MEMORY_SHARE;
     return Math.min(
         MAX_CAPACITY_BYTES,
         session.workers.getMinMemoryBytes() * share / RecordLayout.MEMORY_FACTOR);
