@@ -13,6 +13,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |
 | Search | [search-order](search-order.md) | Search order, and narrow against wide shuffles |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |
+| | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating candidates on bitmaps |
 | | [pair-filtering](pair-filtering.md) | Filtering row pairs |
 | | [join-validation](join-validation.md) | Hash joins instead of the prefix trie |

@@ -133,6 +133,22 @@ its dependencies. Keymine writes them and the keys to a file. Seconds on 6 cores
 | flight, 1,000 x 109 | 1.10, 1.12, 1.06 | 1.11, 1.04, 0.95 | 0.9 |
 | uniprot-60 | 2.36, 2.46, 2.08 | 1.70, 1.59, 1.75 | 0.7 |
 
+## 32 cores
+
+The dense table at 1 million rows used 6 to 8 of 32 cores in its search, and took as long as on 8. In half of the 20 ms intervals of a
+profile, at most four threads ran: the ends of 84 validation rounds, enumerations and shuffles, one after another. Seconds of the whole
+process in three runs on an otherwise idle VM, whose host became busy during the second:
+
+| Table, cores | Regions in turn | 3 [lanes](bands.md) | 8 lanes |
+|---|---|---|---|
+| dense, 1 million rows, 32 | 10.5, 9.5, 13.2 | 7.6, 7.1, 13.0 | 7.8, 6.3, 10.0 |
+| The same, 8 | 10.3, 13.7, 12.6 | 7.5, 10.9, 10.5 | |
+| dense, 100,000 rows, 32 | 3.2, 4.7, 4.4 | 3.2, 4.5, 3.9 | 3.0, 4.6, 3.8 |
+| flights, 32 | 1.6, 2.2 | 1.8, 2.4 | 1.7, 2.4 |
+
+A single worker now takes lanes from 16 MiB of codes, which excludes flights, and one lane for every four threads. The search then uses 9 to
+15 cores. Garbage collection pauses take 1 s of that job, and 2.5 s lie outside the search.
+
 ## What is left
 
 With the hash-join validator, flights takes 0.70 of its time before this pass, and misses the target of a third of the peer's. C2 still takes
