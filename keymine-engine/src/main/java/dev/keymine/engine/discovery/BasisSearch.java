@@ -62,7 +62,8 @@ final class BasisSearch {
     if (state.inheritsCover()) {
       return checkCandidates();
     }
-    MaximalWitnessSearch witnesses = new MaximalWitnessSearch(session, state);
+    MaximalWitnessSearch witnesses =
+        new MaximalWitnessSearch(session, state, prober.listIdentifiers());
     boolean startsLocally = witnesses.expectsClosePairs();
     if (startsLocally && witnesses.addWitnesses() && checkCandidates()) {
       return true;

@@ -140,7 +140,7 @@ final class FingerprintValidator {
 
   private void runShuffles(List<Check> checks, boolean countsExactly) {
     session.statistics.countCandidates(checks.size());
-    session.statistics.addCount("narrow_checks", checks.size());
+    session.statistics.addCount(countsExactly ? "distinct_counts" : "narrow_checks", checks.size());
     Map<FingerprintCheck, Check> checksByShuffle = new LinkedHashMap<>();
     checks.forEach(check -> checksByShuffle.put(planShuffle(check, countsExactly), check));
     fingerprints.runChecks(

@@ -58,6 +58,7 @@ final class MaximalWitnessSearch {
   private final WitnessClient client;
   private final ColumnSet columns;
   private final ColumnSet preferredColumns;
+  private final ColumnSet identifiers;
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** By bit, the other columns that determine it. */
@@ -81,7 +82,8 @@ final class MaximalWitnessSearch {
 
   private record Draw(Target target, FindWitnesses.Query query) {}
 
-  MaximalWitnessSearch(ClusterSession session, SearchState state) {
+  MaximalWitnessSearch(ClusterSession session, SearchState state, ColumnSet identifiers) {
+    this.identifiers = identifiers;
     this.session = session;
     this.state = state;
     client = new WitnessClient(session, state);
@@ -107,9 +109,11 @@ final class MaximalWitnessSearch {
 
   /** Returns whether close pairs are expected by chance alone, since the rows carry so few bits. */
   boolean expectsClosePairs() {
+    // An identifier determines most columns, but bounds their bits only for its few equal pairs.
     double rowBits = 0;
     for (int bit : columns.toArray()) {
-      rowBits += determinants.get(bit).isEmpty() ? state.space.selectivityBits()[bit] : 0;
+      rowBits +=
+          identifiers.containsAll(determinants.get(bit)) ? state.space.selectivityBits()[bit] : 0;
     }
     double pairCountBits = 2 * Math.log((double) session.rowCount) / Math.log(2);
     return rowBits < 2 * pairCountBits;

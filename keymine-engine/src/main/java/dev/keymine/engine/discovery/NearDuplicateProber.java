@@ -102,6 +102,15 @@ final class NearDuplicateProber {
         && roundCount < MAX_ROUND_COUNT;
   }
 
+  /** Returns the columns that are nearly unique. */
+  ColumnSet listIdentifiers() {
+    ColumnSet identifiers = space.getEmptySet();
+    for (int bit : columns.toArray()) {
+      identifiers = selectivity.isIdentifier(bit) ? identifiers.with(bit) : identifiers;
+    }
+    return identifiers;
+  }
+
   /**
    * Looks for the pairs that refute {@code candidates}, most of which are probably false. Returns
    * false if that is not worth a probe.
