@@ -13,10 +13,14 @@ import org.eclipse.jetty.http.HttpStatus;
 /**
  * Divides the heap for large results among users. A listing holds its memory for as long as its
  * client reads, so one user's listings together get at most half of what the other users leave.
+ * Once half of the capacity is reserved, each further listing gets only a small share of it.
  */
 final class ResultMemory {
   /** A listing with less than it requested runs in several passes, down to this size. */
   static final long MIN_LISTING_BYTES = 16 << 20;
+
+  /** Halving alone would leave less than {@link #MIN_LISTING_BYTES} after about six users. */
+  private static final int CONTENDED_SHARE_COUNT = 32;
 
   /** Smaller requests reserve nothing. */
   private static final long MIN_RESERVATION_BYTES = 1 << 20;
@@ -52,10 +56,12 @@ final class ResultMemory {
         () -> countListingBytes(userName));
   }
 
-  /** Returns half of what other users leave free, less what {@code userName} has reserved. */
+  /** Returns the most that the next listing of {@code userName} may reserve. */
   private synchronized long countListingBytes(String userName) {
     long ownBytes = bytesByUser.getOrDefault(userName, 0L);
-    return (capacityBytes - (reservedBytes - ownBytes)) / 2 - ownBytes;
+    long userLimitBytes = (capacityBytes - (reservedBytes - ownBytes)) / 2 - ownBytes;
+    long shareBytes = Math.max(MIN_LISTING_BYTES, capacityBytes / CONTENDED_SHARE_COUNT);
+    return Math.min(userLimitBytes, Math.max(shareBytes, capacityBytes / 2 - reservedBytes));
   }
 
   private synchronized long countFreeBytes() {

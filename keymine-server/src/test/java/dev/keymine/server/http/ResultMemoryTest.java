@@ -24,11 +24,22 @@ class ResultMemoryTest {
       assertThat(comparison.sizeBytes()).isEqualTo(CAPACITY_BYTES / 2);
     }
     assertThat(memory.reserveForListing("ben", Long.MAX_VALUE).sizeBytes())
-        .isEqualTo(CAPACITY_BYTES / 4);
+        .isEqualTo(CAPACITY_BYTES / 32);
     assertThat(memory.reserveForListing("eva", Long.MAX_VALUE).sizeBytes())
-        .isEqualTo(CAPACITY_BYTES / 8);
+        .isEqualTo(CAPACITY_BYTES / 32);
     first.close();
     assertThat(memory.reserveForListing("ana", Long.MAX_VALUE).sizeBytes())
-        .isEqualTo(CAPACITY_BYTES * 5 / 16);
+        .isEqualTo(CAPACITY_BYTES * 7 / 16);
+  }
+
+  @Test
+  void admitsSixteenUsersWithSlowListings() {
+    long reservedBytes = 0;
+    for (int i = 0; i < 16; i++) {
+      long sizeBytes = memory.reserveForListing("user-" + i, Long.MAX_VALUE).sizeBytes();
+      assertThat(sizeBytes).isGreaterThanOrEqualTo(ResultMemory.MIN_LISTING_BYTES);
+      reservedBytes += sizeBytes;
+    }
+    assertThat(reservedBytes).isLessThanOrEqualTo(CAPACITY_BYTES);
   }
 }
