@@ -306,6 +306,11 @@ class EngineLimitsTest {
       assertThat(outcome.statistics().shuffledBytes())
           .as("two shuffles of 50-bit codes")
           .isGreaterThanOrEqualTo(2L * rowCount * 50 / Byte.SIZE);
+    } else {
+      assertThat(outcome.statistics().counters().get("narrow_checks")).isGreaterThanOrEqualTo(2);
+      assertThat(outcome.statistics().shuffledBytes())
+          .as("a byte or more of two fingerprints, for the two thirds of the rows that move")
+          .isGreaterThanOrEqualTo(2L * rowCount * 2 / 3);
     }
   }
 

@@ -129,6 +129,20 @@ class EncodingExactnessTest {
   }
 
   @Test
+  void compressesValuesInALargeCluster() throws IOException {
+    List<ColumnGenerator> columns =
+        List.of((random, _) -> TestTable.createWord(random.nextInt()) + "@mail.example.org");
+    int[] rowCounts = new int[32];
+    Arrays.fill(rowCounts, 0, 2, 20_000);
+    try (TestCluster cluster = new TestCluster(directory, rowCounts.length, Settings.DEFAULT)) {
+      Encoding encoding =
+          encodeAndVerify(cluster, "emails", TestTable.generateTable(7, columns, rowCounts));
+      assertThat(encoding.countSentBytes())
+          .isLessThan(encoding.columns().getFirst().valueBytes() * 2 / 3);
+    }
+  }
+
+  @Test
   void sendsAboutHalfOfTheBytesOfHexadecimalValues() throws IOException {
     List<ColumnGenerator> columns =
         List.of((random, _) -> new UUID(random.nextLong(), random.nextLong()).toString());
