@@ -12,6 +12,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [encoding-dictionaries](encoding-dictionaries.md) | Partitioned dictionaries |
 | | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |
 | Search | [search-order](search-order.md) | Search order, and narrow against wide shuffles |
+| | [next-night](next-night.md) | Starting from an earlier job |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |
 | | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating candidates on bitmaps |

@@ -112,7 +112,9 @@ final class FingerprintValidator {
 
   /** Runs checks that hold, to count the values of each LHS exactly if its codes fit a word. */
   void countDistinctValues(List<Check> checks) {
-    runShuffles(checks, /* countsExactly= */ true);
+    runShuffles(
+        state.newPairs == null ? checks : state.newPairs.countValues(checks),
+        /* countsExactly= */ true);
   }
 
   /** Returns the finished check of each item, with its conflicting keys. It adds no witnesses. */

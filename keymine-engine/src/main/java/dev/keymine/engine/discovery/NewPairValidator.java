@@ -84,6 +84,18 @@ final class NewPairValidator {
     return items.isEmpty() || probeItems(items) ? others : checks;
   }
 
+  /**
+   * Adds the new values to the baseline's counts, and returns the {@code checks} that it has no
+   * count for.
+   */
+  List<Check> countValues(List<Check> checks) {
+    List<Check> others = new ArrayList<>(checks);
+    others.removeIf(check -> findOldDistinctCount(check.item()) != Baseline.UNKNOWN_COUNT);
+    List<Item> items =
+        checks.stream().filter(check -> !others.contains(check)).map(Check::item).toList();
+    return items.isEmpty() || probeItems(items) ? others : checks;
+  }
+
   /** Returns whether {@code region} needs only the new pairs, and they can be joined in place. */
   boolean canValidate(Region region, Shuffler lane) {
     ColumnSet route = region.required();
