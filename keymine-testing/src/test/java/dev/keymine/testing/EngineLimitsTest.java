@@ -120,7 +120,7 @@ class EngineLimitsTest {
             .build();
 
     Map<String, Long> counters =
-        runAndCompare(List.of(file), 4, 64 * MEBIBYTE, config).statistics().counters();
+        runAndCompare(List.of(file), 4, 1024L * MEBIBYTE, config).statistics().counters();
 
     assertThat(counters).containsEntry("near_dependencies", 1L);
     assertThat(counters.get("bands") > 1).isEqualTo(maxSingleBandKeyCount == 0);

@@ -3,7 +3,7 @@ package dev.keymine.cli.terminal;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
-import dev.keymine.cli.client.RemoteJobs;
+
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JobJson;
@@ -119,7 +119,7 @@ public final class JobReporter implements AutoCloseable {
                 + " is "
                 + job.getString("state")
                 + " and has no result"
-                + (RemoteJobs.hasInterimResult(job)
+                + (!job.getList("interim_levels").isEmpty()
                     ? "; 'job result --interim' prints its whole levels"
                     : ""));
         yield ExitStatus.FAILURE;

@@ -193,7 +193,6 @@ final class CandidateCounter {
             List.of(new StreamPlan(key, layout, List.of(), nullsDistinct, null)),
             Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
             shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
-        null,
         wave -> {
           CountRemovals task = CandidateCounts.createTask(candidates, limit, nullsDistinct);
           List<long[][]> replies =

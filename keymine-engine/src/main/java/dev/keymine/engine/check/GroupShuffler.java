@@ -162,7 +162,6 @@ final class GroupShuffler {
         shuffler.chooseReducerCount(totalBytes / stream.layout().getPlannedBytes(), totalBytes);
     shuffler.shuffleRows(
         new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
-        null,
         wave ->
             replies.addAll(
                 wave.callAllReducers(part ->

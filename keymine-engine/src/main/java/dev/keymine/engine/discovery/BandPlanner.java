@@ -21,11 +21,17 @@ final class BandPlanner {
 
   private static final int MAX_FIRST_BAND_LEVEL = 3;
 
+  /**
+   * The fewer rows a table has below this, the more its correlations make the model overestimate.
+   */
+  private static final double MIN_RELIABLE_ROW_COUNT = 1e6;
+
   /** The random paths of the estimate, times the square of the column count. */
   private static final int PROBE_WORK = 1 << 22;
 
   private final SearchSpace space;
   private final long maxSingleBandKeyCount;
+  private final long rowCount;
   private final double keyBits;
   private final int[] columns;
 
@@ -38,6 +44,7 @@ final class BandPlanner {
   BandPlanner(SearchSpace space, long rowCount, long maxSingleBandKeyCount) {
     this.maxSingleBandKeyCount = maxSingleBandKeyCount;
     this.space = space;
+    this.rowCount = rowCount;
     keyBits = Math.log(rowCount * (rowCount - 1.0) / 2) / Math.log(2);
     columns = space.getRepeatingColumns().toArray();
     ownBits = space.selectivityBits().clone();
@@ -60,8 +67,16 @@ final class BandPlanner {
   }
 
   /** Returns the estimated keys of at most {@code level} columns. */
-  double estimateKeyCount(int level) {
+  private double estimateKeyCount(int level) {
     return keyCounts[Math.min(level, keyCounts.length - 1)];
+  }
+
+  /**
+   * Returns whether the estimate asks for bands, but the result may well be small enough for one.
+   */
+  boolean mayFitOneBand(int targetLevel) {
+    double ratio = estimateKeyCount(targetLevel) / (double) maxSingleBandKeyCount;
+    return ratio > 1 && ratio <= MIN_RELIABLE_ROW_COUNT / (double) rowCount;
   }
 
   /** Returns the last level of the band after {@code checkedLevel}, at most {@code targetLevel}. */

@@ -41,6 +41,8 @@ final class BandSearch {
     if (isLarge(state)) {
       try (RegionScheduler scheduler = new RegionScheduler(session, state, sample, shuffler)) {
         searchConcurrently(scheduler, state, results, level, onStored);
+      } finally {
+        state.setDelegatedItems(List.of());
       }
       return;
     }
@@ -82,9 +84,9 @@ final class BandSearch {
       PivotResults results,
       int level,
       IntConsumer onStored) {
-    if (results.getValidatedLevel() < level && !state.inheritsCover()) {
-      searchNearDependencies(scheduler, state, level);
-    }
+    List<Search> prerequisites =
+        results.getValidatedLevel() < level && !state.inheritsCover() ? submitNearDependencies(scheduler, state, level)
+            : List.of();
 
     Map<Integer, Search> searchesByPivot = new HashMap<>();
     int[] pivots = results.listUnstoredPivots(level);
@@ -92,28 +94,30 @@ final class BandSearch {
       if (!results.isValidated(pivot, level)) {
         Region region = results.createRegion(pivot, level);
         ColumnSet allowed = region.allowed().minus(state.space.uniqueColumns());
-        Search search =
-            new Search(
-                state.cover.getRhs(),
-                /* followsSubsets= */ true,
-                () -> results.markValidated(pivot, level));
+        Search search = new Search(state.cover.getRhs(), /* ofPivot= */ true);
         searchesByPivot.put(pivot, search);
         scheduler.submitSearch(
             search, new Part(new Region(region.required(), allowed, level), List.of()));
       }
     }
+    prerequisites.forEach(scheduler::awaitSearch);
     for (int pivot : pivots) {
       Search search = searchesByPivot.get(pivot);
       if (search != null) {
         scheduler.awaitSearch(search);
+        results.markValidated(pivot, level);
       }
       results.storeItems(pivot, level);
       onStored.accept(pivot);
     }
   }
 
-  /** Decides the extensions of each near-dependency on its conflicting rows alone. */
-  private void searchNearDependencies(RegionScheduler scheduler, SearchState state, int level) {
+  /**
+   * Queues a search of each near-dependency's extensions, on its conflicting rows alone. The pivots
+   * skip those, so none is validated before these searches have finished.
+   */
+  private List<Search> submitNearDependencies(
+      RegionScheduler scheduler, SearchState state, int level) {
     if (nearDependencies == null) {
       nearDependencies =
           new NearDependencyFinder(session, state, sample)
@@ -124,14 +128,11 @@ final class BandSearch {
     for (NearDependency dependency : nearDependencies) {
       ColumnSet lhs = dependency.item().lhs();
       Region region = new Region(lhs, state.space.getRepeatingColumns().minus(lhs), level);
-      Search search =
-          new Search(
-              dependency.item().rhs(),
-              /* followsSubsets= */ false,
-              () -> state.addDecidedUpTo(dependency.item(), level));
+      Search search = new Search(dependency.item().rhs(), /* ofPivot= */ false);
       searches.add(search);
       scheduler.submitSearch(search, new Part(region, List.of(dependency.conflictingRows())));
     }
-    searches.forEach(scheduler::awaitSearch);
+    state.setDelegatedItems(nearDependencies.stream().map(NearDependency::item).toList());
+    return searches;
   }
 }

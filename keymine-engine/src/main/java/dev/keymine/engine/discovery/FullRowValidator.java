@@ -161,7 +161,6 @@ final class FullRowValidator {
         skipped == null
             ? plan.shuffle
             : plan.shuffle.selectBuckets(bucket -> !skipped.selectedBuckets()[bucket]),
-        null,
         wave -> {
           WaveValidator rows = createValidator(wave, plan);
           List<WaveValidator.Reducer> reducers = rows.getReducers();
@@ -200,7 +199,6 @@ final class FullRowValidator {
     roundIndex = 0;
     shuffler.shuffleRows(
         pilot,
-        null,
         wave -> {
           WaveValidator rows = createValidator(wave, plan);
           var _ = validateBatch(region, rows, rows.getReducers());

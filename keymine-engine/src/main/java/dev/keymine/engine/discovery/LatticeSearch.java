@@ -33,6 +33,9 @@ final class LatticeSearch {
    */
   private static final double UNDISTURBED_TIME_SHARE = 0.75;
 
+  /** How long a small table is searched in one band, although its estimate asks for several. */
+  private static final Duration SINGLE_BAND_TRIAL = Duration.ofSeconds(10);
+
   private final ClusterSession session;
   private final Shuffler shuffler;
   private final Checkpointer checkpointer;
@@ -223,6 +226,14 @@ final class LatticeSearch {
                 session.rowCount,
                 session.config.maxSingleBandKeyCount());
 
+    if (planner != null && deepestBandLevel == 0 && planner.mayFitOneBand(targetLevel)) {
+      long trialNanos =
+          Math.min(
+              SINGLE_BAND_TRIAL.toNanos(),
+              timeoutNanos == 0 ? Long.MAX_VALUE : getRemainingNanos() / 2);
+      var _ =
+          Deadlines.runWithin(Duration.ofNanos(trialNanos), () -> searchBand(targetLevel, bands));
+    }
     while (!hasReachedTarget()) {
       reportInterimResult();
       int checkedLevel = getCheckedLevel();

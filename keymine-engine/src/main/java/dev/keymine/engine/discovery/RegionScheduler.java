@@ -49,24 +49,26 @@ final class RegionScheduler implements AutoCloseable {
   /** The unfinished tasks. The subsets of a task's region are in earlier ones. */
   private final List<Task> tasks = new ArrayList<>();
 
-  /** The search of one region, which is finished when all of its parts are. */
+  /**
+   * The search of one region, which is finished when all of its parts are. Every set of the region
+   * that the cover does not refute then holds.
+   */
   static final class Search {
     private final ColumnSet rhs;
-    private final boolean followsSubsets;
-    private final Runnable onFinished;
+    private final boolean ofPivot;
+
     private int openPartCount = 1;
     private int splitCount;
 
     /**
      * Describes a search for the right-hand sides {@code rhs}.
      *
-     * @param followsSubsets whether earlier searches decide all subsets that are outside the region
-     * @param onFinished runs once every set of the region that the cover does not refute holds
+     * @param ofPivot whether the earlier searches of pivots decide all subsets outside the region.
+     *     Any other search decides delegated items.
      */
-    Search(ColumnSet rhs, boolean followsSubsets, Runnable onFinished) {
+    Search(ColumnSet rhs, boolean ofPivot) {
       this.rhs = rhs;
-      this.followsSubsets = followsSubsets;
-      this.onFinished = onFinished;
+      this.ofPivot = ofPivot;
     }
   }
 
@@ -93,7 +95,7 @@ final class RegionScheduler implements AutoCloseable {
     this.state = state;
     this.sample = sample;
     this.shuffler = shuffler;
-    idleLanes = new ArrayDeque<>(shuffler.createLanes());
+    idleLanes = new ArrayDeque<>(shuffler.createExtraLanes());
     laneCount = idleLanes.size();
   }
 
@@ -137,19 +139,43 @@ final class RegionScheduler implements AutoCloseable {
       }
     }
 
-    for (int index = 0; index < tasks.size() && !idleLanes.isEmpty(); index++) {
-      Task task = tasks.get(index);
-      if (task.execution != null || (task.deferred && index > 0)) {
+    // Other searches start first, but on half of the lanes, since their small parts mostly wait.
+    startOtherTasks(Math.ceilDiv(laneCount, 2));
+    startPivotTasks();
+    startOtherTasks(laneCount);
+  }
+
+  private void startOtherTasks(int maxRunningCount) {
+    long runningCount =
+        tasks.stream().filter(task -> !task.search.ofPivot && task.execution != null).count();
+    for (Task task : tasks) {
+      if (!task.search.ofPivot
+          && task.execution == null
+          && runningCount < maxRunningCount
+          && !idleLanes.isEmpty()) {
+        startTask(task, idleLanes.removeFirst());
+        runningCount++;
+      }
+    }
+  }
+
+  private void startPivotTasks() {
+    boolean first = true;
+    for (Task task : List.copyOf(tasks)) {
+      if (!task.search.ofPivot) {
         continue;
       }
-      if (!task.search.followsSubsets || hasCandidates(task.part.region())) {
-        startTask(task, idleLanes.removeFirst());
-      } else if (index == 0) {
-        finishTask(task, List.of());
-        index--;
-      } else {
-        task.deferred = true;
+      if (task.execution == null && (first || !task.deferred) && !idleLanes.isEmpty()) {
+        if (hasCandidates(task.part.region())) {
+          startTask(task, idleLanes.removeFirst());
+        } else if (first) {
+          finishTask(task, List.of());
+          continue;
+        } else {
+          task.deferred = true;
+        }
       }
+      first = false;
     }
   }
 
@@ -164,7 +190,13 @@ final class RegionScheduler implements AutoCloseable {
 
   private void startTask(Task task, Shuffler lane) {
     SearchState regionState =
-        state.createRegionState(task.part.region().required(), task.search.rhs, laneCount);
+        state.createRegionState(
+            task.part.region().required(),
+            task.search.rhs,
+            lane.getLargeWaveCount());
+    if (!task.search.ofPivot) {
+      regionState.setDelegatedItems(List.of());
+    }
     int splitCount = task.search.splitCount;
     CompletableFuture<List<Part>> heavyParts = new CompletableFuture<>();
     task.execution = new Execution(regionState, lane, heavyParts);
@@ -195,8 +227,5 @@ final class RegionScheduler implements AutoCloseable {
     tasks.addAll(index, heavyParts.stream().map(part -> new Task(search, part)).toList());
     search.splitCount += heavyParts.isEmpty() ? 0 : 1;
     search.openPartCount += heavyParts.size() - 1;
-    if (search.openPartCount == 0) {
-      search.onFinished.run();
-    }
   }
 }

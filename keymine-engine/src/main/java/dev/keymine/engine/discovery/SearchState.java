@@ -61,8 +61,8 @@ final class SearchState {
   /** Items all of whose violations are in the cover, which so decides every larger LHS. */
   private final List<Item> decidedItems = new ArrayList<>();
 
-  /** By item, the LHS size up to which the cover decides its extensions. */
-  private final Map<Item, Integer> decidedLevels = new LinkedHashMap<>();
+  /** The items whose extensions in the current band are left to searches of their own. */
+  private List<Item> delegatedItems = List.of();
 
   /** Every unrefuted LHS of at most this size holds. */
   private int validatedLevel = -1;
@@ -132,7 +132,7 @@ final class SearchState {
     regionState.decidedItems.addAll(decidedItems);
     regionState.copiedVerifiedCount = verifiedItems.size();
     regionState.copiedDecidedCount = decidedItems.size();
-    regionState.decidedLevels.putAll(decidedLevels);
+    regionState.delegatedItems = delegatedItems;
     regionState.validatedLevel = validatedLevel;
     regionState.witnessSink = witnessSink;
     regionState.newPairs = newPairs == null ? null : newPairs.copyFor(regionState);
@@ -164,9 +164,11 @@ final class SearchState {
     validatedLevel = level;
   }
 
-  /** Records that the cover decides the extensions of {@code item} up to {@code level} columns. */
-  void addDecidedUpTo(Item item, int level) {
-    decidedLevels.merge(item, level, Math::max);
+  /**
+   * Leaves the extensions of {@code items} out of the open candidates. The caller must decide them.
+   */
+  void setDelegatedItems(List<Item> items) {
+    delegatedItems = items;
   }
 
   /** Returns how many left-hand sides are enumerated and validated at once. */
@@ -248,7 +250,10 @@ final class SearchState {
     return candidates;
   }
 
-  /** Enumerates a batch of candidates, less those that extend an item that is known to hold. */
+  /**
+   * Enumerates a batch of candidates, less those that extend a delegated item or one that is known
+   * to hold.
+   */
   Candidates enumerateOpenCandidates(Region region) {
     return enumerateOpenCandidates(region, getBatchSize());
   }
@@ -256,11 +261,7 @@ final class SearchState {
   Candidates enumerateOpenCandidates(Region region, long limit) {
     Candidates candidates = enumerateCandidates(region, limit);
     List<Item> known = new ArrayList<>(decidedItems);
-    decidedLevels.forEach((item, level) -> {
-      if (level >= region.maxSize()) {
-        known.add(item);
-      }
-    });
+    known.addAll(delegatedItems);
     if (newAgreeSets != null) {
       // Only a candidate that is minimal within a region can extend a verified item.
       verifiedItems.stream().filter(item -> item.lhs().size() <= 2).forEach(known::add);

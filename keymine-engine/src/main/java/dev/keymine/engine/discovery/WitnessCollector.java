@@ -49,7 +49,7 @@ final class WitnessCollector {
           conflicts.subList(start, Math.min(start + MAX_STREAM_COUNT, conflicts.size()));
       session.statistics.addCount("suspect_checks", batch.size());
       boolean[] truncated = new boolean[batch.size()];
-      shuffler.shuffleRows(planShuffle(batch), null, wave -> compareRows(batch, wave, truncated));
+      shuffler.shuffleRows(planShuffle(batch), wave -> compareRows(batch, wave, truncated));
       for (int i = 0; i < truncated.length; i++) {
         if (!truncated[i] && !batch.get(i).check.hasOverflowed()) {
           state.addDecided(batch.get(i).item);

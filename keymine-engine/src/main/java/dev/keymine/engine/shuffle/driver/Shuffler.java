@@ -42,6 +42,12 @@ public final class Shuffler {
   /** One region of a table that fits a single worker keeps about this many threads busy. */
   private static final int THREADS_PER_LANE = 4;
 
+/** A wave that gives no reducer more than this share of its capacity is small. */
+private static final double SMALL_WAVE_SHARE = 0.25;
+
+/** The smallest memory pool that has room for the rounds of extra lanes. */
+private static final long MIN_EXTRA_LANE_MEMORY_BYTES = 1L << 30;
+
   private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
 
   /**
@@ -88,6 +94,8 @@ public final class Shuffler {
   /** Lanes send their large waves in turn. Otherwise all would send together, and then reduce. */
   private final Semaphore sendPermit;
 
+  private final Semaphore largeWavePermits;
+
   /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
   private final Map<String, Double> assignedBytes;
 
@@ -102,16 +110,18 @@ public final class Shuffler {
     speeds = new ReducerSpeeds();
     assignedBytes = new ConcurrentHashMap<>();
     sendPermit = new Semaphore(1, true);
+    largeWavePermits = new Semaphore(1);
     laneIndex = 0;
     laneCount = 0;
   }
 
-  private Shuffler(Shuffler parent, int laneIndex, int laneCount) {
+  private Shuffler(Shuffler parent, int laneIndex, int laneCount, Semaphore largeWavePermits) {
     session = parent.session;
     exchanges = parent.exchanges;
     speeds = parent.speeds;
     assignedBytes = parent.assignedBytes;
     sendPermit = parent.sendPermit;
+    this.largeWavePermits = largeWavePermits;
     saveProgress = () -> {};
     this.laneIndex = laneIndex;
     this.laneCount = laneCount;
@@ -121,12 +131,21 @@ public final class Shuffler {
    * Returns shufflers that share the memory of this one, each for a thread of its own. A lane has
    * one wave at a time, and saves no progress.
    */
-  public List<Shuffler> createLanes() {
+  public List<Shuffler> createLanes() { return createLanes(MIN_LANE_COUNT); }
+
+/** The same, with extra lanes if memory allows. No more lanes than before have a large wave at once, and the others hide the latency of small ones. */
+public List<Shuffler> createExtraLanes() { return createLanes(session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES ? 2 * MIN_LANE_COUNT : MIN_LANE_COUNT); }
+
+/** Returns how many lanes, this one included, may have a large wave at once. */
+public int getLargeWaveCount() { return canOverlapWaves() ? laneCount : 1; }
+
+private List<Shuffler> createLanes(int minCount) {
     int threadCount =
         session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
     int count = Math.clamp(threadCount / THREADS_PER_LANE, MIN_LANE_COUNT, MAX_LANE_COUNT);
-    return IntStream.rangeClosed(1, canOverlapWaves() ? count : 1)
-        .mapToObj(index -> new Shuffler(this, index, count))
+    Semaphore permits = new Semaphore(count, true);
+return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
+        .mapToObj(index -> new Shuffler(this, index, count, permits))
         .toList();
   }
 
@@ -169,7 +188,6 @@ public final class Shuffler {
     reducesLocally = true;
     shuffleRows(
         new ShufflePlan(List.of(stream), new double[] {tableBytes}, 1),
-        null,
         wave -> {
           wave.callAllReducers(part ->
               new RetainRows(
@@ -209,23 +227,38 @@ public final class Shuffler {
   /**
    * Passes each wave of {@code plan} to {@code reduce}. If that throws, it is called again with the
    * same rows, possibly in several waves.
-   *
-   * @param next the likely next shuffle, or null. Its first wave stays in flight on return, until
-   *     the next shuffle or {@link #discardPrefetch}.
    */
-  public void shuffleRows(ShufflePlan plan, @Nullable ShufflePlan next, Consumer<Wave> reduce) {
+  public void shuffleRows(ShufflePlan plan, Consumer<Wave> reduce) {
     session.statistics.countShuffle();
     double[] capacityBytes = {getWaveCapacityBytes()};
     ShufflePlan remainder = plan;
-    for (int waveIndex = 0; !remainder.isEmpty(); waveIndex++) {
-      session.statistics.addCount("later_waves", Math.min(waveIndex, 1));
-      saveProgress.run();
-      ShufflePlan current = remainder;
-      remainder = session.table.retryAttempt(() -> runWave(current, next, capacityBytes, reduce));
+    try {
+      for (int waveIndex = 0; !remainder.isEmpty(); waveIndex++) {
+        session.statistics.addCount("later_waves", Math.min(waveIndex, 1));
+        saveProgress.run();
+        ShufflePlan current = remainder;
+        remainder =
+            session.table.retryAttempt(() ->
+                takesTurns(current)
+                    ? Futures.callWithPermits(
+                        largeWavePermits, 1, () -> runWave(current, capacityBytes, reduce))
+                    : runWave(current, capacityBytes, reduce));
+      }
+    } finally {
+      discardPrefetch();
     }
   }
 
-  public void discardPrefetch() {
+  /** Returns whether this is a lane, and the first wave of {@code plan} is large. */
+  private boolean takesTurns(ShufflePlan plan) {
+    double reducerBytes =
+        Math.max(
+            plan.sumBytes() / plan.reducerCount(),
+            Arrays.stream(plan.bucketBytes()).max().orElse(0));
+    return laneIndex > 0 && reducerBytes > SMALL_WAVE_SHARE * getWaveCapacityBytes();
+  }
+
+  private void discardPrefetch() {
     if (prefetched != null) {
       session.statistics.addCount("discarded_waves", 1);
       prefetched.close();
@@ -253,20 +286,18 @@ public final class Shuffler {
   }
 
   /** Reduces the first wave of {@code plan}, and returns the remaining buckets. */
-  private ShufflePlan runWave(
-      ShufflePlan plan, @Nullable ShufflePlan next, double[] capacityBytes, Consumer<Wave> reduce) {
+  private ShufflePlan runWave(ShufflePlan plan, double[] capacityBytes, Consumer<Wave> reduce) {
     Wave wave =
-        laneIndex > 0 ? sendInTurn(plan, capacityBytes[0]) : takeWave(plan, capacityBytes[0]);
+        takesTurns(plan) ? sendInTurn(plan, capacityBytes[0]) : takeWave(plan, capacityBytes[0]);
     try (wave) {
       ShufflePlan remainder = wave.getRemainder();
-      ShufflePlan following = remainder.isEmpty() ? next : remainder;
+
       // After a lack of memory, the waves are both smaller and sequential.
-      if (following != null
-          && laneIndex == 0
-          && !following.isEmpty()
+      if (laneIndex == 0
+          && !remainder.isEmpty()
           && canOverlapWaves()
           && capacityBytes[0] >= getWaveCapacityBytes()) {
-        prefetched = startWave(following, capacityBytes[0]);
+        prefetched = startWave(remainder, capacityBytes[0]);
       }
       reduceWave(wave, reduce);
       return remainder;
@@ -312,11 +343,9 @@ public final class Shuffler {
     });
   }
 
-  /** Returns a wave that has arrived or failed, unless it is small. */
+  /** Returns a wave that has arrived or failed. */
   private Wave sendInTurn(ShufflePlan plan, double capacityBytes) {
-    if (plan.sumBytes() < plan.reducerCount() * capacityBytes / 8) {
-      return startWave(plan, capacityBytes);
-    }
+
     return Futures.callWithPermits(
         sendPermit,
         1,
