@@ -68,4 +68,5 @@ change has not been timed on a cluster.
 - Short hashes instead of wide codes. A witness needs its exact agree set, so surviving pairs would need a second fetch.
 - Enumeration on the workers. It takes about 11 microseconds of CPU for each candidate, and will bound the deepest bands on the
   driver's 4 cores. The driver's memory ends a search near 100 million left-hand sides.
-- An estimate of the time across bands. `BandProgress` extrapolates only within the last band, from its costly pivots.
+- An estimate of the time across bands. `BandProgress` extrapolates only within the last band, from its costly pivots. On `dense-2m`,
+  whose last pivots are cheap, it was 2 to 3 times too high.

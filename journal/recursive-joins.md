@@ -15,7 +15,7 @@ Zipf columns in hierarchies, and header columns that 3 to 8 rows share. On 2 mil
 |---|---|
 | `JoinNode` | Candidates with a common path, and their keys for each class of group sizes. A key's buckets of over 16 rows are the groups of a child node, so only frequent values pay for long keys. |
 | `PairFilter` | Compares the words with LHS columns, and looks the set up in a cache. Columns of 9 bits of surprisal in all count as equal on the left, so that many pairs share an entry; the entry says which of them may be violated. |
-| `CandidateIndex` | Answers the cache's misses, 1 to 2% of the pairs |
+| `CandidateIndex` | Answers the cache's misses, up to 2% of the pairs |
 | `ColumnView` | Numbers up to 63 columns of a round, so that wide tables take the same kernel |
 
 A group that is constant on further columns gets a node of its own. A candidate whose LHS is constant in a large group still goes
@@ -28,7 +28,7 @@ Seconds are those of validation; counts are in millions.
 
 | Setting | `natural`: seconds, pairs, index searches | `dense-2m`: seconds, pairs |
 |---|---|---|
-| The first joins | 420 CPU seconds for the whole job, against about 200 | 17.5 |
+| The first joins | 436 CPU seconds for the whole job, against 232 | 17.5 |
 | A pair costs 2.5 hashed rows, 6 assumed bits, buckets of 16 | 29.1, 811, 8.8 | 24.0, 896 |
 | A pair costs 6 | 26.0, 864, 9.1 | 22.2, 783 |
 | And buckets of 32 | 29.7, 1,266, 10.0 | |
@@ -43,7 +43,7 @@ We kept a pair cost of 5, 9 bits, 16 rows and 4 MiB. On `dense` the new kernel a
 | Tried | Result |
 |---|---|
 | A cache entry that only says keep or drop | 39% of the pairs of `dense` passed the first step, because the assumed columns are also right-hand sides. With the violated columns in the entry, 18%. |
-| A branch-free loop over the shared cache | The lookups were 13 to 15% of all samples, since the hot entries are spread over megabytes. A cache of 32 KiB for each thread now answers about 80% of them. |
+| A branch-free loop over the shared cache | The lookups were 13 to 15% of all samples, since the hot entries are spread over megabytes. A cache of 32 KiB for each thread now answers about three quarters of them. |
 | Dropping pairs that agree on a more selective column, which needs the pivots in descending order | Written for the rows of one header, and removed unmeasured: the counters showed that the first step already drops those pairs. |
 
 ## What is left

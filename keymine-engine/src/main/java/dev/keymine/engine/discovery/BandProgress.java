@@ -25,11 +25,16 @@ final class BandProgress {
   }
 
   /** Records that {@code pivot} has finished, and returns the remaining seconds, or -1. */
-  double estimateRemainingSeconds(int pivot, int itemCount, double elapsedSeconds) {
+  double estimateRemainingSeconds(
+      int pivot, int itemCount, int runningPartCount, double elapsedSeconds) {
     costlyPivotCount += itemCount >= MIN_COSTLY_ITEM_COUNT ? 1 : 0;
     long remainingCount = Arrays.stream(pivots).filter(bit -> bit > pivot).count();
+    // Each running part is taken to be half of a pivot that is done.
+    double startedCount = Math.min(runningPartCount, remainingCount) / 2.0;
     return costlyPivotCount < MIN_COSTLY_PIVOT_COUNT
         ? -1
-        : elapsedSeconds / costlyPivotCount * (double) remainingCount;
+        : elapsedSeconds
+            / (costlyPivotCount + startedCount)
+            * ((double) remainingCount - startedCount);
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Advances all pivots to a deeper level, on one encoding. */
@@ -28,19 +27,24 @@ final class BandSearch {
 
   private @Nullable List<NearDependency> nearDependencies;
 
+  /** Is told of each pivot whose items are stored, and of how many later parts are in progress. */
+  interface PivotListener {
+    void reportStored(int pivot, int runningPartCount);
+  }
+
   BandSearch(ClusterSession session, RowSample sample, Shuffler shuffler) {
     this.session = session;
     this.sample = sample;
     this.shuffler = shuffler;
   }
 
-  /** Stores the items up to {@code level}, and passes each pivot to {@code onStored} in order. */
-  void searchBand(SearchState state, PivotResults results, int level, IntConsumer onStored) {
+  /** Stores the items up to {@code level}, and passes each pivot to {@code listener} in order. */
+  void searchBand(SearchState state, PivotResults results, int level, PivotListener listener) {
     session.statistics.addCount("bands", 1);
     state.setValidatedLevel(results.getValidatedLevel());
     if (isLarge(state)) {
       try (RegionScheduler scheduler = new RegionScheduler(session, state, sample, shuffler)) {
-        searchConcurrently(scheduler, state, results, level, onStored);
+        searchConcurrently(scheduler, state, results, level, listener);
       } finally {
         state.setDelegatedItems(List.of());
       }
@@ -60,7 +64,7 @@ final class BandSearch {
         results.markValidated(pivot, level);
       }
       results.storeItems(pivot, level);
-      onStored.accept(pivot);
+      listener.reportStored(pivot, 0);
     }
   }
 
@@ -83,7 +87,7 @@ final class BandSearch {
       SearchState state,
       PivotResults results,
       int level,
-      IntConsumer onStored) {
+      PivotListener listener) {
     List<Search> prerequisites =
         results.getValidatedLevel() < level && !state.inheritsCover() ? submitNearDependencies(scheduler, state, level)
             : List.of();
@@ -108,7 +112,7 @@ final class BandSearch {
         results.markValidated(pivot, level);
       }
       results.storeItems(pivot, level);
-      onStored.accept(pivot);
+      listener.reportStored(pivot, scheduler.getRunningCount());
     }
   }
 

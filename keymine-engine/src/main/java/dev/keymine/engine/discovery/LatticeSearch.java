@@ -294,11 +294,14 @@ final class LatticeSearch {
         Objects.requireNonNull(state),
         pivots,
         level,
-        pivot -> {
+        (pivot, runningPartCount) -> {
           saveProgress();
           remainingBandSeconds =
               progress.estimateRemainingSeconds(
-                  pivot, pivots.getItemCount(pivot), (System.nanoTime() - bandStartNanos) / 1e9);
+                  pivot,
+                  pivots.getItemCount(pivot),
+                  runningPartCount,
+                  (System.nanoTime() - bandStartNanos) / 1e9);
           double remainingSeconds = level == targetLevel ? remainingBandSeconds : -1;
           session.statistics.setSearchProgress(
               new JobStatisticsCollector.SearchProgress(

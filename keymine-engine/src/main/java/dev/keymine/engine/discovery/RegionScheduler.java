@@ -119,6 +119,10 @@ final class RegionScheduler implements AutoCloseable {
     }
   }
 
+  int getRunningCount() {
+    return laneCount - idleLanes.size();
+  }
+
   /** Stops the running searches, and waits for them. */
   @Override
   public void close() {
