@@ -89,7 +89,8 @@ final class BandSearch {
       int level,
       PivotListener listener) {
     List<Search> prerequisites =
-        results.getValidatedLevel() < level && !state.inheritsCover() ? submitNearDependencies(scheduler, state, level)
+        results.getValidatedLevel() < level && !state.inheritsCover()
+            ? submitNearDependencies(scheduler, state, level)
             : List.of();
 
     Map<Integer, Search> searchesByPivot = new HashMap<>();

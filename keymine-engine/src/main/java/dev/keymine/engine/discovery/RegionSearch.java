@@ -117,7 +117,8 @@ final class RegionSearch {
     boolean piloted =
         newPairs == null && isWorthPiloting(region, plan) && wide.runPilot(region, plan);
     if (searchNarrow(region, plan, following)
-        || (newPairs != null && newPairs.validateRegion(region, shuffler))) {
+        || (newPairs != null
+            && shuffler.callWithWaveMemory(() -> newPairs.validateRegion(region, shuffler)))) {
       return List.of();
     }
 

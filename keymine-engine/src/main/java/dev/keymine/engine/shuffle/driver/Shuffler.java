@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -240,13 +241,17 @@ return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 
         remainder =
             session.table.retryAttempt(() ->
                 takesTurns(current)
-                    ? Futures.callWithPermits(
-                        largeWavePermits, 1, () -> runWave(current, capacityBytes, reduce))
+                    ? callWithWaveMemory(() -> runWave(current, capacityBytes, reduce))
                     : runWave(current, capacityBytes, reduce));
       }
     } finally {
       discardPrefetch();
     }
+  }
+
+  /** Runs {@code task}, which may use the memory of one large wave and must not shuffle. */
+  public <T> T callWithWaveMemory(Supplier<T> task) {
+    return Futures.callWithPermits(largeWavePermits, 1, task);
   }
 
   /** Returns whether this is a lane, and the first wave of {@code plan} is large. */
