@@ -3,7 +3,6 @@ package dev.keymine.cli.terminal;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.PartialReason;
-
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.json.JobJson;

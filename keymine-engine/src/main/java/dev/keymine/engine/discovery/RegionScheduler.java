@@ -195,9 +195,7 @@ final class RegionScheduler implements AutoCloseable {
   private void startTask(Task task, Shuffler lane) {
     SearchState regionState =
         state.createRegionState(
-            task.part.region().required(),
-            task.search.rhs,
-            lane.getLargeWaveCount());
+            task.part.region().required(), task.search.rhs, lane.getLargeWaveCount());
     if (!task.search.ofPivot) {
       regionState.setDelegatedItems(List.of());
     }

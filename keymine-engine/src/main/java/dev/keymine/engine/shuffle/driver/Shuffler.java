@@ -43,11 +43,11 @@ public final class Shuffler {
   /** One region of a table that fits a single worker keeps about this many threads busy. */
   private static final int THREADS_PER_LANE = 4;
 
-/** A wave that gives no reducer more than this share of its capacity is small. */
-private static final double SMALL_WAVE_SHARE = 0.25;
+  /** A wave that gives no reducer more than this share of its capacity is small. */
+  private static final double SMALL_WAVE_SHARE = 0.25;
 
-/** The smallest memory pool that has room for the rounds of extra lanes. */
-private static final long MIN_EXTRA_LANE_MEMORY_BYTES = 1L << 30;
+  /** The smallest memory pool that has room for the rounds of extra lanes. */
+  private static final long MIN_EXTRA_LANE_MEMORY_BYTES = 1L << 30;
 
   private static final double SEQUENTIAL_WAVE_MEMORY_SHARE = 0.4;
 
@@ -132,20 +132,32 @@ private static final long MIN_EXTRA_LANE_MEMORY_BYTES = 1L << 30;
    * Returns shufflers that share the memory of this one, each for a thread of its own. A lane has
    * one wave at a time, and saves no progress.
    */
-  public List<Shuffler> createLanes() { return createLanes(MIN_LANE_COUNT); }
+  public List<Shuffler> createLanes() {
+    return createLanes(MIN_LANE_COUNT);
+  }
 
-/** The same, with extra lanes if memory allows. No more lanes than before have a large wave at once, and the others hide the latency of small ones. */
-public List<Shuffler> createExtraLanes() { return createLanes(session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES ? 2 * MIN_LANE_COUNT : MIN_LANE_COUNT); }
+  /**
+   * The same, with extra lanes if memory allows. No more lanes than before have a large wave at
+   * once, and the others hide the latency of small ones.
+   */
+  public List<Shuffler> createExtraLanes() {
+    return createLanes(
+        session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES
+            ? 2 * MIN_LANE_COUNT
+            : MIN_LANE_COUNT);
+  }
 
-/** Returns how many lanes, this one included, may have a large wave at once. */
-public int getLargeWaveCount() { return canOverlapWaves() ? laneCount : 1; }
+  /** Returns how many lanes, this one included, may have a large wave at once. */
+  public int getLargeWaveCount() {
+    return canOverlapWaves() ? laneCount : 1;
+  }
 
-private List<Shuffler> createLanes(int minCount) {
+  private List<Shuffler> createLanes(int minCount) {
     int threadCount =
         session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
     int count = Math.clamp(threadCount / THREADS_PER_LANE, MIN_LANE_COUNT, MAX_LANE_COUNT);
     Semaphore permits = new Semaphore(count, true);
-return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
+    return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
         .mapToObj(index -> new Shuffler(this, index, count, permits))
         .toList();
   }
