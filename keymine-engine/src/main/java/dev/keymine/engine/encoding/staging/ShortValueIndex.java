@@ -29,7 +29,6 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
   private static final int PREFERRED_SLOT_COUNT = 2048;
   private static final int MIN_SLOTS_PER_ENTRY = 4;
   private static final int MAX_SLOTS_PER_ENTRY = 32;
-  private static final int MAX_SLOT_COUNT = 2 * MAX_ENTRY_COUNT;
 
   private static final long FIRST_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final long SECOND_MULTIPLIER = 0xc2b2ae3d27d4eb4fL;
@@ -170,7 +169,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
    * Returns the next version, with the entries that {@code table} has gained. The first entry of a
    * slot keeps it. Callers serialize their calls.
    */
-  ShortValueIndex withEntries(ValueBuffer table, LongConsumer memory) {
+  ShortValueIndex withEntries(ValueBuffer table, long maxTableBytes, LongConsumer memory) {
     ColumnValues.Bytes values = table.getValues();
     int newCount = Math.min(table.getCount(), MAX_ENTRY_COUNT);
     int newWordCount = wordCount;
@@ -180,7 +179,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
         newWordCount = Math.max(newWordCount, WordPlanes.countPlanes(length));
       }
     }
-    int slotCount = chooseSlotCount(newCount);
+    int slotCount = chooseSlotCount(newCount, maxTableBytes);
     int newShift = Long.numberOfLeadingZeros(slotCount) + 1;
     boolean rebuilt = newWordCount != wordCount || newShift != shift;
     if (rebuilt) {
@@ -200,12 +199,14 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
     return next;
   }
 
-  private static int chooseSlotCount(int entryCount) {
+  /** The index is sparse only while it is about as small as the table's own limit. */
+  private static int chooseSlotCount(int entryCount, long maxTableBytes) {
     int capacity = Integer.highestOneBit(2 * entryCount - 1);
-    return Math.min(
-        MAX_SLOT_COUNT,
+    int sparseCount =
         Math.clamp(
-            PREFERRED_SLOT_COUNT, capacity * MIN_SLOTS_PER_ENTRY, capacity * MAX_SLOTS_PER_ENTRY));
+            PREFERRED_SLOT_COUNT, capacity * MIN_SLOTS_PER_ENTRY, capacity * MAX_SLOTS_PER_ENTRY);
+    return Math.clamp(
+        Long.highestOneBit(maxTableBytes / (2 * Long.BYTES)), 2 * capacity, sparseCount);
   }
 
   private void addEntry(byte[] data, int start, int length, int index) {

@@ -156,9 +156,9 @@ public final class StagedColumn {
     }
     long[] indexes = new long[count];
     long[] numbers = new long[count];
-    BitPacking.unpackFrom(block.data(), block.start(), count, indexes, 0);
+    BitPacking.unpackFrom(block.data(), block.start(), count, 0, indexes, 0);
     if (block.form() != Form.VALUES) {
-      BitPacking.unpackFrom(block.data(), block.getBodyStart(), count, numbers, 0);
+      BitPacking.unpackFrom(block.data(), block.getBodyStart(), count, 0, numbers, 0);
     }
     if (block.form() == Form.NUMBERS) {
       for (int i = 0; i < count; i++) {
@@ -181,19 +181,34 @@ public final class StagedColumn {
   public static void writeCodes(
       StagedBlock block, CodeMapping mapping, long[] codes, int offset, long[] scratch) {
     int count = block.rowCount();
-    BitPacking.unpackFrom(block.data(), block.start(), count, scratch, 0);
+    byte[] data = block.data();
     if (block.form() == Form.VALUES) {
-      long[] valueCodes = mapping.valueCodes();
-      for (int i = 0; i < count; i++) {
-        codes[offset + i] = valueCodes[(int) scratch[i]];
-      }
+      BitPacking.unpackFrom(data, block.start(), count, 0, scratch, 0);
+      mapIndexes(scratch, count, mapping.valueCodes(), codes, offset);
       return;
     }
-    BitPacking.unpackFrom(block.data(), block.getBodyStart(), count, codes, offset);
-    long[] bases = mapping.bases();
+    long onlyIndex = BitPacking.getConstant(data, block.start(), 0);
+    if (onlyIndex > 0) {
+      long base = mapping.bases()[(int) onlyIndex];
+      BitPacking.unpackFrom(data, block.getBodyStart(), count, base, codes, offset);
+      return;
+    }
+    BitPacking.unpackFrom(data, block.start(), count, 0, scratch, 0);
+    BitPacking.unpackFrom(data, block.getBodyStart(), count, 0, codes, offset);
+    addBases(scratch, count, mapping.bases(), codes, offset);
+  }
+
+  private static void mapIndexes(
+      long[] indexes, int count, long[] valueCodes, long[] codes, int offset) {
     for (int i = 0; i < count; i++) {
-      long presentMask = -scratch[i] >> 63;
-      codes[offset + i] = (codes[offset + i] + bases[(int) scratch[i]]) & presentMask;
+      codes[offset + i] = valueCodes[(int) indexes[i]];
+    }
+  }
+
+  private static void addBases(long[] indexes, int count, long[] bases, long[] codes, int offset) {
+    for (int i = 0; i < count; i++) {
+      long presentMask = -indexes[i] >> 63;
+      codes[offset + i] = (codes[offset + i] + bases[(int) indexes[i]]) & presentMask;
     }
   }
 

@@ -13,6 +13,7 @@ import dev.keymine.storage.spi.ColumnValues;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded table of values or templates that all threads staging one column share. */
 final class StagingTable {
@@ -23,16 +24,16 @@ final class StagingTable {
   private static final int MIN_INDEXED_LOOKUP_COUNT = 256;
 
   private final ValueHasher hasher;
+  private final long maxBytes;
+  private final ValueBuffer entries;
   private final MemoryAccount memory;
   private final BooleanSupplier budgetExhausted;
   private final AtomicLong tableLookupCount = new AtomicLong();
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
+  /** Null once the table is full or sealed. */
   @GuardedBy("lock")
-  private final ValueTable table;
-
-  @GuardedBy("lock")
-  private boolean full;
+  private @Nullable ValueTable table;
 
   // Written under the write lock.
   private volatile ShortValueIndex shortValues = ShortValueIndex.EMPTY;
@@ -43,12 +44,14 @@ final class StagingTable {
     this.hasher = hasher;
     this.memory = memory;
     this.budgetExhausted = budgetExhausted;
+    this.maxBytes = maxBytes;
     table = new ValueTable(hasher, maxBytes, memory::reserve);
+    entries = table.getEntries();
   }
 
   /** Returns the entries. They may be read once staging has ended. */
   ValueBuffer getEntries() {
-    return table.getEntries();
+    return entries;
   }
 
   /** Returns a count above every index that a successful lookup has returned. */
@@ -114,6 +117,9 @@ final class StagingTable {
     boolean complete;
     lock.readLock().lock();
     try {
+      if (table == null) {
+        return false;
+      }
       complete = table.findAll(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
     } finally {
       lock.readLock().unlock();
@@ -132,35 +138,40 @@ final class StagingTable {
       ColumnValues.Bytes missed, int missCount, boolean indexOutdated, StagingBuffers buffers) {
     lock.writeLock().lock();
     try {
-      full =
-          full
-              || (table.getSize() >= MIN_SIZE && budgetExhausted.getAsBoolean())
-              || !table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
-      size = table.getSize();
-      if (indexOutdated && !full) {
-        shortValues = shortValues.withEntries(table.getEntries(), memory::reserve);
+      boolean added =
+          table != null
+              && (size < MIN_SIZE || !budgetExhausted.getAsBoolean())
+              && table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
+      if (!added) {
+        seal();
+        return false;
       }
-      return !full;
+      size = entries.getCount();
+      if (indexOutdated) {
+        shortValues = shortValues.withEntries(entries, maxBytes, memory::reserve);
+      }
+      return true;
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
         throw e;
       }
       // The column continues in a form that needs no table.
-      full = true;
-      size = table.getSize();
+      seal();
       return false;
     } finally {
       lock.writeLock().unlock();
     }
   }
 
-  /** Refuses new values from now on, and frees the index of short values. */
+  /** Refuses values from now on, and frees everything but the entries. */
   void seal() {
     lock.writeLock().lock();
     try {
-      full = true;
-      memory.release(shortValues.getSizeBytes());
-      shortValues = ShortValueIndex.EMPTY;
+      if (table != null) {
+        memory.release(shortValues.getSizeBytes() + table.getReservedSlotBytes());
+        shortValues = ShortValueIndex.EMPTY;
+        table = null;
+      }
     } finally {
       lock.writeLock().unlock();
     }

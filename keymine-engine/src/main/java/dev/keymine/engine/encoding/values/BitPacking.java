@@ -15,6 +15,9 @@ public final class BitPacking {
   /** The widest value that one unaligned word holds at any bit offset. Wider ones take 64 bits. */
   private static final int MAX_PACKED_BITS = 56;
 
+  /** The widest value of which one word holds four. */
+  private static final int MAX_GROUPED_BITS = 16;
+
   private BitPacking() {}
 
   public static byte[] pack(long[] values, int count) {
@@ -74,7 +77,7 @@ public final class BitPacking {
       }
     } else if (width > 0) {
       // Eight values fill whole bytes, so each group is independent of the one before.
-      int groupCount = width > 2 * Byte.SIZE ? 0 : count / 8;
+      int groupCount = width > MAX_GROUPED_BITS ? 0 : count / 8;
       if (width <= Byte.SIZE) {
         packOneWordGroups(values, groupCount, minimum, width, target, position);
       } else {
@@ -150,7 +153,7 @@ public final class BitPacking {
 
   /** Writes {@code count} values to {@code values}, starting at {@code offset}. */
   public static void unpack(byte[] block, int count, long[] values, int offset) {
-    unpackFrom(block, 0, count, values, offset);
+    unpackFrom(block, 0, count, 0, values, offset);
   }
 
   public static long[] unpack(byte[] block, int count) {
@@ -159,28 +162,29 @@ public final class BitPacking {
     return values;
   }
 
-  /** As {@link #unpack(byte[], int, long[], int)}, for the block at {@code start}. */
-  public static void unpackFrom(byte[] data, int start, int count, long[] values, int offset) {
+  /**
+   * Returns the only value of the block at {@code start} if its width is 0, or {@code fallback}.
+   */
+  public static long getConstant(byte[] data, int start, long fallback) {
+    return data[start] == 0 ? Words.get(data, start + 1) : fallback;
+  }
+
+  /** Unpacks the block at {@code start}, and adds {@code addend} to each value. */
+  public static void unpackFrom(
+      byte[] data, int start, int count, long addend, long[] values, int offset) {
     int width = data[start];
-    long minimum = Words.get(data, start + 1);
+    long minimum = Words.get(data, start + 1) + addend;
     int end = offset + count;
     if (width == 0) {
       Arrays.fill(values, offset, end, minimum);
       return;
     }
+    int groupCount = width > MAX_GROUPED_BITS ? 0 : count / 8;
+    unpackGroups(data, start + HEADER_BYTES, groupCount, width, minimum, values, offset);
     long mask = -1L >>> -width;
-    long bit = getFirstBit(start);
-    int i = offset;
-    if (4 * width <= MAX_PACKED_BITS) {
-      for (; i < end - 3; i += 4, bit += 4L * width) {
-        long group = readBits(data, bit);
-        values[i] = minimum + (group & mask);
-        values[i + 1] = minimum + ((group >>> width) & mask);
-        group >>>= 2 * width;
-        values[i + 2] = minimum + (group & mask);
-        values[i + 3] = minimum + ((group >>> width) & mask);
-      }
-    } else if (2 * width <= MAX_PACKED_BITS) {
+    long bit = getFirstBit(start) + 8L * groupCount * width;
+    int i = offset + 8 * groupCount;
+    if (2 * width <= MAX_PACKED_BITS) {
       for (; i < end - 1; i += 2, bit += 2L * width) {
         long group = readBits(data, bit);
         values[i] = minimum + (group & mask);
@@ -190,6 +194,28 @@ public final class BitPacking {
     for (; i < end; i++, bit += width) {
       values[i] = minimum + (readBits(data, bit) & mask);
     }
+  }
+
+  /** Unpacks groups of eight values, each half of which one word holds. */
+  private static void unpackGroups(
+      byte[] data, int start, int groupCount, int width, long minimum, long[] values, int offset) {
+    long mask = (1L << width) - 1;
+    int end = offset + 8 * groupCount;
+    for (int i = offset, position = start; i < end; i += 8, position += width) {
+      splitFour(Words.get(data, position), width, mask, minimum, values, i);
+      long high = Words.get(data, position + (width >>> 1)) >>> (4 * (width & 1));
+      splitFour(high, width, mask, minimum, values, i + 4);
+    }
+  }
+
+  private static void splitFour(
+      long word, int width, long mask, long minimum, long[] values, int index) {
+    long second = word >>> width;
+    long third = second >>> width;
+    values[index] = minimum + (word & mask);
+    values[index + 1] = minimum + (second & mask);
+    values[index + 2] = minimum + (third & mask);
+    values[index + 3] = minimum + ((third >>> width) & mask);
   }
 
   /** As {@link #unpackFrom}, for values that fit an {@code int}. */

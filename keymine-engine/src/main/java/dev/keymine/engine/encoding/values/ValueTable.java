@@ -18,12 +18,14 @@ public final class ValueTable {
   /** Smaller tables stay in the CPU cache, and are kept sparse so that probes rarely collide. */
   private static final int CACHED_SLOT_COUNT = 1 << 13;
 
+  private static final int INITIAL_SLOT_COUNT = 8;
+
   private final LongConsumer memory;
   private final long maxBytes;
   private final ValueBuffer entries;
 
   /** A slot is the hash in its high half and the index plus one in its low half, or 0 if empty. */
-  private long[] slots = new long[8];
+  private long[] slots = new long[INITIAL_SLOT_COUNT];
 
   private int growthThreshold = 2;
 
@@ -39,6 +41,11 @@ public final class ValueTable {
   /** Returns the number of entries, NULL included. */
   public int getSize() {
     return entries.getCount();
+  }
+
+  /** Returns the part of the reported memory that the entries do not need. */
+  public long getReservedSlotBytes() {
+    return (long) Long.BYTES * (slots.length - INITIAL_SLOT_COUNT);
   }
 
   public ValueBuffer getEntries() {
