@@ -6,6 +6,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | Area | Entry | Subject |
 |---|---|---|
 | Input | [csv-reader](csv-reader.md) | CSV reader |
+| | [scan](scan.md) | The scan's CPU time |
 | | [parquet-reader](parquet-reader.md) | Parquet reader |
 | | [sources](sources.md) | Delta, Iceberg and S3 tables |
 | Encoding | [encoding-staging](encoding-staging.md) | Staging and digit templates |
