@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +98,34 @@ class RuleCommandsTest {
     assertThat(explanation.getObjects("witness").getLast().getObject("values"))
         .containsEntry("_keep", "false")
         .containsEntry("city, state", "Bergen");
+  }
+
+  @Test
+  void deliversAListingOfSeveralChunks() throws IOException {
+    int rowCount = 20_000;
+    IntFunction<String> formatNote = row -> "note " + row + "x".repeat(100);
+    Shipments.writeShard(
+        directory.resolve("data/worker-1/large/0.csv"),
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> row / 2 + "," + formatNote.apply(row) + "\n")
+            .collect(Collectors.joining("", "id,note\n", "")));
+    fixture
+        .runCommand("snapshot", "create", "large", "--path", "large", "--expect-shards", 1)
+        .assertSuccess();
+    List<String> lines =
+        runOnTable("violations", true, "large", "--lhs", "id")
+            .assertSuccess()
+            .lines()
+            .skip(1)
+            .toList();
+    assertThat(lines).hasSize(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      assertThat(lines.get(row))
+          .startsWith(row / 2 + 1 + ",")
+          .endsWith(
+              ",%d,%b,\"%d\",\"%s\""
+                  .formatted(row + 1, row % 2 == 0, row / 2, formatNote.apply(row)));
+    }
   }
 
   @Test

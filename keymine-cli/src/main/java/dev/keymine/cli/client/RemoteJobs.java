@@ -49,10 +49,6 @@ public record RemoteJobs(ApiClient client) {
     }
   }
 
-  public static boolean hasInterimResult(JsonObject job) {
-    return !job.getList("interim_levels").isEmpty();
-  }
-
   public static boolean hasResult(JsonObject job) {
     return List.of("complete", "partial").contains(job.getString("state"));
   }

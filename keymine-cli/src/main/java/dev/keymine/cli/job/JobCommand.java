@@ -174,7 +174,7 @@ public final class JobCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       JsonObject job = new RemoteJobs(client).getJob(jobId);
-      if (interim && RemoteJobs.hasInterimResult(job)) {
+      if (interim && JobText.hasInterimResult(job)) {
         query.printResult(
             new RemoteResult(client, jobId, /* interim= */ true),
             job.getString("snapshot"),
@@ -290,7 +290,8 @@ public final class JobCommand {
           "reason",
           "key_count",
           "dependency_count",
-          "submitted_at");
+          "submitted_at",
+          "kind");
     }
 
     @Override

@@ -118,7 +118,7 @@ public final class JobReporter implements AutoCloseable {
                 + " is "
                 + job.getString("state")
                 + " and has no result"
-                + (!job.getList("interim_levels").isEmpty()
+                + (JobText.hasInterimResult(job)
                     ? "; 'job result --interim' prints its whole levels"
                     : ""));
         yield ExitStatus.FAILURE;

@@ -60,6 +60,10 @@ public final class JobText {
     return TextTable.formatRows(rows);
   }
 
+  public static boolean hasInterimResult(JsonObject job) {
+    return !job.getList("interim_levels").isEmpty();
+  }
+
   static String formatProgress(JsonObject progress) {
     StringJoiner parts = new StringJoiner(", ", progress.getString("phase") + ": ", "");
     parts.setEmptyValue(progress.getString("phase"));
