@@ -68,7 +68,8 @@ through the cache. Linux hides residency from a process that cannot write the fi
 ## Many small files
 
 The same million rows took 6.2 s as one file and 106 s as 10,000 (`profile --max-lhs 1`, 6 cores, single runs under load). Half of the
-samples were in `StagingArea`, which searched all shards under its lock for each one. With a map, it took 43 s. The rest is the cost of
+samples were in `StagingArea`, which searched all shards under its lock for each one. With a map, it took 43 s. Freeing the tables'
+slots after the scan took the CPU time from 128 to 88 s, against 22 s for one file. The rest is the cost of
 600,000 columns of 100 values: each has its own tables, none overflows to templates, and so every id goes through a dictionary.
 Encoding adjacent small files as one shard would remove that.
 
