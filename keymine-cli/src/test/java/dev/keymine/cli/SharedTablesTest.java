@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Delta, Iceberg and S3 tables, on a cluster of processes and a MinIO server. */
 class SharedTablesTest {
@@ -94,6 +95,67 @@ class SharedTablesTest {
         .containsExactlyInAnyOrderElementsOf(expected.lines().toList());
     assertThat(run("explain", "--snapshot", table + version, "--lhs", "weight").assertSuccess())
         .contains("address.geo.zone");
+  }
+
+  @Test
+  void reusesOnlyTheObjectsWhoseEntityTagIsUnchanged() {
+    minio.putObject("growing/0.csv", "id,parity\n0,0\n1,1\n");
+    minio.putObject("growing/1.csv", "id,parity\n2,0\n3,1\n");
+    createSnapshot("first", "growing").assertSuccess();
+    assertThat(runJob("first", "canonical")).isEqualTo("FD 0->1\nUCC 0\n");
+    minio.putObject("growing/1.csv", "id,parity\n2,0\n0,1\n");
+    minio.putObject("growing/2.csv", "id,parity\n4,0\n");
+
+    createSnapshot("second", "growing").assertSuccess();
+
+    assertThat(countReusedShards("second")).isEqualTo(1);
+    assertThat(runJob("second", "canonical")).isEqualTo("UCC 0,1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void encodesOnlyTheFileThatATableVersionAppends(boolean inS3) throws IOException {
+    String name = inS3 ? "appended-s3" : "appended-local";
+    if (!inS3) {
+      copyTable("delta_history", "worker-0/" + name);
+    }
+    int shardCount = 0;
+    for (int version = 13; version <= 14; version++) {
+      CommandResult created =
+          inS3
+              ? createSnapshot(name + version, "tables/delta_history", "--table-version", version)
+              : run(
+                  "snapshot",
+                  "create",
+                  name + version,
+                  "--path",
+                  name,
+                  "--table-version",
+                  version,
+                  "--json");
+      int earlierCount = shardCount;
+      shardCount =
+          countShardsByWorker(created.parseOutput()).values().stream()
+              .mapToInt(Number::intValue)
+              .sum();
+
+      assertThat(countReusedShards(name + version)).isGreaterThanOrEqualTo(earlierCount);
+    }
+    assertThat(runJob(name + 14, "csv", "--exclude-columns", "tags").lines())
+        .containsExactlyInAnyOrderElementsOf(
+            run("profile", LAKE.resolve("expected/delta_history.14.csv"), "--format", "csv")
+                .assertSuccess()
+                .lines()
+                .toList());
+  }
+
+  private static long countReusedShards(String snapshot) {
+    String id = run("job", "submit", snapshot, "--wait", "--columns", "id").assertSuccess().strip();
+    return run("job", "status", id, "--json")
+        .parseOutput()
+        .getObject("stats")
+        .getObject("counters")
+        .getLong("reused_encoded_shards");
   }
 
   @Test

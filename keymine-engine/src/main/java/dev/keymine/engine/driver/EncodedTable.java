@@ -172,6 +172,9 @@ public final class EncodedTable {
     holders.assignShards(current.shardWorkerIds());
     current.receivedBytesByWorker().forEach(session.statistics::countReceivedBytes);
     if (previous == null || previous.id().equals(current.id())) {
+      if (previous == null) {
+        session.statistics.addCount("reused_encoded_shards", current.reusedShardCount());
+      }
       encoding = current;
     } else {
       replacement = current;

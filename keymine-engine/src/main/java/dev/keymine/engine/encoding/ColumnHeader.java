@@ -1,24 +1,14 @@
 package dev.keymine.engine.encoding;
 
 /**
- * What every shard stores with a version of a column. The counts are those of the whole snapshot.
+ * What every shard stores with a version of a column.
  *
- * @param offsetCoded whether a value's code is {@code value - minimum + 1}
+ * @param snapshotId the snapshot for which the version was created; all its values have codes
+ * @param offsetBounds if codes are offsets from a minimum, the minimum and the maximum after each
+ *     generation; otherwise empty
  */
-public record ColumnHeader(
-    ColumnVersion version,
-    long nullCount,
-    long valueBytes,
-    int maxValueBytes,
-    boolean offsetCoded,
-    long minimum) {
-  public ColumnHeader withRunId(String runId) {
-    return new ColumnHeader(
-        new ColumnVersion(version.columnIndex(), runId),
-        nullCount,
-        valueBytes,
-        maxValueBytes,
-        offsetCoded,
-        minimum);
+public record ColumnHeader(ColumnVersion version, String snapshotId, long[] offsetBounds) {
+  public boolean isOffsetCoded() {
+    return offsetBounds.length > 0;
   }
 }

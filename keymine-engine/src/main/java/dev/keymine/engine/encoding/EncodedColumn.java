@@ -1,13 +1,13 @@
 package dev.keymine.engine.encoding;
 
-/** A version of a column in some shards, where its codes are below {@code 1L << codeBits}. */
-public record EncodedColumn(ColumnHeader header, int codeBits) {
+/** A version of a column in some shards, with the statistics of those shards. */
+public record EncodedColumn(ColumnHeader header, Encoding.Column statistics) {
   public ColumnVersion getVersion() {
     return header.version();
   }
 
-  /** Returns the column of the shards of both. */
-  public EncodedColumn merge(EncodedColumn other) {
-    return codeBits >= other.codeBits ? this : other;
+  /** Returns the column of the shards of both, with the header of {@code later}. */
+  public EncodedColumn merge(EncodedColumn later) {
+    return new EncodedColumn(later.header, statistics.merge(later.statistics));
   }
 }

@@ -28,15 +28,22 @@ public record EncodingId(String snapshotId, List<ColumnVersion> versions) {
     return new EncodingId(text.substring(0, separatorIndex), List.copyOf(versions.values()));
   }
 
-  /** Returns the snapshot's id, followed by each run's id and the bitset of its columns. */
+  /** Returns whether {@code version}, of snapshot {@code creatorId}, is adopted but not used. */
+  public boolean replaces(ColumnVersion version, String creatorId) {
+    return !creatorId.equals(snapshotId) && !versions.get(version.columnIndex()).includes(version);
+  }
+
+  /** Returns the snapshot's id, followed by each lineage and the bitset of its columns. */
   public String format() {
-    Map<String, BitSet> columnsByRunId = new TreeMap<>();
+    Map<String, BitSet> columnsByLineage = new TreeMap<>();
     for (ColumnVersion version : versions) {
-      columnsByRunId.computeIfAbsent(version.runId(), _ -> new BitSet()).set(version.columnIndex());
+      columnsByLineage
+          .computeIfAbsent(version.lineage(), _ -> new BitSet())
+          .set(version.columnIndex());
     }
     StringJoiner text = new StringJoiner(":", snapshotId + "/", "");
-    columnsByRunId.forEach(
-        (runId, columns) -> text.add(runId).add(HexFormat.of().formatHex(columns.toByteArray())));
+    columnsByLineage.forEach((lineage, columns) ->
+        text.add(lineage).add(HexFormat.of().formatHex(columns.toByteArray())));
     return text.toString();
   }
 }

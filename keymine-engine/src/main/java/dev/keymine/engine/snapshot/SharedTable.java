@@ -3,6 +3,7 @@ package dev.keymine.engine.snapshot;
 import dev.keymine.api.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.SchemaUnion;
@@ -131,16 +132,20 @@ public final class SharedTable {
     checkOptions(options);
     SnapshotFiles.checkShardCount(definition, plan.files().size());
     TableSchema schema = plan.schema() != null ? plan.schema() : inferSchema();
+
     List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
-    return new Snapshot(
-        SnapshotBuilder.createSnapshotId(),
-        definition.name(),
-        schema,
-        plan.kind() == TableSource.Kind.FILES
-            ? ShardGrouping.removeCopies(shards, definition.equalFiles())
-            : shards,
-        new SnapshotSource(
-            plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds));
+    Snapshot snapshot =
+        new Snapshot(
+            SnapshotBuilder.createSnapshotId(),
+            definition.name(),
+            schema,
+            plan.kind() == TableSource.Kind.FILES
+                ? ShardGrouping.removeCopies(shards, definition.equalFiles())
+                : shards,
+            new SnapshotSource(
+                plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds));
+    ShardAdoption.adoptShards(workers.getTransport(), workers.listLiveIds(), snapshot);
+    return snapshot;
   }
 
   private List<Shard> scanFiles(SharedScan scan, TableSchema schema) {

@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
  * others, for as long as there are any.
  */
 final class SharedWorkers {
+  private final Transport transport;
   private final WorkerCalls calls;
   private final Set<String> liveIds;
 
   SharedWorkers(Transport transport, List<String> workerIds) {
+    this.transport = transport;
     calls = new WorkerCalls(transport, workerIds);
     liveIds = Collections.synchronizedSet(new LinkedHashSet<>(workerIds));
+  }
+
+  Transport getTransport() {
+    return transport;
   }
 
   List<String> listLiveIds() {

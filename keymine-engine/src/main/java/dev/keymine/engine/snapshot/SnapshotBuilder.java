@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
 import dev.keymine.rpc.Transport;
@@ -87,12 +88,15 @@ public final class SnapshotBuilder {
     if (coverage != null) {
       coverage.checkShards(shards);
     }
-    return new Snapshot(
-        createSnapshotId(),
-        definition.name(),
-        schema,
-        shards,
-        SnapshotSource.ofFiles(definition.inputOptions().table().where()));
+    Snapshot snapshot =
+        new Snapshot(
+            createSnapshotId(),
+            definition.name(),
+            schema,
+            shards,
+            SnapshotSource.ofFiles(definition.inputOptions().table().where()));
+    ShardAdoption.adoptShards(transport, workerIds, snapshot);
+    return snapshot;
   }
 
   private static List<ScannedFile> scanFiles(

@@ -7,16 +7,13 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.SchemaUnion;
+import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
-import dev.keymine.storage.file.Checksum;
-import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSource;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +22,6 @@ import java.util.Map;
 
 /** The worker side of {@link SnapshotBuilder}, and row look-ups. */
 public final class SnapshotOperators {
-  private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
   private final WorkerContext context;
 
@@ -61,21 +57,10 @@ public final class SnapshotOperators {
     return Acknowledgement.INSTANCE;
   }
 
-  @SuppressWarnings("ThreadPriorityCheck")
   private ComputeChecksum.Result computeChecksum(ComputeChecksum request) {
-    Path file = context.dataRoot().resolveFile(request.path());
-    Checksum checksum = new Checksum();
-    byte[] buffer = new byte[CHECKSUM_BUFFER_BYTES];
-    try (InputStream input = Files.newInputStream(file)) {
-      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
-        checksum.addBytes(buffer, 0, length);
-        // File reads do not unmount a virtual thread, and heartbeats share its carriers.
-        Thread.yield();
-      }
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
-    }
-    return new ComputeChecksum.Result(checksum.formatValue());
+    return new ComputeChecksum.Result(
+        ShardChecksums.computeFileChecksum(
+            new LocalFile(context.dataRoot().resolveFile(request.path()))));
   }
 
   private TableSource.Plan planTable(PlanTable request) {

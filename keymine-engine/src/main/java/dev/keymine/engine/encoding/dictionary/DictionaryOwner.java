@@ -14,7 +14,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.LookupReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PartitionLookup;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateIndexes;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
@@ -27,6 +26,7 @@ import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,7 +80,8 @@ public final class DictionaryOwner {
   }
 
   public TemplateReply getTemplateBases(GetTemplateBases request) {
-    return new TemplateReply(request.columns().stream().map(this::getColumnBases).toList());
+    return new TemplateReply(
+        request.columns().stream().flatMap(column -> getColumnBases(column).stream()).toList());
   }
 
   public LookupReply addValues(AddValues request) {
@@ -92,8 +93,13 @@ public final class DictionaryOwner {
     TemplateTable table = getTemplates(request.version());
     Function<LookupBuffers, PackedLongs> task =
         _ -> {
-          if (isFromEarlierRun(request.version())) {
-            table.restoreOnce(() -> saved.readPartition(request.version(), 0, 0));
+          ColumnVersion version = request.version();
+          ColumnVersion parent = version.findParent();
+          if (isFromEarlierRun(version)) {
+            table.restoreOnce(() -> saved.readGenerations(version, 0, 0));
+            var _ = table.sealTemplates();
+          } else if (parent != null) {
+            table.restoreOnce(() -> saved.readGenerations(parent, 0, 0));
           }
           int[] indexes = table.register(ValueBuffer.unpack(request.templates()), request.bounds());
           if (indexes == null) {
@@ -107,23 +113,27 @@ public final class DictionaryOwner {
     return MemoryAccount.retryWhileExhausted(() -> buffers.callOnComputeThread(task));
   }
 
-  private PackedLongs getColumnBases(TemplateIndexes request) {
+  private List<PackedLongs> getColumnBases(TemplateIndexes request) {
     ColumnVersion version = request.version();
     TemplateTable table = getTemplates(version);
     if (table.sealTemplates() == NumberRanges.TOO_WIDE) {
-      return PackedLongs.pack(new long[0]);
+      return List.of(PackedLongs.pack(new long[0]), PackedLongs.pack(new long[0]));
     }
     if (saving && !isFromEarlierRun(version) && savedTemplates.add(version)) {
       saved.saveDictionary(
-          run.snapshotId(),
-          new SavedDictionary(version, null, new int[] {0}),
+          run,
+          version,
+          null,
+          new int[] {0},
           _ -> new SavedDictionaries.Partition(table.packTemplates(), table.copyBounds()));
     }
-    return PackedLongs.pack(table.getBases(request.indexes().unpack()));
+    return List.of(
+        PackedLongs.pack(table.getBases(request.indexes().unpack())),
+        PackedLongs.pack(table.getShifts().pairs()));
   }
 
   private boolean isFromEarlierRun(ColumnVersion version) {
-    return !version.runId().equals(run.tag().jobId());
+    return !version.isCreatedBy(run.tag().jobId());
   }
 
   private synchronized TemplateTable getTemplates(ColumnVersion version) {
@@ -140,14 +150,15 @@ public final class DictionaryOwner {
     return getPartitions(lookup.pass())
         .addValues(
             lookup.partitionIndex(),
-            lookup.savedRunId(),
+            lookup.savedLineage(),
+            lookup.growing(),
             scratch -> scratch.values.appendAll(lookup.values()),
             PackedIndexes::packIndexes);
   }
 
   public void closePass(ColumnPlan.PassPlan plan) {
     DictionaryPartitions partitions = getPartitions(plan.pass());
-    if (saving) {
+    if (saving && !isFromEarlierRun(plan.header().version())) {
       long[] ownerIndexes = plan.ownerIndexes().unpack();
       partitions.saveAndClose(
           plan,
@@ -164,9 +175,7 @@ public final class DictionaryOwner {
     checkOpen();
     return partitionsByPass.computeIfAbsent(
         pass.getKey(),
-        _ ->
-            new DictionaryPartitions(
-                run.snapshotId(), pass, hasher, buffers, new MemoryAccount(pool), saved));
+        _ -> new DictionaryPartitions(run, pass, hasher, buffers, new MemoryAccount(pool), saved));
   }
 
   @GuardedBy("this")

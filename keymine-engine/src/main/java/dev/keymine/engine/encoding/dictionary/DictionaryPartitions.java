@@ -7,11 +7,12 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.values.LookupBuffers;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.runtime.MemoryAccount;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions of one dictionary pass that this worker owns. Thread-safe. */
 public final class DictionaryPartitions {
-  private final String snapshotId;
+  private final OpenRun run;
   private final DictionaryPass pass;
   private final ValueHasher hasher;
   private final LookupBuffers.Pool bufferPool;
@@ -46,13 +47,13 @@ public final class DictionaryPartitions {
   }
 
   DictionaryPartitions(
-      String snapshotId,
+      OpenRun run,
       DictionaryPass pass,
       ValueHasher hasher,
       LookupBuffers.Pool bufferPool,
       MemoryAccount memory,
       SavedDictionaries saved) {
-    this.snapshotId = snapshotId;
+    this.run = run;
     this.pass = pass;
     this.hasher = hasher;
     this.bufferPool = bufferPool;
@@ -62,27 +63,30 @@ public final class DictionaryPartitions {
 
   /**
    * In one compute task, adds the values of {@code loadValues} to a partition, and passes their
-   * indexes to {@code createResult}. With a {@code savedRunId} it is the saved partition, and a
-   * value that it lacks is an error.
+   * indexes to {@code createResult}. With a {@code savedLineage} it starts as the saved partition,
+   * and a value that it lacks is an error unless it is {@code growing}.
    */
   public <T> T addValues(
       int partitionIndex,
-      @Nullable String savedRunId,
+      @Nullable String savedLineage,
+      boolean growing,
       Consumer<LookupBuffers> loadValues,
       BiFunction<int[], LookupBuffers, T> createResult) {
     Partition partition = getPartition(partitionIndex);
     Function<LookupBuffers, T> task =
         buffers -> {
           synchronized (partition) {
-            if (savedRunId != null && partition.savedSize < 0) {
-              buffers.values.appendAll(readSavedPartition(savedRunId, partitionIndex).values());
+            if (savedLineage != null && partition.savedSize < 0) {
+              readSavedValues(savedLineage, partitionIndex, buffers);
               partition.savedSize = addToTable(partition, buffers).length;
               buffers.values.clear();
             }
             loadValues.accept(buffers);
             int[] indexes = addToTable(partition, buffers);
-            if (savedRunId != null && partition.table.getSize() != partition.savedSize) {
-              saved.dropSnapshot(snapshotId);
+            if (savedLineage != null
+                && !growing
+                && partition.table.getSize() != partition.savedSize) {
+              saved.dropSnapshot(run.snapshotId());
               throw new KeymineException(
                   ErrorCode.STATE_LOST,
                   "Saved partitionIndex=%d of %s lacks a value".formatted(partitionIndex, pass));
@@ -120,33 +124,43 @@ public final class DictionaryPartitions {
     }
     try {
       saved.saveDictionary(
-          snapshotId,
-          new SavedDictionary(plan.header().version(), pass, partitionIndexes),
-          partitionIndex -> {
-            String savedRunId = plan.findSavedRunId(partitionIndex);
-            return savedRunId != null
-                ? readSavedPartition(savedRunId, partitionIndex)
-                : bufferPool.callOnComputeThread(
-                    buffers -> packPartition(finished.get(partitionIndex), buffers));
-          });
+          run,
+          plan.header().version(),
+          pass,
+          partitionIndexes,
+          partitionIndex ->
+              bufferPool.callOnComputeThread(buffers ->
+                  packPartition(plan, partitionIndex, finished.get(partitionIndex), buffers)));
     } finally {
       close();
     }
   }
 
-  private static SavedDictionaries.Partition packPartition(
-      @Nullable Partition partition, LookupBuffers buffers) {
-    if (partition != null) {
+  /** Returns the values that the parent of the plan's version, if any, does not have. */
+  private SavedDictionaries.Partition packPartition(
+      ColumnPlan.PassPlan plan,
+      int partitionIndex,
+      @Nullable Partition partition,
+      LookupBuffers buffers) {
+    String savedLineage = plan.findSavedLineage(partitionIndex);
+    if (savedLineage != null && !plan.isGrowing()) {
+      readSavedValues(savedLineage, partitionIndex, buffers);
+    } else if (partition != null) {
       synchronized (partition) {
-        partition.table.copyValues(buffers.values);
+        partition.table.copyValues(Math.max(0, partition.savedSize), buffers.values);
       }
     }
     return new SavedDictionaries.Partition(buffers.packValues(), new long[0]);
   }
 
-  private SavedDictionaries.Partition readSavedPartition(String runId, int partitionIndex) {
-    return saved.readPartition(
-        new ColumnVersion(pass.columnIndex(), runId), pass.passIndex(), partitionIndex);
+  private void readSavedValues(String lineage, int partitionIndex, LookupBuffers buffers) {
+    List<SavedDictionaries.Partition> generations =
+        saved.readGenerations(
+            new ColumnVersion(pass.columnIndex(), lineage), pass.passIndex(), partitionIndex);
+    buffers.values.ensureCapacity(
+        generations.stream().mapToInt(part -> part.values().count()).sum(),
+        generations.stream().mapToInt(part -> part.values().data().length).sum());
+    generations.forEach(part -> buffers.values.appendAll(part.values()));
   }
 
   synchronized void close() {

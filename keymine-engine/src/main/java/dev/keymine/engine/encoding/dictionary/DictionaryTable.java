@@ -61,10 +61,15 @@ public final class DictionaryTable {
     return indexes;
   }
 
-  /** Appends the values to {@code target} in the order of their indexes. */
-  void copyValues(ValueBuffer target) {
-    target.ensureCapacity(size, entryBytes - HEADER_BYTES * (size + 1));
-    for (int position = HEADER_BYTES; position < entryBytes; ) {
+  /** Appends the values after the first {@code skippedCount} to {@code target}, in order. */
+  void copyValues(int skippedCount, ValueBuffer target) {
+    int position = HEADER_BYTES;
+    for (int i = 0; i < skippedCount; i++) {
+      position += HEADER_BYTES + (int) Words.get(entries, position);
+    }
+    target.ensureCapacity(
+        size - skippedCount, entryBytes - position - HEADER_BYTES * (size - skippedCount));
+    while (position < entryBytes) {
       int length = (int) Words.get(entries, position);
       target.append(entries, position + HEADER_BYTES, length);
       position += HEADER_BYTES + length;

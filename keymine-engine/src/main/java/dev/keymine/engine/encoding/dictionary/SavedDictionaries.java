@@ -4,31 +4,39 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.store.BackgroundWriter;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
-import dev.keymine.engine.encoding.store.FileTrailer;
 import dev.keymine.engine.encoding.values.PackedValues;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The finished dictionary partitions and templates of a worker, in files. With them a lost shard
- * gets the same codes again. They only save time, so they are the first files to be evicted.
+ * The finished dictionary partitions and templates of a worker, in files. With them a lost or a new
+ * shard gets codes that match the others'. They only save time, so they are the first files to be
+ * evicted. A file is deleted with the last snapshot that uses it.
  */
 public final class SavedDictionaries implements AutoCloseable {
   public static final String SUFFIX = ".dictionary";
+
+  /** A much smaller snapshot would keep, and load, values that are mostly not its own. */
+  private static final int MAX_DONOR_ROW_RATIO = 2;
 
   private final BlockCache blockCache;
   private final BackgroundWriter writer = new BackgroundWriter();
@@ -41,42 +49,16 @@ public final class SavedDictionaries implements AutoCloseable {
   private boolean closed;
 
   /**
-   * The content of a partition.
+   * One generation of a partition.
    *
-   * @param values in the order of their indexes
+   * @param values the new ones, or all templates, in the order of their indexes
    * @param bounds for templates, the alternating minimum and maximum numbers
    */
   record Partition(PackedValues values, long[] bounds) {}
 
   private record Key(ColumnVersion version, int passIndex) {}
 
-  /** A file with two {@code blocks} for each partition: the bounds and lengths, and the bytes. */
-  private record Entry(
-      String snapshotId, SavedDictionary dictionary, BlockStore.Block[] blocks, BlockStore store) {
-    void writeMetadata(DataOutputStream output) throws IOException {
-      output.writeUTF(snapshotId);
-      output.writeInt(dictionary.version().columnIndex());
-      output.writeUTF(dictionary.version().runId());
-      DictionaryPass pass = dictionary.pass();
-      output.writeBoolean(pass != null);
-      if (pass != null) {
-        pass.writeTo(output);
-      }
-      FileTrailer.writeInts(output, dictionary.partitionIndexes());
-      FileTrailer.writeBlocks(output, blocks);
-    }
-
-    static Entry readMetadata(DataInputStream input, BlockStore store) throws IOException {
-      return new Entry(
-          input.readUTF(),
-          new SavedDictionary(
-              new ColumnVersion(input.readInt(), input.readUTF()),
-              input.readBoolean() ? DictionaryPass.readFrom(input) : null,
-              FileTrailer.readInts(input)),
-          FileTrailer.readBlocks(input),
-          store);
-    }
-  }
+  private record Entry(DictionaryFile file, Set<String> snapshotIds) {}
 
   public SavedDictionaries(BlockCache blockCache) {
     this.blockCache = blockCache;
@@ -85,38 +67,39 @@ public final class SavedDictionaries implements AutoCloseable {
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
   public void recoverFile(BlockStore store) {
     try {
-      addEntry(FileTrailer.readFrom(store.getFile(), input -> Entry.readMetadata(input, store)));
+      addEntry(
+          DictionaryFile.readFrom(store),
+          store.getFile().listLabels().stream().map(label -> label.replace(SUFFIX, "")).toList());
       store.getFile().releaseHandle();
     } catch (KeymineException e) {
       store.delete();
     }
   }
 
-  /** Saves the partitions of {@code dictionary}, unless the disk is full. */
+  /** Saves a generation of some partitions, unless the disk is full. */
   void saveDictionary(
-      String snapshotId, SavedDictionary dictionary, IntFunction<Partition> getPartition) {
-    DictionaryPass pass = dictionary.pass();
+      OpenRun run,
+      ColumnVersion version,
+      @Nullable DictionaryPass pass,
+      int[] partitionIndexes,
+      IntFunction<Partition> getPartition) {
     BlockStore store =
         blockCache.createPersistentStore(
-            pass == null ? 0 : pass.expectedValueBytes() * dictionary.partitionIndexes().length);
+            pass == null || version.findParent() != null
+                ? 0
+                : pass.expectedValueBytes() * partitionIndexes.length);
     try {
-      int[] partitionIndexes = dictionary.partitionIndexes();
-      BlockStore.Block[] blocks = new BlockStore.Block[2 * partitionIndexes.length];
-      for (int i = 0; i < partitionIndexes.length; i++) {
-        Partition partition = getPartition.apply(partitionIndexes[i]);
-        blocks[2 * i] = store.appendUncached(packHead(partition));
-        blocks[2 * i + 1] = store.appendUncached(partition.values().data());
-      }
-      Entry entry = new Entry(snapshotId, dictionary, blocks, store);
+      DictionaryFile file =
+          DictionaryFile.appendPartitions(
+              store, run, version, pass, partitionIndexes, getPartition);
       writer.submitWrite(
           store,
           () -> {
-            store.flushBlocks(List.of(blocks));
-            FileTrailer.appendTo(store.getFile(), entry::writeMetadata);
-            store.getFile().publishFile(SUFFIX);
+            file.completeFile();
+            store.getFile().publishFile(run.snapshotId() + SUFFIX);
             store.evictBlocks(Long.MAX_VALUE);
           });
-      addEntry(entry);
+      addEntry(file, List.of(run.snapshotId()));
     } catch (RuntimeException | Error e) {
       store.delete();
       if (KeymineException.from(e).getCode() != ErrorCode.DISK_FULL) {
@@ -125,80 +108,119 @@ public final class SavedDictionaries implements AutoCloseable {
     }
   }
 
-  private static byte[] packHead(Partition partition) {
-    byte[] lengths = partition.values().lengths();
-    ByteBuffer head =
-        ByteBuffer.allocate(
-            2 * Integer.BYTES + Long.BYTES * partition.bounds().length + lengths.length);
-    head.putInt(partition.values().count()).putInt(partition.bounds().length);
-    for (long bound : partition.bounds()) {
-      head.putLong(bound);
-    }
-    return head.put(lengths).array();
-  }
-
-  private synchronized void addEntry(Entry entry) {
-    DictionaryPass pass = entry.dictionary.pass();
-    Key key = new Key(entry.dictionary.version(), pass == null ? 0 : pass.passIndex());
-    if (closed || entries.putIfAbsent(key, entry) != null) {
-      entry.store.delete();
+  private synchronized void addEntry(DictionaryFile file, List<String> snapshotIds) {
+    Key key = new Key(file.dictionary().version(), file.getPassIndex());
+    if (closed || entries.putIfAbsent(key, new Entry(file, new HashSet<>(snapshotIds))) != null) {
+      file.store().delete();
     }
   }
 
-  public synchronized List<SavedDictionary> listDictionaries(String snapshotId) {
-    List<SavedDictionary> dictionaries = new ArrayList<>();
-    for (Entry entry : entries.values()) {
-      if (entry.snapshotId.equals(snapshotId)) {
-        dictionaries.add(entry.dictionary);
+  public void adoptDictionaries(AdoptDictionaries request) {
+    List<Entry> donated;
+    synchronized (this) {
+      donated =
+          entries.values().stream()
+              .filter(entry ->
+                  !Collections.disjoint(entry.snapshotIds, request.donorIds())
+                      && entry.file.rowCount() <= MAX_DONOR_ROW_RATIO * request.rowCount())
+              .toList();
+    }
+    for (Entry entry : donated) {
+      writer.awaitWrite(entry.file.store());
+      synchronized (this) {
+        if (!entry.snapshotIds.contains(request.snapshotId())
+            && entry.file.store().getFile().tryAddLink(request.snapshotId() + SUFFIX)) {
+          entry.snapshotIds.add(request.snapshotId());
+        }
       }
     }
-    return dictionaries;
+  }
+
+  /** Lists the versions of which all generations are here, with the sizes of all of those. */
+  public synchronized List<SavedDictionary> listDictionaries(String snapshotId) {
+    List<DictionaryFile> files =
+        entries.values().stream()
+            .filter(entry -> entry.snapshotIds.contains(snapshotId))
+            .map(Entry::file)
+            .sorted(Comparator.comparingInt(file -> file.dictionary().version().lineage().length()))
+            .toList();
+    Map<Key, SavedDictionary> complete = new HashMap<>();
+    for (DictionaryFile file : files) {
+      SavedDictionary added = file.dictionary();
+      Key key = new Key(added.version(), file.getPassIndex());
+      ColumnVersion parentVersion = added.version().findParent();
+      SavedDictionary parent =
+          parentVersion == null ? null : complete.get(new Key(parentVersion, key.passIndex));
+      if (parentVersion == null) {
+        complete.put(key, added);
+      } else if (parent != null) {
+        complete.put(
+            key,
+            new SavedDictionary(
+                added.version(),
+                added.pass(),
+                added.partitionIndexes(),
+                parent.entryCount() + added.entryCount(),
+                parent.valueBytes() + added.valueBytes()));
+      }
+    }
+    return List.copyOf(complete.values());
   }
 
   /**
-   * Reads a partition, or throws {@code STATE_LOST}. A damaged file drops the snapshot's other
-   * files too, since each damaged one would end another run.
+   * Reads all generations of a partition, or throws {@code STATE_LOST}. A damaged file drops the
+   * other files of its snapshots too, since each damaged one would end another run.
    */
-  Partition readPartition(ColumnVersion version, int passIndex, int partitionIndex) {
-    Entry entry;
-    synchronized (this) {
-      entry = entries.get(new Key(version, passIndex));
+  List<Partition> readGenerations(ColumnVersion version, int passIndex, int partitionIndex) {
+    List<Partition> generations = new ArrayList<>();
+    for (ColumnVersion generation : version.listGenerations()) {
+      Entry entry = getEntry(new Key(generation, passIndex));
+      try {
+        generations.add(entry.file.readPartition(partitionIndex));
+      } catch (KeymineException e) {
+        synchronized (this) {
+          List.copyOf(entry.snapshotIds).forEach(this::dropSnapshot);
+        }
+        throw e;
+      }
     }
-    int index =
-        entry == null
-            ? -1
-            : Arrays.binarySearch(entry.dictionary.partitionIndexes(), partitionIndex);
-    if (entry == null || index < 0) {
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "This worker has not saved partitionIndex=%d of %s".formatted(partitionIndex, version));
+    return generations;
+  }
+
+  private synchronized Entry getEntry(Key key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      throw new KeymineException(ErrorCode.STATE_LOST, "This worker has not saved " + key);
     }
-    try {
-      ByteBuffer head = ByteBuffer.wrap(entry.store.readOnce(entry.blocks[2 * index]));
-      int valueCount = head.getInt();
-      long[] bounds = new long[head.getInt()];
-      Arrays.setAll(bounds, _ -> head.getLong());
-      byte[] lengths = Arrays.copyOfRange(head.array(), head.position(), head.limit());
-      byte[] data = entry.store.readOnce(entry.blocks[2 * index + 1]);
-      return new Partition(new PackedValues(valueCount, lengths, data), bounds);
-    } catch (KeymineException e) {
-      dropSnapshot(entry.snapshotId);
-      throw e;
-    } finally {
-      entry.store.getFile().releaseHandle();
-    }
+    return entry;
   }
 
   public synchronized List<String> listSnapshotIds() {
-    return entries.values().stream().map(Entry::snapshotId).toList();
+    return entries.values().stream().flatMap(entry -> entry.snapshotIds.stream()).toList();
   }
 
-  public synchronized void dropSnapshot(String snapshotId) {
+  public void dropSnapshot(String snapshotId) {
+    dropFiles(snapshotId, _ -> true);
+  }
+
+  /** Gives up the files of earlier snapshots that are no part of {@code encoding}. */
+  public void dropReplaced(EncodingId encoding) {
+    dropFiles(
+        encoding.snapshotId(),
+        file -> encoding.replaces(file.dictionary().version(), file.snapshotId()));
+  }
+
+  private synchronized void dropFiles(String snapshotId, Predicate<DictionaryFile> filter) {
     for (Iterator<Entry> remaining = entries.values().iterator(); remaining.hasNext(); ) {
       Entry entry = remaining.next();
-      if (entry.snapshotId.equals(snapshotId)) {
-        remaining.remove();
-        entry.store.delete();
+      if (entry.snapshotIds.contains(snapshotId) && filter.test(entry.file)) {
+        entry.snapshotIds.remove(snapshotId);
+        if (entry.snapshotIds.isEmpty()) {
+          remaining.remove();
+          entry.file.store().delete();
+        } else {
+          entry.file.store().getFile().removeLink(snapshotId + SUFFIX);
+        }
       }
     }
   }
@@ -209,7 +231,7 @@ public final class SavedDictionaries implements AutoCloseable {
     if (!remaining.hasNext()) {
       return false;
     }
-    remaining.next().store.delete();
+    remaining.next().file.store().delete();
     remaining.remove();
     return true;
   }
@@ -219,7 +241,7 @@ public final class SavedDictionaries implements AutoCloseable {
     writer.awaitAllWrites();
     synchronized (this) {
       closed = true;
-      entries.values().forEach(entry -> entry.store.close());
+      entries.values().forEach(entry -> entry.file.store().close());
       entries.clear();
     }
   }

@@ -8,6 +8,8 @@ import dev.keymine.engine.encoding.values.PackedValues;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.ValueTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,13 @@ public final class TemplateTable {
 
   @GuardedBy("this")
   private long maxCode;
+
+  /** The bounds of the saved generations, and of the current one once it is sealed. */
+  @GuardedBy("this")
+  private final List<long[]> generations = new ArrayList<>();
+
+  @GuardedBy("this")
+  private CodeShifts shifts = CodeShifts.NONE;
 
   public TemplateTable(ValueHasher hasher, long maxBytes, LongConsumer memory) {
     this.hasher = hasher;
@@ -78,13 +87,20 @@ public final class TemplateTable {
     return covered || overflowed ? indexes : null;
   }
 
-  /** Fills an empty table with saved templates and seals it, which gives them the same codes. */
-  synchronized void restoreOnce(Supplier<SavedDictionaries.Partition> readSaved) {
-    if (bases == null) {
-      SavedDictionaries.Partition saved = readSaved.get();
-      var _ = add(ValueBuffer.unpack(saved.values()), saved.bounds());
-      var _ = sealTemplates();
+  /** Fills an empty table with the saved generations, whose codes then stay the same. */
+  synchronized void restoreOnce(Supplier<List<SavedDictionaries.Partition>> readGenerations) {
+    if (generations.isEmpty()) {
+      List<long[]> restored = new ArrayList<>();
+      for (SavedDictionaries.Partition saved : readGenerations.get()) {
+        var _ = add(ValueBuffer.unpack(saved.values()), saved.bounds());
+        restored.add(saved.bounds());
+      }
+      generations.addAll(restored);
     }
+  }
+
+  synchronized CodeShifts getShifts() {
+    return shifts;
   }
 
   public synchronized PackedValues packTemplates() {
@@ -102,6 +118,10 @@ public final class TemplateTable {
     if (bases == null) {
       bases = new long[templates.getSize()];
       maxCode = overflowed ? NumberRanges.TOO_WIDE : ranges.assignBases(bases);
+      if (maxCode != NumberRanges.TOO_WIDE) {
+        generations.add(copyBounds());
+        shifts = CodeShifts.computeShifts(generations, bases);
+      }
     }
     return maxCode;
   }

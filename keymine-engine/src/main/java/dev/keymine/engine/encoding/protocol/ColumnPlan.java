@@ -1,7 +1,11 @@
 package dev.keymine.engine.encoding.protocol;
 
 import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.values.ColumnSummary;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** How one step of a run computes the codes of a column. */
@@ -12,8 +16,25 @@ public sealed interface ColumnPlan {
     return header().version().columnIndex();
   }
 
-  /** A fixed-width column whose code is the value's offset from the header's minimum. */
-  record OffsetPlan(ColumnHeader header) implements ColumnPlan {}
+  /** A fixed-width column whose codes follow from the header's bounds. */
+  record OffsetPlan(ColumnHeader header) implements ColumnPlan {
+    /** Returns {@code bounds} with a generation that covers {@code added}, or none if too wide. */
+    public static long[] extendBounds(long[] bounds, ColumnSummary added) {
+      long[] extended = Arrays.copyOf(bounds, bounds.length + 2);
+      long minimum =
+          Math.min(
+              added.minimum(), bounds.length == 0 ? Long.MAX_VALUE : bounds[bounds.length - 2]);
+      long maximum =
+          Math.max(
+              added.maximum(), bounds.length == 0 ? Long.MIN_VALUE : bounds[bounds.length - 1]);
+      extended[bounds.length] = minimum;
+      extended[bounds.length + 1] = maximum;
+      return minimum > maximum
+              || Long.compareUnsigned(maximum - minimum, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0
+          ? extended
+          : new long[0];
+    }
+  }
 
   /**
    * A column whose digit templates one owner merges, or has saved if the header's version is that
@@ -22,26 +43,33 @@ public sealed interface ColumnPlan {
   record TemplatePlan(ColumnHeader header, int ownerIndex) implements ColumnPlan {}
 
   /**
-   * One pass of a dictionary. If the header's version is new although some partitions are saved, a
-   * shard that has the version of {@code savedRunId} keeps its codes of those partitions.
+   * One pass of a dictionary. The header's version is that of {@code savedLineage}, a child of it
+   * that adds values, or a new root because some partitions are lost. A shard that has the saved
+   * version keeps its codes of the saved partitions.
    *
    * @param ownerIndexes by partition
-   * @param savedRunId the run whose saved partitions are used, or null if there are none
+   * @param savedLineage the version whose saved partitions are used, or null if there are none
    * @param savedPartitions a bitset of those partitions; the others start empty
    */
   record PassPlan(
       ColumnHeader header,
       DictionaryPass pass,
       PackedLongs ownerIndexes,
-      @Nullable String savedRunId,
+      @Nullable String savedLineage,
       long[] savedPartitions)
       implements ColumnPlan {
-    /** Returns {@link #savedRunId} if the partition is saved, and otherwise null. */
-    public @Nullable String findSavedRunId(int partitionIndex) {
+    /** Returns whether this pass adds values to saved partitions. */
+    public boolean isGrowing() {
+      ColumnVersion parent = header.version().findParent();
+      return parent != null && parent.lineage().equals(savedLineage);
+    }
+
+    /** Returns {@link #savedLineage} if the partition is saved, and otherwise null. */
+    public @Nullable String findSavedLineage(int partitionIndex) {
       int wordIndex = partitionIndex / Long.SIZE;
       return wordIndex < savedPartitions.length
               && (savedPartitions[wordIndex] >>> partitionIndex & 1) != 0
-          ? savedRunId
+          ? savedLineage
           : null;
     }
   }

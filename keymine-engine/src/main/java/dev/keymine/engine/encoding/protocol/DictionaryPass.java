@@ -46,6 +46,18 @@ public record DictionaryPass(
     output.write(codeLengths);
   }
 
+  public DictionaryPass withSizes(long entryCount, long valueBytes, long maxBytes) {
+    return new DictionaryPass(
+        columnIndex,
+        passIndex,
+        passCount,
+        partitionCount,
+        entryCount,
+        valueBytes,
+        maxBytes,
+        codeLengths);
+  }
+
   public DictionaryPass withPassIndex(int index) {
     return new DictionaryPass(
         columnIndex,

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.protocol;
 
+import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.Encoding;
@@ -15,7 +16,9 @@ import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +64,36 @@ public final class EncodingProtocol {
   /** Releases the staged shards of a run that failed after it had stored all columns. */
   public record DiscardStagedShards(String snapshotId) implements Request<Acknowledgement> {}
 
-  public record CachedColumn(EncodedColumn column, List<Integer> shardIndexes) {}
+  /**
+   * A version of a column on one worker.
+   *
+   * @param nullCounts like {@code valueBytes}, for each of {@code shardIndexes}
+   */
+  public record CachedColumn(
+      ColumnHeader header,
+      int codeBits,
+      int maxValueBytes,
+      List<Integer> shardIndexes,
+      long[] nullCounts,
+      long[] valueBytes) {
+    /** Summarizes one version in the shards of {@code columnsByShard}, which is not empty. */
+    public static CachedColumn of(Map<Integer, EncodedColumn> columnsByShard) {
+      Collection<EncodedColumn> columns = columnsByShard.values();
+      EncodedColumn all = columns.stream().reduce(EncodedColumn::merge).orElseThrow();
+      return new CachedColumn(
+          all.header(),
+          all.statistics().codeBits(),
+          all.statistics().maxValueBytes(),
+          List.copyOf(columnsByShard.keySet()),
+          columns.stream().mapToLong(column -> column.statistics().nullCount()).toArray(),
+          columns.stream().mapToLong(column -> column.statistics().valueBytes()).toArray());
+    }
+
+    public Encoding.Column getStatistics(int position) {
+      return new Encoding.Column(
+          codeBits, nullCounts[position], valueBytes[position], maxValueBytes);
+    }
+  }
 
   /**
    * Joins the receiver's run for the snapshot, starting one if needed, and waits for it.
@@ -113,6 +145,7 @@ public final class EncodingProtocol {
   public record OpenRun(
       JobTag tag,
       String snapshotId,
+      long rowCount,
       List<String> ownerIds,
       int workerCount,
       List<String> relayIds,
@@ -127,9 +160,14 @@ public final class EncodingProtocol {
    * The partitions of one pass that a worker has saved. They contain the values of all shards.
    *
    * @param pass null for a column's templates, which are partition 0
+   * @param entryCount like {@code valueBytes}, the total of those partitions
    */
   public record SavedDictionary(
-      ColumnVersion version, @Nullable DictionaryPass pass, int[] partitionIndexes) {}
+      ColumnVersion version,
+      @Nullable DictionaryPass pass,
+      int[] partitionIndexes,
+      long entryCount,
+      long valueBytes) {}
 
   /**
    * Allows the state with {@code stateId} to assign codes. A state that a repeated {@link OpenRun}
@@ -145,8 +183,14 @@ public final class EncodingProtocol {
 
   public record RunStatus(long receivedBytes) implements RelayableReply {}
 
-  /** Releases the state of a run and, if it is {@code complete}, its staged shards. */
-  public record FinishRun(JobTag tag, boolean complete) implements Request<RunStatus>, Relayable {}
+  /**
+   * Releases the state of a run. If it is complete, also releases its staged shards, and the files
+   * of earlier snapshots that it has replaced.
+   *
+   * @param encodingId null unless the run is complete
+   */
+  public record FinishRun(JobTag tag, @Nullable String encodingId)
+      implements Request<RunStatus>, Relayable {}
 
   /**
    * Applies {@code activation}, and stages columns of a shard unless they are staged already, or
@@ -223,8 +267,8 @@ public final class EncodingProtocol {
   public record TemplateRanges(ColumnVersion version, PackedValues templates, long[] bounds) {}
 
   /**
-   * Seals the templates of columns, and returns the code bases of the given ones, or none for a
-   * column that needs a dictionary instead.
+   * Seals the templates of columns, and returns two results for each: the bases of the given ones,
+   * or none if the column needs a dictionary instead, and its {@code CodeShifts}.
    */
   public record GetTemplateBases(JobTag tag, List<TemplateIndexes> columns)
       implements OwnerRequest<TemplateReply> {}
@@ -238,10 +282,15 @@ public final class EncodingProtocol {
   /**
    * Values of one dictionary partition.
    *
-   * @param savedRunId the run that saved the partition, which is then read-only, or null
+   * @param savedLineage the version whose saved partition is loaded first, or null
+   * @param growing whether a saved partition may lack some of the values
    */
   public record PartitionLookup(
-      DictionaryPass pass, int partitionIndex, @Nullable String savedRunId, PackedValues values) {}
+      DictionaryPass pass,
+      int partitionIndex,
+      @Nullable String savedLineage,
+      boolean growing,
+      PackedValues values) {}
 
   /** Saves and releases the receiver's partitions of passes that all shards have finished. */
   public record CloseDictionaries(JobTag tag, List<ColumnPlan.PassPlan> plans)

@@ -24,8 +24,12 @@ record CachedSelection(
     Snapshot snapshot,
     List<ShardLocation> locations,
     Map<Integer, CachedSelection.Column> columns) {
-  /** A version of a column, and the indexes of the shards that lack it. */
-  record Column(EncodedColumn encoded, BitSet missingShards) {}
+  /**
+   * A version of a column, with the statistics of the shards that have it.
+   *
+   * @param adoptedShards the indexes of the shards that have it from an earlier snapshot
+   */
+  record Column(EncodedColumn encoded, BitSet missingShards, BitSet adoptedShards) {}
 
   /** Returns the encoding if every shard has every column. */
   @Nullable Encoding findCompleteEncoding() {
@@ -42,22 +46,25 @@ record CachedSelection(
 
   /** Returns the encoding whose columns, by index, are {@code encoded} at these locations. */
   Encoding createEncoding(Map<Integer, EncodedColumn> encoded, Map<String, Long> receivedBytes) {
+    BitSet reusedShards = new BitSet();
+    reusedShards.set(0, locations.size());
     List<ColumnVersion> versions = new ArrayList<>();
     List<Encoding.Column> descriptions = new ArrayList<>();
     for (int i = 0; i < snapshot.schema().columns().size(); i++) {
       EncodedColumn column = Objects.requireNonNull(encoded.get(i));
       versions.add(column.getVersion());
-      descriptions.add(
-          new Encoding.Column(
-              column.codeBits(),
-              column.header().nullCount(),
-              column.header().valueBytes(),
-              column.header().maxValueBytes()));
+      descriptions.add(column.statistics());
+      Column cached = columns.get(i);
+      reusedShards.and(
+          cached != null && column.getVersion().includes(cached.encoded().getVersion())
+              ? cached.adoptedShards()
+              : new BitSet());
     }
     return new Encoding(
         new EncodingId(snapshot.id(), versions).format(),
         descriptions,
         locations.stream().map(ShardLocation::workerId).toList(),
-        receivedBytes);
+        receivedBytes,
+        reusedShards.cardinality());
   }
 }

@@ -1,11 +1,13 @@
 package dev.keymine.engine.encoding.run;
 
 import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.dictionary.DictionaryTable;
 import dev.keymine.engine.encoding.dictionary.HuffmanCode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,9 @@ public final class DictionaryPlanner {
   /** How far owners may exceed their budget when they take over lost partitions. */
   private static final double MAX_OVERCOMMIT = 1.5;
 
+  /** A large dictionary that grows faster in one run is spread over its owners anew. */
+  private static final int MAX_GROWTH_RATIO = 4;
+
   /** The most partitions, and so network traffic, of a fast owner, relative to the mean. */
   private static final double MAX_OWNER_RATIO = 1.25;
 
@@ -53,7 +58,7 @@ public final class DictionaryPlanner {
   private int nextOwnerIndex;
 
   /** The partitions of a pass that one owner has saved. */
-  record SavedPass(DictionaryPass pass, int ownerIndex, int[] partitionIndexes) {}
+  record SavedPass(DictionaryPass pass, int ownerIndex, SavedDictionary dictionary) {}
 
   public DictionaryPlanner(int workerCount, long workerMemoryBytes, OwnerBalancer balancer) {
     this.workerCount = workerCount;
@@ -95,16 +100,10 @@ public final class DictionaryPlanner {
         column.entryBytes() < MIN_COMPRESSED_BYTES
             ? HuffmanCode.NO_CODE_LENGTHS
             : HuffmanCode.computeCodeLengths(byteCounts);
-    // A table's byte array may be one third empty.
-    long allDistinctBytes =
-        1
-            + column.entryBytes() * 3 / 2
-            + column.entryCount() * DictionaryTable.ENTRY_OVERHEAD_BYTES;
-    long distinctCount = column.estimateDistinctCount();
+    long allDistinctBytes = computeTableBytes(column.entryCount(), column.entryBytes());
+
     long tableBytes =
-        1
-            + column.estimateDistinctBytes() * 3 / 2
-            + distinctCount * DictionaryTable.ENTRY_OVERHEAD_BYTES;
+        computeTableBytes(column.estimateDistinctCount(), column.estimateDistinctBytes());
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
     long requiredOwnerCount =
         Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);
@@ -172,7 +171,7 @@ public final class DictionaryPlanner {
     BitSet[] savedPartitions = new BitSet[layout.passCount()];
     Arrays.setAll(savedPartitions, _ -> new BitSet());
     for (SavedPass part : saved) {
-      for (int partitionIndex : part.partitionIndexes()) {
+      for (int partitionIndex : part.dictionary().partitionIndexes()) {
         ownerIndexes[part.pass().passIndex()][partitionIndex] = part.ownerIndex();
         savedPartitions[part.pass().passIndex()].set(partitionIndex);
       }
@@ -185,14 +184,67 @@ public final class DictionaryPlanner {
       assignLostPartitions(ownerIndexes[passIndex], savedPartitions[passIndex]);
       passes.add(
           new PassPlan(
-              complete ? header : header.withRunId(runId),
+              complete
+                  ? header
+                  : new ColumnHeader(
+                      new ColumnVersion(layout.columnIndex(), runId),
+                      header.snapshotId(),
+                      header.offsetBounds()),
               layout.withPassIndex(passIndex),
               PackedLongs.pack(ownerIndexes[passIndex]),
-              header.version().runId(),
+              header.version().lineage(),
               savedPartitions[passIndex].toLongArray()));
     }
-    long maxBytes = Arrays.stream(countOwnerBytes(passes, workerCount)).max().orElseThrow();
-    return maxBytes <= MAX_OVERCOMMIT * budgetBytes ? passes : List.of();
+    return fitsMemory(passes) ? passes : List.of();
+  }
+
+  /**
+   * Returns the passes that add the values of {@code added} to the {@code saved} partitions of the
+   * parent of {@code child}, or none if the dictionary has outgrown its partitions or owners.
+   */
+  List<PassPlan> planGrowth(ColumnHeader child, List<SavedPass> saved, ColumnSummary added) {
+    long entryCount = 0;
+    long valueBytes = 0;
+    for (SavedPass part : saved) {
+      int count = part.dictionary().partitionIndexes().length;
+      entryCount = Math.max(entryCount, Math.ceilDiv(part.dictionary().entryCount(), count));
+      valueBytes = Math.max(valueBytes, Math.ceilDiv(part.dictionary().valueBytes(), count));
+    }
+    DictionaryPass layout = saved.getFirst().pass();
+    long partitionCount = (long) layout.passCount() * layout.partitionCount();
+    entryCount += added.estimateDistinctCount() / partitionCount;
+    valueBytes += added.estimateDistinctBytes() / partitionCount;
+    long partitionBytes = computeTableBytes(entryCount, valueBytes);
+    if (partitionBytes > MAX_OVERCOMMIT * MAX_PARTITION_BYTES
+        || partitionBytes > Math.max(MAX_OWNER_BYTES, MAX_GROWTH_RATIO * layout.partitionBytes())) {
+      return List.of();
+    }
+    ColumnHeader parent =
+        new ColumnHeader(
+            saved.getFirst().dictionary().version(), child.snapshotId(), child.offsetBounds());
+    List<PassPlan> passes = new ArrayList<>();
+    for (PassPlan plan : planFromSaved(parent, parent.version().lineage(), saved)) {
+      passes.add(
+          new PassPlan(
+              child,
+              plan.pass()
+                  .withSizes(
+                      entryCount + entryCount / 32, valueBytes + valueBytes / 32, partitionBytes),
+              plan.ownerIndexes(),
+              plan.savedLineage(),
+              plan.savedPartitions()));
+    }
+    return fitsMemory(passes) ? passes : List.of();
+  }
+
+  private boolean fitsMemory(List<PassPlan> passes) {
+    return Arrays.stream(countOwnerBytes(passes, workerCount)).max().orElseThrow()
+        <= MAX_OVERCOMMIT * budgetBytes;
+  }
+
+  /** A table's byte array may be one third empty. */
+  private static long computeTableBytes(long entryCount, long valueBytes) {
+    return 1 + valueBytes * 3 / 2 + entryCount * DictionaryTable.ENTRY_OVERHEAD_BYTES;
   }
 
   private int[] assignEvenly(int partitionCount, int ownerCount) {

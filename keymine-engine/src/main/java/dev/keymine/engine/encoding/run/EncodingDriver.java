@@ -45,7 +45,7 @@ public final class EncodingDriver {
       List<WorkerCapacity> liveWorkers) {
     EncodingInventory inventory =
         EncodingInventory.collectInventory(transport::call, snapshot, liveWorkers);
-    Encoding encoding = inventory.selectColumns().findCompleteEncoding();
+    Encoding encoding = inventory.findCompleteEncoding();
     if (encoding == null) {
       // Drivers that see the same holders choose the same controller.
       List<String> holderIds = inventory.listHolders();

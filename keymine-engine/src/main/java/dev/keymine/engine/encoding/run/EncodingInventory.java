@@ -3,8 +3,8 @@ package dev.keymine.engine.encoding.run;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
-import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
@@ -25,13 +25,16 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Which copies of a snapshot's shards are reachable, and which encoded columns they have. */
 final class EncodingInventory {
@@ -48,12 +51,12 @@ final class EncodingInventory {
 
   // Written under this lock while the replies arrive, and used by one thread afterwards.
   private final Map<String, WorkerCapacity> liveWorkers = new TreeMap<>();
-  private final Map<ColumnVersion, Holdings> holdingsByVersion = new HashMap<>();
+  private final Map<Integer, ColumnHoldings> holdingsByColumn = new HashMap<>();
   private final BitSet excludedCopies = new BitSet();
   private final List<String> stagingWorkerIds = new ArrayList<>();
 
   /** A version of a column, and the copies of shards that have it. */
-  private record Holdings(EncodedColumn column, BitSet copies) {}
+  private record Holdings(ColumnHeader header, BitSet copies) {}
 
   /** Creates an inventory without columns. */
   EncodingInventory(Snapshot snapshot, List<WorkerCapacity> workers) {
@@ -95,18 +98,15 @@ final class EncodingInventory {
     }
     for (CachedColumn cached : reply.columns()) {
       // A cache that was copied from another worker has shards that the manifest places elsewhere.
-      List<Integer> shardIndexes =
-          cached.shardIndexes().stream().filter(i -> hasCopy(i, workerId)).toList();
-      if (shardIndexes.isEmpty()) {
-        continue;
+      BitSet copies = new BitSet();
+      cached.shardIndexes().stream()
+          .filter(i -> hasCopy(i, workerId))
+          .forEach(i -> copies.set(getCopyIndex(i, workerId)));
+      if (!copies.isEmpty()) {
+        holdingsByColumn
+            .computeIfAbsent(cached.header().version().columnIndex(), _ -> new ColumnHoldings())
+            .addColumn(workerId, cached, copies);
       }
-      Holdings holdings =
-          holdingsByVersion.merge(
-              cached.column().getVersion(),
-              new Holdings(cached.column(), new BitSet()),
-              (earlier, _) ->
-                  new Holdings(earlier.column().merge(cached.column()), earlier.copies()));
-      shardIndexes.forEach(i -> holdings.copies().set(getCopyIndex(i, workerId)));
     }
   }
 
@@ -140,7 +140,18 @@ final class EncodingInventory {
   }
 
   boolean hasColumns() {
-    return !holdingsByVersion.isEmpty();
+    return !holdingsByColumn.isEmpty();
+  }
+
+  /** Returns whether any shard has columns of an earlier snapshot. */
+  boolean hasAdoptedColumns() {
+    return listHeaders().stream().anyMatch(header -> !header.snapshotId().equals(snapshot.id()));
+  }
+
+  private List<ColumnHeader> listHeaders() {
+    return holdingsByColumn.values().stream()
+        .flatMap(holdings -> holdings.listHeaders().stream())
+        .toList();
   }
 
   List<WorkerCapacity> listLiveWorkers() {
@@ -167,12 +178,14 @@ final class EncodingInventory {
   /** Returns a random id that sorts after those of all runs whose columns are cached. */
   String createRunId() {
     int generation = 0;
-    for (ColumnVersion version : holdingsByVersion.keySet()) {
+    for (ColumnHeader header : listHeaders()) {
       int start = RUN_ID_PREFIX.length();
       generation =
           Math.max(
               generation,
-              1 + HexFormat.fromHexDigits(version.runId(), start, start + GENERATION_DIGIT_COUNT));
+              1
+                  + HexFormat.fromHexDigits(
+                      header.version().lineage(), start, start + GENERATION_DIGIT_COUNT));
     }
     HexFormat hex = HexFormat.of();
     return RUN_ID_PREFIX
@@ -184,15 +197,17 @@ final class EncodingInventory {
    * Selects for each column the version that most shards have, the newest among equals, and then
    * for each shard a copy that has most of those versions.
    *
+   * @param isExtensible whether shards that lack a version can get it; if not, all must have it
    * @throws ShardsUnreachableException if a shard has no live copy
    */
-  CachedSelection selectColumns() {
+  CachedSelection selectColumns(Predicate<ColumnHeader> isExtensible) {
     List<List<ShardLocation>> candidates = listCandidates();
-    Collection<Holdings> versions = selectVersions(candidates);
+    Collection<Holdings> versions = selectVersions(candidates, isExtensible);
+    List<BitSet> copiesByColumn = versions.stream().map(Holdings::copies).toList();
     for (int i = 0; i < candidates.size(); i++) {
       int shardIndex = i;
       ToIntFunction<ShardLocation> countColumns =
-          location -> countColumns(versions, shardIndex, location);
+          location -> countColumns(copiesByColumn, shardIndex, location);
       int maxCount = candidates.get(i).stream().mapToInt(countColumns).max().orElseThrow();
       candidates.get(i).removeIf(location -> countColumns.applyAsInt(location) < maxCount);
     }
@@ -200,14 +215,20 @@ final class EncodingInventory {
         ShardAssignment.orderByLoad(snapshot, candidates).stream().map(List::getFirst).toList();
     Map<Integer, CachedSelection.Column> columns = new HashMap<>();
     for (Holdings holdings : versions) {
-      BitSet missingShards = findMissingShards(holdings, i -> List.of(locations.get(i)));
-      if (missingShards.cardinality() < locations.size()) {
-        columns.put(
-            holdings.column().getVersion().columnIndex(),
-            new CachedSelection.Column(holdings.column(), missingShards));
+      int columnIndex = holdings.header().version().columnIndex();
+      CachedSelection.Column column =
+          Objects.requireNonNull(holdingsByColumn.get(columnIndex))
+              .selectColumn(holdings.header(), snapshot.id(), locations);
+      if (column != null) {
+        columns.put(columnIndex, column);
       }
     }
     return new CachedSelection(snapshot, locations, columns);
+  }
+
+  /** Returns the encoding if a live copy of every shard has every column. */
+  @Nullable Encoding findCompleteEncoding() {
+    return selectColumns(_ -> false).findCompleteEncoding();
   }
 
   private List<List<ShardLocation>> listCandidates() {
@@ -225,52 +246,51 @@ final class EncodingInventory {
     return candidates;
   }
 
-  private Collection<Holdings> selectVersions(List<List<ShardLocation>> candidates) {
-    List<Holdings> oldestFirst = new ArrayList<>(holdingsByVersion.values());
-    oldestFirst.sort(
-        (a, b) -> a.column().getVersion().runId().compareTo(b.column().getVersion().runId()));
+  private Collection<Holdings> selectVersions(
+      List<List<ShardLocation>> candidates, Predicate<ColumnHeader> isExtensible) {
+    // Most columns have their versions on the same copies.
+    Map<BitSet, Integer> missingCounts = new HashMap<>();
     Map<Integer, Holdings> selected = new HashMap<>();
-    Map<Integer, Integer> minMissingCounts = new HashMap<>();
-    for (Holdings holdings : oldestFirst) {
-      int columnIndex = holdings.column().getVersion().columnIndex();
-      int missingCount = findMissingShards(holdings, candidates::get).cardinality();
-      if (minMissingCounts.merge(columnIndex, missingCount, Math::min) == missingCount) {
-        selected.put(columnIndex, holdings);
+    holdingsByColumn.forEach((columnIndex, holdings) -> {
+      int minMissingCount = Integer.MAX_VALUE;
+      for (ColumnHeader header : holdings.listHeaders()) {
+        BitSet copies = holdings.findCopies(header.version());
+        int missingCount =
+            missingCounts.computeIfAbsent(copies, _ -> countMissingShards(copies, candidates));
+        if (missingCount <= minMissingCount && (missingCount == 0 || isExtensible.test(header))) {
+          minMissingCount = missingCount;
+          selected.put(columnIndex, new Holdings(header, copies));
+        }
       }
-    }
+    });
     return selected.values();
   }
 
-  private BitSet findMissingShards(
-      Holdings holdings, IntFunction<List<ShardLocation>> getLocations) {
-    BitSet missing = new BitSet();
-    missing.set(0, firstCopyIndexes.length);
-    for (int shardIndex = 0; shardIndex < firstCopyIndexes.length; shardIndex++) {
-      for (ShardLocation location : getLocations.apply(shardIndex)) {
-        if (holdings.copies().get(getCopyIndex(shardIndex, location.workerId()))) {
-          missing.clear(shardIndex);
-        }
-      }
-    }
-    return missing;
+  private int countMissingShards(BitSet copies, List<List<ShardLocation>> candidates) {
+    return (int)
+        IntStream.range(0, candidates.size())
+            .filter(i ->
+                candidates.get(i).stream()
+                    .noneMatch(location -> copies.get(getCopyIndex(i, location.workerId()))))
+            .count();
   }
 
-  private int countColumns(Collection<Holdings> versions, int shardIndex, ShardLocation location) {
+  private int countColumns(List<BitSet> copiesByColumn, int shardIndex, ShardLocation location) {
     int copyIndex = getCopyIndex(shardIndex, location.workerId());
     int count = 0;
-    for (Holdings holdings : versions) {
-      count += holdings.copies().get(copyIndex) ? 1 : 0;
+    for (BitSet copies : copiesByColumn) {
+      count += copies.get(copyIndex) ? 1 : 0;
     }
     return count;
   }
 
   /** Asks the live holders that lack columns of a shard to copy them, without waiting for that. */
   void startReplication(Transport transport, Encoding encoding) {
-    List<Holdings> versions = new ArrayList<>();
+    List<BitSet> versions = new ArrayList<>();
     for (ColumnVersion version : EncodingId.parse(encoding.id()).versions()) {
-      Holdings holdings = holdingsByVersion.get(version);
+      ColumnHoldings holdings = holdingsByColumn.get(version.columnIndex());
       if (holdings != null) {
-        versions.add(holdings);
+        versions.add(holdings.findCopies(version));
       }
     }
     for (int shardIndex = 0; shardIndex < snapshot.shards().size(); shardIndex++) {

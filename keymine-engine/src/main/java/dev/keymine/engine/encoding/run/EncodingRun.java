@@ -5,7 +5,6 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
-import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.dictionary.HuffmanCode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
@@ -29,6 +28,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -59,6 +59,11 @@ final class EncodingRun {
   private final DictionaryPlanner planner;
   private final DictionaryScheduler scheduler;
 
+  /** The columns that must be encoded afresh. The run adds to them. */
+  private final Set<Integer> rejectedColumns;
+
+  private volatile boolean outgrown;
+
   /** By column, of the shards that encode it. Guarded by itself while replies arrive. */
   private final ColumnSummary[] summaries;
 
@@ -70,8 +75,10 @@ final class EncodingRun {
       RelayRouter router,
       JobTag requester,
       Snapshot snapshot,
-      EncodingInventory inventory) {
+      EncodingInventory inventory,
+      Set<Integer> rejectedColumns) {
     this.router = router;
+    this.rejectedColumns = rejectedColumns;
     callConcurrency = context.config().getCallConcurrency();
     this.snapshot = snapshot;
     this.inventory = inventory;
@@ -93,7 +100,7 @@ final class EncodingRun {
 
   /**
    * Returns the dictionary owners: holders that are not draining, and further workers only while
-   * the dictionaries might not fit.
+   * the dictionaries might not fit. Any worker may have those of an earlier snapshot.
    */
   private static List<WorkerCapacity> selectOwners(Snapshot snapshot, EncodingInventory inventory) {
     Set<String> holderIds = new HashSet<>(inventory.listHolders());
@@ -101,6 +108,9 @@ final class EncodingRun {
         new ArrayList<>(WorkerCapacity.excludeDraining(inventory.listLiveWorkers()));
     Collections.rotate(candidates, snapshot.id().hashCode());
     candidates.sort(Comparator.comparing(worker -> !holderIds.contains(worker.workerId())));
+    if (inventory.hasAdoptedColumns()) {
+      return candidates;
+    }
     long sizeBytes = snapshot.shards().stream().mapToLong(Shard::sizeBytes).sum();
     long preferredCount = Math.max(MIN_PREFERRED_OWNER_COUNT, sizeBytes / SNAPSHOT_BYTES_PER_OWNER);
     long missingBytes = sizeBytes / 4;
@@ -129,7 +139,9 @@ final class EncodingRun {
       }
       StepRunner steps = new StepRunner(tag, participants, reuse, callConcurrency);
       encodeColumns(reuse, steps);
-      return reuse.getSelection().createEncoding(steps.getColumns(), participants.finishRun());
+      CachedSelection selection = reuse.getSelection();
+      String encodingId = selection.createEncoding(steps.getColumns(), Map.of()).id();
+      return selection.createEncoding(steps.getColumns(), participants.finishRun(encodingId));
     } catch (RuntimeException | Error e) {
       participants.abortRun();
       if (e instanceof KeymineException failure) {
@@ -144,6 +156,11 @@ final class EncodingRun {
     return participants.findIsolatedWorker();
   }
 
+  /** Returns whether {@link #execute} failed on a column that the next run encodes afresh. */
+  boolean hasOutgrownColumn() {
+    return outgrown;
+  }
+
   /** Returns whether {@link #execute} has reached every worker once. */
   boolean hasOpened() {
     return participants.isOpen();
@@ -151,13 +168,13 @@ final class EncodingRun {
 
   /** Stages the columns that each shard must encode, and plans again if one cannot. */
   private ReusePlan prepareShards(List<List<SavedDictionary>> dictionariesByOwner) {
-    Set<Integer> rejectedColumns = new HashSet<>();
+    DictionaryCatalog catalog = new DictionaryCatalog(snapshot.id(), dictionariesByOwner);
     while (true) {
       ReusePlan reuse =
           new ReusePlan(
               tag.jobId(),
-              inventory.selectColumns(),
-              dictionariesByOwner,
+              inventory.selectColumns(catalog::isExtensible),
+              catalog,
               planner,
               rejectedColumns);
       Set<String> activeIds = ConcurrentHashMap.newKeySet();
@@ -168,14 +185,7 @@ final class EncodingRun {
           !Futures.mapConcurrently(
                   shardIndexes, callConcurrency, i -> prepareShard(reuse, i, activeIds))
               .contains(false);
-      for (ColumnPlan plan : reuse.getDirectPlans()) {
-        // A shard that is staged with less memory than before may have no templates.
-        if (summaries[plan.getColumnIndex()].form() == ColumnSummary.Form.RAW) {
-          rejectedColumns.add(plan.getColumnIndex());
-          feasible = false;
-        }
-      }
-      if (feasible) {
+      if (feasible && !rejectedColumns.addAll(reuse.completePlans(summaries))) {
         participants.activateOthers(activeIds, reuse.getReusedVersions());
         return reuse;
       }
@@ -243,19 +253,13 @@ final class EncodingRun {
     List<List<PassPlan>> dictionaries = new ArrayList<>(reuse.getDictionaryPlans());
     for (int columnIndex : reuse.getFreshColumns()) {
       ColumnSummary summary = summaries[columnIndex];
-      long range = summary.entryCount() == 0 ? 0 : summary.maximum() - summary.minimum();
-      boolean offsetCoded =
+      long[] bounds =
           summary.form() == ColumnSummary.Form.NUMBERS
-              && Long.compareUnsigned(range, (1L << EncodedShard.MAX_CODE_BITS) - 1) < 0;
+              ? OffsetPlan.extendBounds(new long[0], summary)
+              : new long[0];
       ColumnHeader header =
-          new ColumnHeader(
-              new ColumnVersion(columnIndex, tag.jobId()),
-              summary.nullCount(),
-              summary.valueBytes(),
-              summary.maxValueBytes(),
-              offsetCoded,
-              summary.minimum());
-      if (offsetCoded) {
+          new ColumnHeader(new ColumnVersion(columnIndex, tag.jobId()), snapshot.id(), bounds);
+      if (header.isOffsetCoded()) {
         directPlans.add(new OffsetPlan(header));
       } else if (summary.form() == ColumnSummary.Form.TEMPLATES) {
         directPlans.add(new TemplatePlan(header, planner.selectNextOwner()));
@@ -267,12 +271,12 @@ final class EncodingRun {
     Futures.runForEach(
         List.<Runnable>of(
             () -> encodeDictionaries(dictionaries, steps),
-            () -> encodeDirectColumns(directPlans, steps)),
+            () -> encodeDirectColumns(directPlans, reuse, steps)),
         2,
         Runnable::run);
   }
 
-  private void encodeDirectColumns(List<ColumnPlan> plans, StepRunner steps) {
+  private void encodeDirectColumns(List<ColumnPlan> plans, ReusePlan reuse, StepRunner steps) {
     List<TemplatePlan> templates = new ArrayList<>();
     for (ColumnPlan plan : plans) {
       if (plan instanceof TemplatePlan template) {
@@ -283,8 +287,12 @@ final class EncodingRun {
     steps.encodeColumns(plans);
     List<List<PassPlan>> tooWide = new ArrayList<>();
     for (TemplatePlan plan : templates) {
-      if (steps.isAbsent(plan.getColumnIndex())) {
+      int columnIndex = plan.getColumnIndex();
+      if (steps.isAbsent(columnIndex) && reuse.isFresh(columnIndex)) {
         tooWide.add(planDictionary(plan.header()));
+      } else if (steps.isAbsent(columnIndex)) {
+        rejectedColumns.add(columnIndex);
+        outgrown = true;
       }
     }
     encodeDictionaries(tooWide, steps);

@@ -6,8 +6,7 @@ import dev.keymine.engine.encoding.protocol.ColumnPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.OffsetPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
-import dev.keymine.engine.encoding.protocol.DictionaryPass;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.values.ColumnSummary;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -23,54 +22,51 @@ import java.util.Set;
  * <ul>
  *   <li>kept: every shard has a version;
  *   <li>extended: a version's codes can be computed again, so only the shards that lack it do so;
+ *   <li>grown: the version is an earlier snapshot's. The shards that lack it add their values to a
+ *       child of it;
  *   <li>patched: some partitions of its dictionary are lost. All shards build those again from
  *       empty and keep their other codes. Codes change, so the result is a new version;
  *   <li>fresh: all shards encode it.
  * </ul>
  */
 final class ReusePlan {
+  /** Bounds the length of ids, the files of a column, and the deleted values that it keeps. */
+  private static final int MAX_GENERATION_COUNT = 64;
+
   private final CachedSelection selection;
-  private final Map<ColumnVersion, List<DictionaryPlanner.SavedPass>> savedPasses = new HashMap<>();
-  private final Map<ColumnVersion, Integer> templateOwners = new HashMap<>();
+  private final String runId;
+  private final DictionaryCatalog catalog;
+  private final DictionaryPlanner planner;
   private final BitSet allShards = new BitSet();
 
-  /** The kept and the extended columns. All shards take part in encoding the others. */
+  /** The kept, extended and grown columns. All shards take part in encoding the others. */
   private final Map<Integer, CachedSelection.Column> unchangedColumns = new HashMap<>();
 
   private final Set<ColumnVersion> reusedVersions = new HashSet<>();
   private final List<Integer> freshColumns = new ArrayList<>();
+  private final List<ColumnHeader> grownColumns = new ArrayList<>();
   private final List<ColumnPlan> directPlans = new ArrayList<>();
   private final List<List<PassPlan>> dictionaryPlans = new ArrayList<>();
 
   /**
    * Plans the run with {@code runId}.
    *
-   * @param dictionariesByOwner what each owner has saved
    * @param rejectedColumns those to encode afresh in any case
    */
   ReusePlan(
       String runId,
       CachedSelection selection,
-      List<List<SavedDictionary>> dictionariesByOwner,
+      DictionaryCatalog catalog,
       DictionaryPlanner planner,
       Set<Integer> rejectedColumns) {
     this.selection = selection;
     allShards.set(0, selection.locations().size());
-    for (int ownerIndex = 0; ownerIndex < dictionariesByOwner.size(); ownerIndex++) {
-      for (SavedDictionary saved : dictionariesByOwner.get(ownerIndex)) {
-        DictionaryPass pass = saved.pass();
-        if (pass != null) {
-          savedPasses
-              .computeIfAbsent(saved.version(), _ -> new ArrayList<>())
-              .add(new DictionaryPlanner.SavedPass(pass, ownerIndex, saved.partitionIndexes()));
-        } else {
-          templateOwners.put(saved.version(), ownerIndex);
-        }
-      }
-    }
+    this.runId = runId;
+    this.catalog = catalog;
+    this.planner = planner;
     for (int i = 0; i < selection.snapshot().schema().columns().size(); i++) {
       CachedSelection.Column cached = selection.columns().get(i);
-      if (cached != null && !rejectedColumns.contains(i) && tryReuse(cached, runId, planner)) {
+      if (cached != null && !rejectedColumns.contains(i) && tryReuse(cached)) {
         reusedVersions.add(cached.encoded().getVersion());
       } else {
         freshColumns.add(i);
@@ -78,29 +74,79 @@ final class ReusePlan {
     }
   }
 
-  private boolean tryReuse(CachedSelection.Column cached, String runId, DictionaryPlanner planner) {
+  private boolean tryReuse(CachedSelection.Column cached) {
     ColumnHeader header = cached.encoded().header();
     if (!cached.missingShards().isEmpty()) {
-      Integer ownerIndex = templateOwners.get(header.version());
-      if (header.offsetCoded()) {
+      Integer ownerIndex = catalog.findTemplateOwner(header.version());
+      if (!catalog.isExtensible(header)) {
+        return false;
+      } else if (!header.snapshotId().equals(selection.snapshot().id())) {
+        if (header.version().listGenerations().size() >= MAX_GENERATION_COUNT) {
+          return false;
+        }
+        grownColumns.add(header);
+      } else if (header.isOffsetCoded()) {
         directPlans.add(new OffsetPlan(header));
       } else if (ownerIndex != null) {
         directPlans.add(new TemplatePlan(header, ownerIndex));
       } else {
         List<PassPlan> passes =
-            planner.planFromSaved(
-                header, runId, savedPasses.getOrDefault(header.version(), List.of()));
+            planner.planFromSaved(header, runId, catalog.listPasses(header.version()));
         if (passes.isEmpty()) {
           return false;
         }
         dictionaryPlans.add(passes);
-        if (!passes.getFirst().header().equals(header)) {
+        if (!passes.getFirst().header().version().equals(header.version())) {
           return true;
         }
       }
     }
     unchangedColumns.put(header.version().columnIndex(), cached);
     return true;
+  }
+
+  /**
+   * Plans the grown columns, given the {@code summaries} of the pending shards by column. Returns
+   * the columns whose earlier codes do not suit those shards.
+   */
+  List<Integer> completePlans(ColumnSummary[] summaries) {
+    List<Integer> unsuitableColumns = new ArrayList<>();
+    for (ColumnHeader parent : grownColumns) {
+      int columnIndex = parent.version().columnIndex();
+      if (!tryPlanGrowth(parent, summaries[columnIndex])) {
+        unsuitableColumns.add(columnIndex);
+      }
+    }
+    for (ColumnPlan plan : directPlans) {
+      // A new shard, or one that is staged with less memory than before, may have no templates.
+      if (summaries[plan.getColumnIndex()].form() == ColumnSummary.Form.RAW) {
+        unsuitableColumns.add(plan.getColumnIndex());
+      }
+    }
+    return unsuitableColumns;
+  }
+
+  private boolean tryPlanGrowth(ColumnHeader parent, ColumnSummary added) {
+    long[] bounds =
+        parent.isOffsetCoded()
+            ? OffsetPlan.extendBounds(parent.offsetBounds(), added)
+            : parent.offsetBounds();
+    ColumnHeader child =
+        new ColumnHeader(parent.version().createChild(runId), selection.snapshot().id(), bounds);
+    Integer ownerIndex = catalog.findTemplateOwner(parent.version());
+    if (parent.isOffsetCoded()) {
+      return child.isOffsetCoded() && directPlans.add(new OffsetPlan(child));
+    }
+    if (ownerIndex != null) {
+      return directPlans.add(new TemplatePlan(child, ownerIndex));
+    }
+    List<PassPlan> passes = planner.planGrowth(child, catalog.listPasses(parent.version()), added);
+    return !passes.isEmpty() && dictionaryPlans.add(passes);
+  }
+
+  /** Returns whether all shards encode a column. */
+  boolean isFresh(int columnIndex) {
+    return freshColumns.contains(columnIndex);
   }
 
   CachedSelection getSelection() {
@@ -125,12 +171,12 @@ final class ReusePlan {
     return freshColumns;
   }
 
-  /** Returns the plans of the extended columns that have no dictionary. */
+  /** Returns the plans of the extended and grown columns that have no dictionary. */
   List<ColumnPlan> getDirectPlans() {
     return directPlans;
   }
 
-  /** Returns the passes of each extended or patched dictionary. */
+  /** Returns the passes of each extended, grown or patched dictionary. */
   List<List<PassPlan>> getDictionaryPlans() {
     return dictionaryPlans;
   }
@@ -140,10 +186,11 @@ final class ReusePlan {
         unchangedColumns.values().stream()
             .filter(column -> column.missingShards().isEmpty())
             .count();
-    return "%d columns kept, %d extended, %d patched, %d fresh"
+    return "%d columns kept, %d extended, %d grown, %d patched, %d fresh"
         .formatted(
             keptCount,
-            unchangedColumns.size() - keptCount,
+            unchangedColumns.size() - keptCount - grownColumns.size(),
+            grownColumns.size(),
             reusedVersions.size() - unchangedColumns.size(),
             freshColumns.size());
   }

@@ -69,6 +69,7 @@ final class RunParticipants {
         new OpenRun(
             tag,
             snapshot.id(),
+            snapshot.countRows(),
             ownerIds,
             workerIds.size(),
             router.getRelayIds(),
@@ -154,15 +155,15 @@ final class RunParticipants {
    * Releases the state and the staged shards of a complete run, since the search needs their
    * memory. Returns the bytes that each worker has received.
    */
-  Map<String, Long> finishRun() {
+  Map<String, Long> finishRun(String encodingId) {
     leaseThread.interrupt();
     Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
     runForWorkers(workerId -> {
-      RunStatus status = tryReleaseState(workerId, true);
+      RunStatus status = tryReleaseState(workerId, encodingId);
       if (status != null) {
         receivedBytes.put(workerId, status.receivedBytes());
       } else {
-        Thread.startVirtualThread(() -> tryReleaseState(workerId, true));
+        Thread.startVirtualThread(() -> tryReleaseState(workerId, encodingId));
       }
     });
     return new TreeMap<>(receivedBytes);
@@ -170,13 +171,13 @@ final class RunParticipants {
 
   void abortRun() {
     leaseThread.interrupt();
-    Thread.startVirtualThread(() -> runForWorkers(workerId -> tryReleaseState(workerId, false)));
+    Thread.startVirtualThread(() -> runForWorkers(workerId -> tryReleaseState(workerId, null)));
   }
 
   /** Returns null if the request fails. The worker then releases the state when the lease ends. */
-  private @Nullable RunStatus tryReleaseState(String workerId, boolean complete) {
+  private @Nullable RunStatus tryReleaseState(String workerId, @Nullable String encodingId) {
     try {
-      return router.call(workerId, new FinishRun(tag, complete));
+      return router.call(workerId, new FinishRun(tag, encodingId));
     } catch (KeymineException e) {
       return null;
     }

@@ -16,7 +16,9 @@ import dev.keymine.rpc.RelayRouter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -104,6 +106,7 @@ public final class SharedRuns implements AutoCloseable {
     // A run that has ended since the driver looked has normally left columns on this worker too.
     boolean firstRun =
         !request.hasCachedColumns() && shards.listColumns(request.snapshot().id()).isEmpty();
+    Set<Integer> rejectedColumns = ConcurrentHashMap.newKeySet();
     for (; ; firstRun = false) {
       EncodingInventory inventory =
           firstRun
@@ -114,19 +117,21 @@ public final class SharedRuns implements AutoCloseable {
           && !request.driverId().equals(context.config().workerId())) {
         return RunOutcome.DECLINED;
       }
-      Encoding cached = inventory.selectColumns().findCompleteEncoding();
+      Encoding cached = inventory.findCompleteEncoding();
       if (cached != null) {
         return new RunOutcome(cached, List.of(), null);
       }
       EncodingRun run =
-          new EncodingRun(context, router, request.tag(), request.snapshot(), inventory);
+          new EncodingRun(
+              context, router, request.tag(), request.snapshot(), inventory, rejectedColumns);
       try {
         return new RunOutcome(run.execute(), List.of(), null);
       } catch (KeymineException e) {
         String isolatedId = run.findIsolatedWorker();
         if (isolatedId != null) {
           inventory.excludeWorker(isolatedId);
-        } else if (!firstRun || run.hasOpened() || e.getCode() != ErrorCode.UNAVAILABLE) {
+        } else if (!run.hasOutgrownColumn()
+            && (!firstRun || run.hasOpened() || e.getCode() != ErrorCode.UNAVAILABLE)) {
           throw e;
         }
         workers = inventory.listLiveWorkers();

@@ -58,9 +58,9 @@ final class StepRunner {
                 .forEach(this::addColumn));
   }
 
-  /** Returns whether no shard has a column. */
+  /** Returns whether no shard has stored a column in this run. */
   boolean isAbsent(int columnIndex) {
-    return !columns.containsKey(columnIndex);
+    return !storedShardCounts.containsKey(columnIndex);
   }
 
   private boolean isComplete(int columnIndex) {

@@ -9,7 +9,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -73,22 +75,38 @@ public final class CacheDirectory {
     return Files.createTempFile(Files.createDirectories(path), null, TEMPORARY_SUFFIX);
   }
 
-  /** Deletes the temporary files of an earlier process, and returns the other files. */
-  public List<Path> recoverFiles() {
-    List<Path> files = new ArrayList<>();
+  /** A file's name is its random id, a dot, and a label that names one of its users. */
+  static String getLabel(Path link) {
+    String name = link.getFileName().toString();
+    return name.substring(name.indexOf('.') + 1);
+  }
+
+  static Path withLabel(Path link, String label) {
+    return link.resolveSibling(getFileId(link) + "." + label);
+  }
+
+  private static String getFileId(Path link) {
+    return link.getFileName().toString().split("\\.", 2)[0];
+  }
+
+  /**
+   * Deletes the temporary files of an earlier process, and returns the links of each other file.
+   */
+  public List<List<Path>> recoverFiles() {
+    Map<String, List<Path>> files = new HashMap<>();
     if (Files.isDirectory(path)) {
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
         for (Path entry : entries) {
           if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
             Files.deleteIfExists(entry);
           } else {
-            files.add(entry);
+            files.computeIfAbsent(getFileId(entry), _ -> new ArrayList<>()).add(entry);
           }
         }
       } catch (IOException e) {
         throw new UncheckedIOException("Cannot read the cache directory " + path, e);
       }
     }
-    return files;
+    return List.copyOf(files.values());
   }
 }

@@ -12,14 +12,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only file in the cache directory, created by the first append. Write errors are {@code
- * DISK_FULL} and read errors {@code STATE_LOST}. It uses {@link RandomAccessFile} because
- * interrupting one job's thread would close a shared {@code FileChannel} for all jobs.
+ * DISK_FULL} and read errors {@code STATE_LOST}. A published file has one hard link for each of its
+ * users. It uses {@link RandomAccessFile} because interrupting one job's thread would close a
+ * shared {@code FileChannel} for all jobs.
  */
 public final class CacheFile {
   /** The concurrent reads of a scratch file, which cannot be opened again once it is unlinked. */
@@ -47,8 +50,9 @@ public final class CacheFile {
   @GuardedBy("this")
   private long reservedBytes;
 
+  /** The names of a published file. {@link #path} is one of them. */
   @GuardedBy("this")
-  private boolean published;
+  private final Set<Path> links = new HashSet<>();
 
   /** A {@code scratch} file is unlinked at once, so that it does not outlive a crash. */
   CacheFile(CacheDirectory directory, boolean scratch) {
@@ -56,12 +60,14 @@ public final class CacheFile {
     this.scratch = scratch;
   }
 
-  public static CacheFile openExisting(CacheDirectory directory, Path path) {
+  /** Opens the published file with the names {@code links}. */
+  public static CacheFile openExisting(CacheDirectory directory, List<Path> links) {
+    Path path = links.getFirst();
     CacheFile file = new CacheFile(directory, false);
     long existingBytes = path.toFile().length();
     synchronized (file) {
       file.path = path;
-      file.published = true;
+      file.links.addAll(links);
       file.sizeBytes = existingBytes;
     }
     directory.addExisting(existingBytes);
@@ -204,31 +210,60 @@ public final class CacheFile {
   }
 
   synchronized boolean isPublished() {
-    return published;
+    return !links.isEmpty();
   }
 
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
 
-  /** Marks the file as complete by giving its name {@code suffix}, and closes the descriptor. */
-  public synchronized void publishFile(String suffix) {
-    checkOpen();
-    Path source = Objects.requireNonNull(path);
-    String fileName =
-        source.getFileName().toString().replace(CacheDirectory.TEMPORARY_SUFFIX, suffix);
+  /** Marks the file as complete by giving it its first link, and closes the descriptor. */
+  public synchronized void publishFile(String label) {
     try {
-      path = Files.move(source, source.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
+      path = Files.move(getOpenPath(), getLink(label), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
-    published = true;
+    links.add(path);
     releaseHandle();
+  }
+
+  /** Gives a published file a further name, and returns whether that was possible. */
+  public synchronized boolean tryAddLink(String label) {
+    if (closed || !isPublished()) {
+      return false;
+    }
+    try {
+      links.add(Files.createLink(getLink(label), getOpenPath()));
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      logWarning("Cannot link cache file " + path, e);
+      return false;
+    }
+  }
+
+  /** Removes one of several names. */
+  public synchronized void removeLink(String label) {
+    if (!closed) {
+      Path link = getLink(label);
+      links.remove(link);
+      path = links.iterator().next();
+      deleteName(link);
+    }
+  }
+
+  /** Returns the labels of a published file's names. */
+  public synchronized List<String> listLabels() {
+    return links.stream().map(CacheDirectory::getLabel).toList();
+  }
+
+  private Path getLink(String label) {
+    return CacheDirectory.withLabel(getOpenPath(), label);
   }
 
   /** Closes the descriptor of a published file. The next read reopens it. */
   public synchronized void releaseHandle() {
-    if (published) {
+    if (isPublished()) {
       closeSharedHandle();
     }
   }
@@ -264,16 +299,21 @@ public final class CacheFile {
     }
     close();
     directory.release(sizeBytes + reservedBytes);
-    try {
-      if (path != null && !scratch) {
-        Files.deleteIfExists(path);
-      }
-    } catch (IOException e) {
-      logWarning("Cannot delete cache file " + path, e);
+    links.forEach(CacheFile::deleteName);
+    if (path != null && !scratch && links.isEmpty()) {
+      deleteName(path);
     }
   }
 
-  private static void logWarning(String message, IOException cause) {
+  private static void deleteName(Path name) {
+    try {
+      Files.deleteIfExists(name);
+    } catch (IOException e) {
+      logWarning("Cannot delete cache file " + name, e);
+    }
+  }
+
+  private static void logWarning(String message, Exception cause) {
     System.getLogger(CacheFile.class.getName()).log(System.Logger.Level.WARNING, message, cause);
   }
 

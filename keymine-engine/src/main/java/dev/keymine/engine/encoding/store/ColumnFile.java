@@ -3,6 +3,8 @@ package dev.keymine.engine.encoding.store;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.ShardContent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -12,8 +14,7 @@ import java.util.Map;
 
 /** The columns of a shard that one step of a run has written to {@code store}. */
 public record ColumnFile(
-    String snapshotId,
-    int shardIndex,
+    ShardContent content,
     int[] chunkRowCounts,
     Map<ColumnVersion, StoredColumn> columns,
     BlockStore store) {
@@ -32,43 +33,46 @@ public record ColumnFile(
   }
 
   private void writeMetadata(DataOutputStream output) throws IOException {
-    output.writeUTF(snapshotId);
-    output.writeInt(shardIndex);
+    content.writeTo(output);
     FileTrailer.writeInts(output, chunkRowCounts);
     output.writeInt(columns.size());
     for (StoredColumn stored : columns.values()) {
       ColumnHeader header = stored.column().header();
       output.writeInt(header.version().columnIndex());
-      output.writeUTF(header.version().runId());
-      output.writeLong(header.nullCount());
-      output.writeLong(header.valueBytes());
-      output.writeInt(header.maxValueBytes());
-      output.writeBoolean(header.offsetCoded());
-      output.writeLong(header.minimum());
-      output.writeInt(stored.column().codeBits());
+      output.writeUTF(header.version().lineage());
+      output.writeUTF(header.snapshotId());
+      output.writeInt(header.offsetBounds().length);
+      for (long bound : header.offsetBounds()) {
+        output.writeLong(bound);
+      }
+      Encoding.Column statistics = stored.column().statistics();
+      output.writeInt(statistics.codeBits());
+      output.writeLong(statistics.nullCount());
+      output.writeLong(statistics.valueBytes());
+      output.writeInt(statistics.maxValueBytes());
       FileTrailer.writeBlocks(output, stored.blocks());
     }
   }
 
   private static ColumnFile readMetadata(DataInputStream input, BlockStore store)
       throws IOException {
-    String snapshotId = input.readUTF();
-    int shardIndex = input.readInt();
+    ShardContent content = ShardContent.readFrom(input);
     int[] chunkRowCounts = FileTrailer.readInts(input);
     Map<ColumnVersion, StoredColumn> columns = new HashMap<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       ColumnVersion version = new ColumnVersion(input.readInt(), input.readUTF().intern());
-      ColumnHeader header =
-          new ColumnHeader(
-              version,
-              input.readLong(),
-              input.readLong(),
-              input.readInt(),
-              input.readBoolean(),
-              input.readLong());
-      EncodedColumn column = new EncodedColumn(header, input.readInt());
+      String snapshotId = input.readUTF().intern();
+      long[] offsetBounds = new long[input.readInt()];
+      for (int i = 0; i < offsetBounds.length; i++) {
+        offsetBounds[i] = input.readLong();
+      }
+      EncodedColumn column =
+          new EncodedColumn(
+              new ColumnHeader(version, snapshotId, offsetBounds),
+              new Encoding.Column(
+                  input.readInt(), input.readLong(), input.readLong(), input.readInt()));
       columns.put(version, new StoredColumn(column, store, FileTrailer.readBlocks(input)));
     }
-    return new ColumnFile(snapshotId, shardIndex, chunkRowCounts, columns, store);
+    return new ColumnFile(content, chunkRowCounts, columns, store);
   }
 }

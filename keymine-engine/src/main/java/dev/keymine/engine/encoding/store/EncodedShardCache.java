@@ -4,21 +4,25 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
+import dev.keymine.engine.encoding.protocol.ScanShard;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded columns of a worker's shards. Those in files are found again after a restart. All
- * files of one shard have the same chunks.
+ * files of one shard have the same chunks. Shards with equal content share files.
  */
 public final class EncodedShardCache implements AutoCloseable {
   /** A file used more recently than this belongs to a running job, and is not evicted. */
@@ -27,8 +31,7 @@ public final class EncodedShardCache implements AutoCloseable {
   private final BackgroundWriter writer = new BackgroundWriter();
 
   @GuardedBy("this")
-  private final Map<String, Map<Integer, List<ColumnFile>>> filesBySnapshotAndShard =
-      new HashMap<>();
+  private final ColumnFileIndex index = new ColumnFileIndex();
 
   @GuardedBy("this")
   private boolean closed;
@@ -40,7 +43,10 @@ public final class EncodedShardCache implements AutoCloseable {
       store.getFile().releaseHandle();
       store.markIdle(
           ACTIVE_NANOS + Math.max(0, System.currentTimeMillis() - modifiedMillis) * 1_000_000);
-      indexFile(file);
+      for (ShardKey key :
+          store.getFile().listLabels().stream().map(ShardKey::parseLabel).toList()) {
+        indexFile(key, file);
+      }
     } catch (KeymineException e) {
       store.delete();
     }
@@ -49,24 +55,24 @@ public final class EncodedShardCache implements AutoCloseable {
   /**
    * Takes ownership of the store of a new {@code file}, and writes it to disk if it is persistent.
    */
-  public void addFile(ColumnFile file) {
+  public void addFile(ShardKey key, ColumnFile file) {
     BlockStore store = file.store();
     if (store.isPersistent()) {
       writer.submitWrite(
           store,
           () -> {
             file.completeFile();
-            store.getFile().publishFile(ColumnFile.SUFFIX);
+            store.getFile().publishFile(key.formatLabel());
           });
     }
     store.markUsed();
-    indexFile(file);
+    indexFile(key, file);
   }
 
   /** Takes ownership of the store of a complete {@code file} from another worker. */
-  public void addCopy(ColumnFile file) {
-    file.store().getFile().publishFile(ColumnFile.SUFFIX);
-    indexFile(file);
+  public void addCopy(ShardKey key, ColumnFile file) {
+    file.store().getFile().publishFile(key.formatLabel());
+    indexFile(key, file);
   }
 
   /** Returns the complete file of {@code store}, or throws {@code STATE_LOST}. */
@@ -79,45 +85,105 @@ public final class EncodedShardCache implements AutoCloseable {
     return store.getFile();
   }
 
-  private synchronized void indexFile(ColumnFile file) {
+  private synchronized void indexFile(ShardKey key, ColumnFile file) {
     if (closed) {
       throw new KeymineException(ErrorCode.STATE_LOST, "The cache of encoded shards is closed");
     }
-    for (ColumnFile other : listFiles(file.snapshotId(), file.shardIndex())) {
-      if (!Arrays.equals(other.chunkRowCounts(), file.chunkRowCounts())) {
-        removeFile(other);
+    index.addUser(key, file);
+  }
+
+  public synchronized boolean isEmpty() {
+    return index.getLookupKeys().isEmpty();
+  }
+
+  public synchronized Set<String> listLookupKeys(String schemaKey) {
+    return index.getLookupKeys().stream()
+        .filter(key -> key.startsWith(schemaKey))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the scans of the shards with {@code lookupKey} of which all columns are encoded. */
+  public synchronized List<ScanShard.Result> listScans(String lookupKey, int columnCount) {
+    return index.listCompleteShards(lookupKey, columnCount).stream()
+        .map(key -> index.listFiles(key).getFirst().content().scan())
+        .toList();
+  }
+
+  /**
+   * Gives a shard without files those of the newest shard with its content. Returns the id of that
+   * shard's snapshot, or null if there is none.
+   */
+  public @Nullable String adoptFiles(
+      ShardKey key, String lookupKey, String checksum, int columnCount) {
+    ShardKey donor;
+    List<ColumnFile> files;
+    synchronized (this) {
+      donor =
+          index.listCompleteShards(lookupKey, columnCount).stream()
+              .filter(other ->
+                  !other.snapshotId().equals(key.snapshotId())
+                      && index
+                          .listFiles(other)
+                          .getFirst()
+                          .content()
+                          .scan()
+                          .checksum()
+                          .equals(checksum))
+              .findFirst()
+              .orElse(null);
+      if (donor == null) {
+        return null;
+      }
+      files = index.listFiles(donor);
+    }
+    files.forEach(file -> writer.awaitWrite(file.store()));
+    synchronized (this) {
+      if (index.listFiles(key).isEmpty()) {
+        for (ColumnFile file : files) {
+          if (file.store().getFile().tryAddLink(key.formatLabel())) {
+            file.store().markUsed();
+            index.addUser(key, file);
+          }
+        }
       }
     }
-    filesBySnapshotAndShard
-        .computeIfAbsent(file.snapshotId(), _ -> new HashMap<>())
-        .computeIfAbsent(file.shardIndex(), _ -> new ArrayList<>())
-        .add(file);
+    return donor.snapshotId();
   }
 
   /** Returns the chunks of a shard's files, or null if it has none. */
   public synchronized int @Nullable [] findChunkRowCounts(String snapshotId, int shardIndex) {
-    List<ColumnFile> files = listFiles(snapshotId, shardIndex);
+    List<ColumnFile> files = index.listFiles(new ShardKey(snapshotId, shardIndex));
     return files.isEmpty() ? null : files.getFirst().chunkRowCounts();
   }
 
   /** Returns a shard whose columns are {@code versions}, or null if one of them is missing. */
   public synchronized @Nullable StoredShard findShard(
       String snapshotId, int shardIndex, List<ColumnVersion> versions) {
-    Map<ColumnVersion, ColumnFile> filesByVersion = new HashMap<>();
-    for (ColumnFile file : listFiles(snapshotId, shardIndex)) {
-      file.columns().keySet().forEach(version -> filesByVersion.putIfAbsent(version, file));
-    }
+    Map<Integer, ColumnVersion> versionsByColumn = new HashMap<>();
+    versions.forEach(version -> versionsByColumn.put(version.columnIndex(), version));
+    Map<Integer, StoredColumn> found = new HashMap<>();
     List<ColumnFile> files = new ArrayList<>();
-    List<StoredColumn> columns = new ArrayList<>();
-    for (ColumnVersion version : versions) {
-      ColumnFile file = filesByVersion.get(version);
-      if (file == null) {
-        return null;
+    for (ColumnFile file : index.listFiles(new ShardKey(snapshotId, shardIndex))) {
+      int earlierCount = found.size();
+      file.columns()
+          .forEach((version, column) -> {
+            ColumnVersion expected = versionsByColumn.get(version.columnIndex());
+            if (expected != null && expected.includes(version)) {
+              found.putIfAbsent(version.columnIndex(), column);
+            }
+          });
+      if (found.size() > earlierCount) {
+        files.add(file);
       }
-      file.store().markUsed();
-      files.add(file);
-      columns.add(Objects.requireNonNull(file.columns().get(version)));
     }
+    if (found.size() < versions.size()) {
+      return null;
+    }
+    files.forEach(file -> file.store().markUsed());
+    List<StoredColumn> columns =
+        versions.stream()
+            .map(version -> Objects.requireNonNull(found.get(version.columnIndex())))
+            .toList();
     return new StoredShard(
         files.getFirst().chunkRowCounts(), columns, failed -> removeDamaged(files, failed));
   }
@@ -139,35 +205,45 @@ public final class EncodedShardCache implements AutoCloseable {
    * Otherwise each further damaged file would cost another scan of the shard.
    */
   private synchronized void removeDamaged(List<ColumnFile> files, BlockStore failed) {
-    List<ColumnFile> cached =
-        listFiles(files.getFirst().snapshotId(), files.getFirst().shardIndex());
-    if (cached.stream().anyMatch(file -> file.store().equals(failed))) {
-      cached.stream().filter(files::contains).toList().forEach(this::removeFile);
+    if (files.stream()
+        .anyMatch(file -> file.store().equals(failed) && !index.listUsers(file).isEmpty())) {
+      files.forEach(index::removeFile);
     }
   }
 
   public synchronized List<CachedColumn> listColumns(String snapshotId) {
-    Map<ColumnVersion, CachedColumn> columns = new HashMap<>();
-    for (ColumnFile file : listFiles(snapshotId)) {
-      file.columns()
-          .forEach((version, stored) -> {
-            CachedColumn earlier =
-                columns.getOrDefault(version, new CachedColumn(stored.column(), new ArrayList<>()));
-            earlier.shardIndexes().add(file.shardIndex());
-            columns.put(
-                version,
-                new CachedColumn(earlier.column().merge(stored.column()), earlier.shardIndexes()));
-          });
-    }
-    return List.copyOf(columns.values());
+    Map<ColumnVersion, Map<Integer, EncodedColumn>> columns = new HashMap<>();
+    index.forEachFile(
+        snapshotId,
+        (key, file) ->
+            file.columns()
+                .forEach((version, stored) ->
+                    columns
+                        .computeIfAbsent(version, _ -> new TreeMap<>())
+                        .put(key.shardIndex(), stored.column())));
+    return columns.values().stream().map(CachedColumn::of).toList();
   }
 
   public synchronized List<String> listSnapshotIds() {
-    return List.copyOf(filesBySnapshotAndShard.keySet());
+    return index.listSnapshotIds();
   }
 
+  /** Deletes the files of a snapshot that no other snapshot uses. */
   public synchronized void dropSnapshot(String snapshotId) {
-    listFiles(snapshotId).forEach(this::removeFile);
+    index.forEachFile(snapshotId, index::removeUser);
+  }
+
+  /** Gives up the files of earlier snapshots that are no part of {@code encoding}. */
+  public synchronized void dropReplaced(EncodingId encoding) {
+    index.forEachFile(
+        encoding.snapshotId(),
+        (key, file) -> {
+          if (file.columns().values().stream()
+              .map(stored -> stored.column().header())
+              .allMatch(header -> encoding.replaces(header.version(), header.snapshotId()))) {
+            index.removeUser(key, file);
+          }
+        });
   }
 
   /**
@@ -176,20 +252,22 @@ public final class EncodedShardCache implements AutoCloseable {
    */
   public synchronized void retainColumns(
       String snapshotId, Predicate<ColumnVersion> needed, boolean supersedesOthers) {
-    for (ColumnFile file : listFiles(snapshotId)) {
-      if (file.columns().keySet().stream().anyMatch(needed)) {
-        file.store().markUsed();
-      } else if (supersedesOthers) {
-        file.store().markIdle(Duration.ofDays(365).toNanos());
-      }
-    }
+    index.forEachFile(
+        snapshotId,
+        (_, file) -> {
+          if (file.columns().keySet().stream().anyMatch(needed)) {
+            file.store().markUsed();
+          } else if (supersedesOthers && index.listUsers(file).size() == 1) {
+            file.store().markIdle(Duration.ofDays(365).toNanos());
+          }
+        });
   }
 
   /** Removes the least recently used file that is not active, and returns whether there was one. */
   public synchronized boolean evictOne() {
     ColumnFile oldest = null;
     long maxIdleNanos = ACTIVE_NANOS;
-    for (ColumnFile file : listAllFiles()) {
+    for (ColumnFile file : index.listAllFiles()) {
       long idleNanos = file.store().getIdleNanos();
       if (idleNanos >= maxIdleNanos) {
         oldest = file;
@@ -197,14 +275,14 @@ public final class EncodedShardCache implements AutoCloseable {
       }
     }
     if (oldest != null) {
-      removeFile(oldest);
+      index.removeFile(oldest);
     }
     return oldest != null;
   }
 
   /** Releases the memory and the descriptors of the idle columns that are in files. */
   public synchronized void expireIdle() {
-    for (ColumnFile file : listAllFiles()) {
+    for (ColumnFile file : index.listAllFiles()) {
       BlockStore store = file.store();
       if (store.isPersistent() && store.getIdleNanos() > ACTIVE_NANOS) {
         store.evictBlocks(Long.MAX_VALUE);
@@ -218,40 +296,8 @@ public final class EncodedShardCache implements AutoCloseable {
     writer.awaitAllWrites();
     synchronized (this) {
       closed = true;
-      listAllFiles().forEach(file -> file.store().close());
-      filesBySnapshotAndShard.clear();
+      index.listAllFiles().forEach(file -> file.store().close());
+      index.clear();
     }
-  }
-
-  @GuardedBy("this")
-  private List<ColumnFile> listAllFiles() {
-    List<ColumnFile> files = new ArrayList<>();
-    filesBySnapshotAndShard.keySet().forEach(snapshotId -> files.addAll(listFiles(snapshotId)));
-    return files;
-  }
-
-  @GuardedBy("this")
-  private List<ColumnFile> listFiles(String snapshotId) {
-    List<ColumnFile> files = new ArrayList<>();
-    filesBySnapshotAndShard.getOrDefault(snapshotId, Map.of()).values().forEach(files::addAll);
-    return files;
-  }
-
-  @GuardedBy("this")
-  private List<ColumnFile> listFiles(String snapshotId, int shardIndex) {
-    return List.copyOf(
-        filesBySnapshotAndShard
-            .getOrDefault(snapshotId, Map.of())
-            .getOrDefault(shardIndex, List.of()));
-  }
-
-  @GuardedBy("this")
-  private void removeFile(ColumnFile file) {
-    Map<Integer, List<ColumnFile>> filesByShard =
-        Objects.requireNonNull(filesBySnapshotAndShard.get(file.snapshotId()));
-    Objects.requireNonNull(filesByShard.get(file.shardIndex())).remove(file);
-    filesByShard.remove(file.shardIndex(), List.of());
-    filesBySnapshotAndShard.remove(file.snapshotId(), Map.of());
-    file.store().delete();
   }
 }

@@ -19,7 +19,7 @@ public final class FileTrailer {
    * "KMC" and the version. It also covers {@code ValueHasher}, {@code HuffmanCode} and {@code
    * DigitTemplates}, on which the saved dictionaries depend.
    */
-  private static final int FORMAT_VERSION = 0x4b4d4305;
+  private static final int FORMAT_VERSION = 0x4b4d4306;
 
   private static final int SUFFIX_BYTES = 3 * Integer.BYTES;
 

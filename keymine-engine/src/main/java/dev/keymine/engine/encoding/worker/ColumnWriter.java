@@ -4,10 +4,12 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.StoredColumn;
 import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.encoding.values.ColumnSummary;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -58,8 +60,14 @@ final class ColumnWriter {
   }
 
   /** Returns the column, once every chunk is written. */
-  StoredColumn finishColumn() {
+  StoredColumn finishColumn(ColumnSummary summary) {
     int codeBits = Long.SIZE - Long.numberOfLeadingZeros(usedBits.get());
-    return new StoredColumn(new EncodedColumn(header, codeBits), store, blocks);
+    return new StoredColumn(
+        new EncodedColumn(
+            header,
+            new Encoding.Column(
+                codeBits, summary.nullCount(), summary.valueBytes(), summary.maxValueBytes())),
+        store,
+        blocks);
   }
 }

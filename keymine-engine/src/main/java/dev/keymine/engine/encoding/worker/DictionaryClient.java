@@ -164,7 +164,8 @@ final class DictionaryClient {
             .getPartitions(partition.plan.pass())
             .addValues(
                 partition.index,
-                partition.plan.findSavedRunId(partition.index),
+                partition.plan.findSavedLineage(partition.index),
+                partition.plan.isGrowing(),
                 buffers -> partition.loadValues(buffers.values),
                 (indexes, _) -> indexes));
   }
@@ -195,7 +196,8 @@ final class DictionaryClient {
         new PartitionLookup(
             partition.plan.pass(),
             partition.index,
-            partition.plan.findSavedRunId(partition.index),
+            partition.plan.findSavedLineage(partition.index),
+            partition.plan.isGrowing(),
             buffers.packValues());
     return new SentPartition(lookup, positions);
   }

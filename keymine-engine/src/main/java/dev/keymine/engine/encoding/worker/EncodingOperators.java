@@ -25,7 +25,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayableReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
-import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.run.SharedRuns;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.job.JobTag;
@@ -51,6 +50,7 @@ public final class EncodingOperators implements AutoCloseable {
   private final WorkerContext context;
   private final WorkerCaches caches;
   private final ShardReplicator replicator;
+  private final ShardAdopter adopter;
   private final SharedRuns sharedRuns;
   private final Relay relay;
   private final Thread expiryThread;
@@ -63,14 +63,16 @@ public final class EncodingOperators implements AutoCloseable {
     this.context = context;
     caches = WorkerCaches.openCaches(context, readerFactory);
     replicator = new ShardReplicator(context, caches);
+    adopter = new ShardAdopter(context, caches);
     relay = new Relay(context.transport());
     sharedRuns = new SharedRuns(context, caches.shards());
     expiryThread = Thread.startVirtualThread(this::expireIdleState);
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(ScanShard.class, caches.staging()::scanShard);
 
+    adopter.registerHandlers(router);
+    
     router.register(ListColumns.class, this::listColumns);
     router.register(DiscardStagedShards.class, this::discardStagedShards);
     router.register(EncodeSnapshot.class, sharedRuns::joinRun);
@@ -105,6 +107,7 @@ public final class EncodingOperators implements AutoCloseable {
   public Set<String> listCachedSnapshotIds() {
     Set<String> snapshotIds = new HashSet<>(caches.shards().listSnapshotIds());
     snapshotIds.addAll(caches.dictionaries().listSnapshotIds());
+    snapshotIds.removeIf(adopter::isBeingCreated);
     return snapshotIds;
   }
 
@@ -177,7 +180,12 @@ public final class EncodingOperators implements AutoCloseable {
   private RunStatus finishRun(FinishRun request) {
     try {
       RunState run = getRun(request.tag());
-      run.close(request.complete());
+      run.close(request.encodingId() != null);
+      if (request.encodingId() != null) {
+        EncodingId encoding = EncodingId.parse(request.encodingId());
+        caches.shards().dropReplaced(encoding);
+        caches.dictionaries().dropReplaced(encoding);
+      }
       return run.getStatus();
     } finally {
       context.jobs().finishJob(request.tag());

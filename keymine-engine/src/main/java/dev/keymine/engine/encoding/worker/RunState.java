@@ -23,6 +23,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
+import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.encoding.values.ColumnSummary;
@@ -165,7 +166,9 @@ final class RunState implements JobRegistry.Resource {
           .shards()
           .retainColumns(
               run.snapshotId(),
-              version -> reused.contains(version) || version.runId().equals(run.tag().jobId()),
+              version ->
+                  version.isCreatedBy(run.tag().jobId())
+                      || reused.stream().anyMatch(other -> other.includes(version)),
               supersedesOthers);
     }
   }
@@ -254,7 +257,16 @@ final class RunState implements JobRegistry.Resource {
 
   /** Unpins {@code entry} and returns false if it is too late for another shard. */
   private boolean tryAddEncoder(PrepareShard request, StagingArea.Entry entry) {
-    ShardEncoder encoder = new ShardEncoder(this, request.shardIndex(), entry.getShard());
+    // Only files are found by their content.
+    String lookupKey =
+        context.config().persistCache()
+            ? ShardContent.computeLookupKey(
+                ShardContent.computeSchemaKey(request.schema()),
+                request.shard().getFileAt(request.path()),
+                request.shard().sizeBytes())
+            : "";
+    ShardEncoder encoder =
+        new ShardEncoder(this, request.shardIndex(), lookupKey, entry.getShard());
     synchronized (this) {
       if (!closed && !stepsStarted) {
         pinnedShards.add(entry);

@@ -10,14 +10,15 @@ import dev.keymine.engine.encoding.protocol.ColumnPlan.OffsetPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
+import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.staging.ShardStager;
 import dev.keymine.engine.encoding.staging.StagedBlock;
 import dev.keymine.engine.encoding.staging.StagedColumn;
-import dev.keymine.engine.encoding.staging.StagedColumn.CodeMapping;
 import dev.keymine.engine.encoding.staging.StagedRows;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.ColumnFile;
+import dev.keymine.engine.encoding.store.ShardKey;
 import dev.keymine.engine.encoding.store.StoredColumn;
 import dev.keymine.engine.encoding.store.StoredShard;
 import dev.keymine.engine.encoding.values.ColumnSummary;
@@ -40,11 +41,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardEncoder {
   private static final int COLUMN_CONCURRENCY = 16;
   private static final long MEAN_CODE_BYTES = 2;
-  private static final long[] NO_CODES = {};
 
   private final RunState run;
   private final WorkerCaches caches;
   private final int shardIndex;
+  private final ShardContent content;
   private final StagedShard staged;
   private final int[] chunkRowCounts;
   private final TemplateClient templates;
@@ -63,9 +64,10 @@ final class ShardEncoder {
   private record PartialColumn(@Nullable StoredShard codes, boolean hasSavedCodes) {}
 
   /** A column whose codes follow from its staged indexes. */
-  private record MappedColumn(ColumnWriter writer, CodeMapping mapping) {}
+  private record MappedColumn(ColumnWriter writer, ColumnMapping mapping) {}
 
-  ShardEncoder(RunState run, int shardIndex, StagedShard shard) {
+  ShardEncoder(RunState run, int shardIndex, String lookupKey, StagedShard shard) {
+    content = new ShardContent(lookupKey, shard.file());
     this.run = run;
     this.shardIndex = shardIndex;
     caches = run.getCaches();
@@ -91,15 +93,14 @@ final class ShardEncoder {
     try {
       Map<ColumnVersion, StoredColumn> columns = new HashMap<>();
       for (ColumnWriter writer : writeColumns(plans, output)) {
-        StoredColumn column = writer.finishColumn();
+        StoredColumn column = finishColumn(writer);
         columns.put(column.column().getVersion(), column);
       }
       if (!columns.isEmpty()) {
-        ColumnFile file =
-            new ColumnFile(run.getSnapshotId(), shardIndex, chunkRowCounts, columns, output);
+        ColumnFile file = new ColumnFile(content, chunkRowCounts, columns, output);
 
         run.checkActive();
-        caches.shards().addFile(file);
+        caches.shards().addFile(new ShardKey(run.getSnapshotId(), shardIndex), file);
         stored = true;
       }
       return columns.values().stream().map(StoredColumn::column).toList();
@@ -108,6 +109,10 @@ final class ShardEncoder {
         output.delete();
       }
     }
+  }
+
+  private StoredColumn finishColumn(ColumnWriter writer) {
+    return writer.finishColumn(staged.getColumn(writer.getColumnIndex()).getSummary());
   }
 
   void release() {
@@ -144,7 +149,7 @@ final class ShardEncoder {
 
   /** Leaves out the columns that need further passes, or a dictionary instead of templates. */
   private List<MappedColumn> fetchMappings(List<ColumnPlan> plans, BlockStore output) {
-    Map<Integer, CodeMapping> mappings = new HashMap<>();
+    Map<Integer, ColumnMapping> mappings = new HashMap<>();
     List<PassPlan> passes = new ArrayList<>();
     for (ColumnPlan plan : plans) {
       if (plan instanceof PassPlan pass) {
@@ -154,15 +159,13 @@ final class ShardEncoder {
         mappings.putAll(templates.fetchMappings());
       } else {
         OffsetPlan offset = (OffsetPlan) plan;
-        mappings.put(
-            offset.getColumnIndex(),
-            new CodeMapping(NO_CODES, new long[] {0, 1 - offset.header().minimum()}));
+        mappings.put(offset.getColumnIndex(), ColumnMapping.ofOffsets(offset.header()));
       }
     }
     mappings.putAll(resolveValueTables(passes));
     List<MappedColumn> columns = new ArrayList<>();
     for (ColumnPlan plan : plans) {
-      CodeMapping mapping = mappings.get(plan.getColumnIndex());
+      ColumnMapping mapping = mappings.get(plan.getColumnIndex());
       if (mapping != null) {
         // Fails unless the column is staged.
         var _ = staged.getColumn(plan.getColumnIndex());
@@ -204,10 +207,11 @@ final class ShardEncoder {
       for (StagedRows rows : chunk.rowRanges()) {
         for (StagedBlock block :
             rows.readColumn(column.writer().getColumnIndex(), staged.store())) {
-          StagedColumn.writeCodes(block, column.mapping(), codes, offset, scratch);
+          StagedColumn.writeCodes(block, column.mapping().mapping(), codes, offset, scratch);
           offset += block.rowCount();
         }
       }
+      column.mapping().shifts().shiftCodes(codes, chunk.countRunRows());
       packed[i] = column.writer().packCodes(chunkIndex, codes);
     }
     return packed;
@@ -217,7 +221,7 @@ final class ShardEncoder {
    * Resolves the distinct values of columns that are wholly in form {@code VALUES}, and returns the
    * codes of those that have no further pass.
    */
-  private Map<Integer, CodeMapping> resolveValueTables(List<PassPlan> plans) {
+  private Map<Integer, ColumnMapping> resolveValueTables(List<PassPlan> plans) {
     PartitionedValues[] inputs = new PartitionedValues[plans.size()];
     run.getCompute()
         .runAll(inputs.length, i -> inputs[i] = partitionValueTable(plans.get(i).pass()));
@@ -226,7 +230,7 @@ final class ShardEncoder {
       client.addInputs(plans.get(i), List.of(inputs[i]), false);
     }
     client.resolveIndexes();
-    Map<Integer, CodeMapping> mappings = new HashMap<>();
+    Map<Integer, ColumnMapping> mappings = new HashMap<>();
     for (int i = 0; i < inputs.length; i++) {
       DictionaryPass pass = plans.get(i).pass();
       long[] codes =
@@ -235,7 +239,7 @@ final class ShardEncoder {
               : Objects.requireNonNull(partialValueCodes.remove(pass.columnIndex()));
       inputs[i].writeCodes(codes);
       if (pass.isLast()) {
-        mappings.put(pass.columnIndex(), new CodeMapping(codes, NO_CODES));
+        mappings.put(pass.columnIndex(), ColumnMapping.ofValues(codes));
       } else {
         partialValueCodes.put(pass.columnIndex(), codes);
       }
@@ -268,7 +272,7 @@ final class ShardEncoder {
       Objects.requireNonNull(input.codes()).columns().getFirst().store().delete();
     }
     if (!pass.isLast()) {
-      StoredShard codes = new StoredShard(chunkRowCounts, List.of(writer.finishColumn()), _ -> {});
+      StoredShard codes = new StoredShard(chunkRowCounts, List.of(finishColumn(writer)), _ -> {});
       partialColumns.put(pass.columnIndex(), new PartialColumn(codes, input.hasSavedCodes()));
     }
     return pass.isLast();
@@ -276,9 +280,9 @@ final class ShardEncoder {
 
   private PartialColumn findSavedCodes(PassPlan plan) {
     StoredShard codes = null;
-    String runId = plan.savedRunId();
-    if (runId != null) {
-      List<ColumnVersion> versions = List.of(new ColumnVersion(plan.getColumnIndex(), runId));
+    String lineage = plan.savedLineage();
+    if (lineage != null) {
+      List<ColumnVersion> versions = List.of(new ColumnVersion(plan.getColumnIndex(), lineage));
       codes = caches.shards().findShard(run.getSnapshotId(), shardIndex, versions);
     }
     // A copy from a replica may have replaced the shard's files since this encoder was created.

@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReadColumnFile;
 import dev.keymine.engine.encoding.store.BlockStore;
 import dev.keymine.engine.encoding.store.CacheFile;
 import dev.keymine.engine.encoding.store.ColumnFile;
+import dev.keymine.engine.encoding.store.ShardKey;
 import dev.keymine.engine.encoding.store.StoredColumn;
 import dev.keymine.engine.encoding.store.StoredShard;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -79,7 +80,11 @@ final class ShardReplicator implements AutoCloseable {
           == null) {
         BlockStore store = caches.blocks().createPersistentStore(0);
         try {
-          caches.shards().addCopy(downloadFile(request, id.snapshotId(), version, store));
+          caches
+              .shards()
+              .addCopy(
+                  new ShardKey(id.snapshotId(), request.shardIndex()),
+                  downloadFile(request, id.snapshotId(), version, store));
         } catch (RuntimeException e) {
           store.delete();
           throw e;

@@ -2,6 +2,7 @@ package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.dictionary.CodeShifts;
 import dev.keymine.engine.encoding.dictionary.DictionaryOwner;
 import dev.keymine.engine.encoding.dictionary.TemplateTable;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
@@ -68,8 +69,8 @@ final class TemplateClient {
    * Returns the codes by column index, once all shards have registered. A column whose codes would
    * be too wide is absent.
    */
-  Map<Integer, CodeMapping> fetchMappings() {
-    Map<Integer, CodeMapping> mappings = new ConcurrentHashMap<>();
+  Map<Integer, ColumnMapping> fetchMappings() {
+    Map<Integer, ColumnMapping> mappings = new ConcurrentHashMap<>();
     Futures.runForEach(
         List.copyOf(registrationsByOwner.keySet()),
         OWNER_CONCURRENCY,
@@ -78,17 +79,20 @@ final class TemplateClient {
               Objects.requireNonNull(registrationsByOwner.remove(ownerIndex));
           List<TemplateIndexes> columns =
               registrations.stream().map(Registration::ownerIndexes).toList();
-          List<PackedLongs> bases =
+          List<PackedLongs> results =
               run.callOwner(
                       ownerIndex,
                       new GetTemplateBases(run.getTag(), columns),
                       DictionaryOwner::getTemplateBases)
                   .results();
-          for (int i = 0; i < bases.size(); i++) {
-            if (bases.get(i).count() > 0) {
+          for (int i = 0; i < columns.size(); i++) {
+            PackedLongs bases = results.get(2 * i);
+            if (bases.count() > 0) {
               mappings.put(
                   columns.get(i).version().columnIndex(),
-                  registrations.get(i).values.createMapping(bases.get(i).unpack()));
+                  new ColumnMapping(
+                      registrations.get(i).values.createMapping(bases.unpack()),
+                      new CodeShifts(results.get(2 * i + 1).unpack())));
             }
           }
         });

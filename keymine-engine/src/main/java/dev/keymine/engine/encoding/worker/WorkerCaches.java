@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.store.CacheFile;
 import dev.keymine.engine.encoding.store.EncodedShardCache;
 import dev.keymine.engine.runtime.WorkerContext;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The data of the encoder that outlives a run on one worker. */
 record WorkerCaches(
@@ -32,8 +33,9 @@ record WorkerCaches(
     context.memory().addReclaimer(blocks::reclaimMemory);
     context.memory().addReclaimer(staging::reclaimMemory);
     if (context.config().persistCache()) {
-      for (Path path : directory.recoverFiles()) {
-        BlockStore store = blocks.openPersistentStore(CacheFile.openExisting(directory, path));
+      for (List<Path> links : directory.recoverFiles()) {
+        Path path = links.getFirst();
+        BlockStore store = blocks.openPersistentStore(CacheFile.openExisting(directory, links));
         if (path.toString().endsWith(SavedDictionaries.SUFFIX)) {
           dictionaries.recoverFile(store);
         } else {

@@ -41,7 +41,7 @@ class DeferredStoreTest {
         store,
         () -> {
           store.flushBlocks(blocks);
-          store.getFile().publishFile(".test");
+          store.getFile().publishFile("test");
         });
     store.evictBlocks(Long.MAX_VALUE);
     writer.awaitAllWrites();
@@ -53,7 +53,7 @@ class DeferredStoreTest {
           .isTrue();
     }
     assertThat(directory.recoverFiles()).hasSize(1);
-    assertThat(Files.size(directory.recoverFiles().getFirst()))
+    assertThat(Files.size(directory.recoverFiles().getFirst().getFirst()))
         .isEqualTo(store.getFile().getSizeBytes())
         .isLessThan(contents.stream().mapToLong(content -> content.length).sum() + (1 << 20));
     store.delete();

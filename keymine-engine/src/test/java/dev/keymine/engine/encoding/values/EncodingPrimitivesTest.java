@@ -85,8 +85,7 @@ class EncodingPrimitivesTest {
         Collections.nCopies(200, shard).stream().reduce(ColumnSummary::merge).orElseThrow();
     assertThat(table.entryCount()).isEqualTo(40_000_000_000L);
     DictionaryPlanner planner = new DictionaryPlanner(200, 10L << 30, new OwnerBalancer(200));
-    ColumnHeader header =
-        new ColumnHeader(new ColumnVersion(0, "run"), 0, table.valueBytes(), 30, false, 0);
+    ColumnHeader header = new ColumnHeader(new ColumnVersion(0, "run"), "snapshot", new long[0]);
     List<List<DictionaryPass>> batches = new ArrayList<>();
     new DictionaryScheduler(200, 10L << 30)
         .runBatches(

@@ -83,7 +83,8 @@ class EncodingRecoveryTest {
             CloseDictionaries.class,
             EncodeColumns.class);
     for (Class<?> step : steps) {
-      try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Path stepDirectory = Files.createDirectory(directory.resolve(step.getSimpleName()));
+      try (TestCluster cluster = new TestCluster(stepDirectory, 3, Settings.DEFAULT)) {
         Snapshot snapshot = cluster.createSnapshot(step.getSimpleName(), TABLE, 1);
         AtomicBoolean fired = new AtomicBoolean();
         AtomicBoolean restarted = new AtomicBoolean();
@@ -302,11 +303,13 @@ class EncodingRecoveryTest {
 
   @Test
   void evictsIdleShardsButReportsAFullDiskForActiveOnes() throws IOException {
-    TestTable table =
-        TestTable.generateTable(6, List.of((random, _) -> "" + random.nextLong(1L << 40)), 20_000);
+    List<TestTable.ColumnGenerator> columns =
+        List.of((random, _) -> "" + random.nextLong(1L << 40));
+    TestTable table = TestTable.generateTable(6, columns, 20_000);
     try (TestCluster cluster =
         new TestCluster(directory, 1, new Settings(64 << 20, 150_000, true, 64))) {
-      Snapshot first = cluster.createSnapshot("first", table, 1);
+      Snapshot first =
+          cluster.createSnapshot("first", TestTable.generateTable(7, columns, 20_000), 1);
       cluster.encode(first);
       Snapshot second = cluster.createSnapshot("second", table, 1);
       assertFailsWith(() -> cluster.encode(second), ErrorCode.DISK_FULL);

@@ -207,7 +207,7 @@ class EncodingReuseTest {
         injectFault(cluster, fault, "w" + random.nextInt(WORKER_COUNT));
         if (random.nextBoolean() || i == 11) {
           remainingCount.set(Integer.MAX_VALUE);
-          assertExactAfterRetries(cluster, snapshot, table);
+          cluster.assertExactAfterRetries(snapshot, table);
         }
       }
       assertThat(interruptedRunCount).isPositive();
@@ -216,20 +216,6 @@ class EncodingReuseTest {
 
   private static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("keymine.seedCount", 12));
-  }
-
-  /** Each worker's corrupt files are found by one failed attempt for each shard and dictionary. */
-  private static void assertExactAfterRetries(
-      TestCluster cluster, Snapshot snapshot, TestTable table) {
-    for (int attempt = 0; ; attempt++) {
-      try {
-        cluster.assertExact(cluster.encode(snapshot), table);
-        return;
-      } catch (KeymineException e) {
-        assertThat(e.getCode()).as("%s", e).isEqualTo(ErrorCode.STATE_LOST);
-        assertThat(attempt).as("failed attempts: %s", e).isLessThan(3 * WORKER_COUNT);
-      }
-    }
   }
 
   private static void assertOnlyLostShardIsEncoded(
@@ -331,6 +317,6 @@ class EncodingReuseTest {
   }
 
   private static boolean readsSavedPartition(AddValues request) {
-    return request.lookups().stream().anyMatch(lookup -> lookup.savedRunId() != null);
+    return request.lookups().stream().anyMatch(lookup -> lookup.savedLineage() != null);
   }
 }

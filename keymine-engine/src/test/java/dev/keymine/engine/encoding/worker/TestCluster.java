@@ -12,6 +12,7 @@ import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.run.EncodingDriver;
+import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -49,6 +50,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -218,12 +220,20 @@ final class TestCluster implements Transport, AutoCloseable {
 
   /** Writes shard {@code i} to {@code replicaCount} workers from worker {@code i}, and scans it. */
   Snapshot createSnapshot(String id, TestTable table, int replicaCount) throws IOException {
+    return createSnapshot(id, table, replicaCount, shardIndex -> shardIndex);
+  }
+
+  /** As above, with shard {@code i} from worker {@code getWorkerIndex(i)}. */
+  Snapshot createSnapshot(
+      String id, TestTable table, int replicaCount, IntUnaryOperator getWorkerIndex)
+      throws IOException {
     List<Shard> shards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < table.shards().size(); shardIndex++) {
       List<ShardLocation> locations = new ArrayList<>();
       ScanShard.Result scan = null;
       for (int replicaIndex = 0; replicaIndex < replicaCount; replicaIndex++) {
-        String workerId = "w" + (shardIndex + replicaIndex) % workers.size();
+        String workerId =
+            "w" + (getWorkerIndex.applyAsInt(shardIndex) + replicaIndex) % workers.size();
         Path file =
             Files.writeString(getShardFile(id, shardIndex, workerId), table.formatCsv(shardIndex));
         locations.add(new ShardLocation(workerId, file.getFileName().toString()));
@@ -238,7 +248,9 @@ final class TestCluster implements Transport, AutoCloseable {
               scan.checksum(),
               scan.rowCount()));
     }
-    return new Snapshot(id, id, table.getSchema(), shards);
+    Snapshot snapshot = new Snapshot(id, id, table.getSchema(), shards);
+    ShardAdoption.adoptShards(this, List.copyOf(workers.keySet()), snapshot);
+    return snapshot;
   }
 
   Encoding encode(Snapshot snapshot) {
@@ -275,6 +287,20 @@ final class TestCluster implements Transport, AutoCloseable {
       }
     }
     return codes.build().toArray();
+  }
+
+  /** Each worker's corrupt files are found by one failed attempt for each shard and dictionary. */
+  Encoding assertExactAfterRetries(Snapshot snapshot, TestTable table) {
+    for (int attempt = 0; ; attempt++) {
+      try {
+        Encoding encoding = encode(snapshot);
+        assertExact(encoding, table);
+        return encoding;
+      } catch (KeymineException e) {
+        assertThat(e.getCode()).as("%s", e).isEqualTo(ErrorCode.STATE_LOST);
+        assertThat(attempt).as("failed attempts: %s", e).isLessThan(12);
+      }
+    }
   }
 
   /** Asserts that, across all shards, two values are equal exactly if their codes are. */

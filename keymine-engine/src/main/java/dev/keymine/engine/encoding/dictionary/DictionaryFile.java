@@ -1,0 +1,136 @@
+package dev.keymine.engine.encoding.dictionary;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.protocol.DictionaryPass;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
+import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.store.FileTrailer;
+import dev.keymine.engine.encoding.values.PackedValues;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one generation has added to the partitions of a pass on one owner.
+ *
+ * @param snapshotId the snapshot, of {@code rowCount} rows, whose run wrote it
+ * @param blocks two for each partition: the bounds and lengths, and the bytes
+ */
+record DictionaryFile(
+    String snapshotId,
+    long rowCount,
+    SavedDictionary dictionary,
+    BlockStore.Block[] blocks,
+    BlockStore store) {
+  /** Appends the partitions to {@code store}. The file is complete after {@link #completeFile}. */
+  static DictionaryFile appendPartitions(
+      BlockStore store,
+      OpenRun run,
+      ColumnVersion version,
+      @Nullable DictionaryPass pass,
+      int[] partitionIndexes,
+      IntFunction<SavedDictionaries.Partition> getPartition) {
+    BlockStore.Block[] blocks = new BlockStore.Block[2 * partitionIndexes.length];
+    long entryCount = 0;
+    long valueBytes = 0;
+    for (int i = 0; i < partitionIndexes.length; i++) {
+      SavedDictionaries.Partition partition = getPartition.apply(partitionIndexes[i]);
+      blocks[2 * i] = store.appendUncached(packHead(partition));
+      blocks[2 * i + 1] = store.appendUncached(partition.values().data());
+      entryCount += partition.values().count();
+      valueBytes += partition.values().data().length;
+    }
+    return new DictionaryFile(
+        run.snapshotId(),
+        run.rowCount(),
+        new SavedDictionary(version, pass, partitionIndexes, entryCount, valueBytes),
+        blocks,
+        store);
+  }
+
+  private static byte[] packHead(SavedDictionaries.Partition partition) {
+    byte[] lengths = partition.values().lengths();
+    ByteBuffer head =
+        ByteBuffer.allocate(
+            2 * Integer.BYTES + Long.BYTES * partition.bounds().length + lengths.length);
+    head.putInt(partition.values().count()).putInt(partition.bounds().length);
+    for (long bound : partition.bounds()) {
+      head.putLong(bound);
+    }
+    return head.put(lengths).array();
+  }
+
+  /** Reads the trailer of the store's file, or throws {@code STATE_LOST}. */
+  static DictionaryFile readFrom(BlockStore store) {
+    return FileTrailer.readFrom(
+        store.getFile(),
+        input ->
+            new DictionaryFile(
+                input.readUTF(),
+                input.readLong(),
+                new SavedDictionary(
+                    new ColumnVersion(input.readInt(), input.readUTF().intern()),
+                    input.readBoolean() ? DictionaryPass.readFrom(input) : null,
+                    FileTrailer.readInts(input),
+                    input.readLong(),
+                    input.readLong()),
+                FileTrailer.readBlocks(input),
+                store));
+  }
+
+  /** Writes the blocks that are not in the file yet, and the trailer. */
+  void completeFile() {
+    store.flushBlocks(List.of(blocks));
+    FileTrailer.appendTo(store.getFile(), this::writeMetadata);
+  }
+
+  private void writeMetadata(DataOutputStream output) throws IOException {
+    output.writeUTF(snapshotId);
+    output.writeLong(rowCount);
+    output.writeInt(dictionary.version().columnIndex());
+    output.writeUTF(dictionary.version().lineage());
+    DictionaryPass pass = dictionary.pass();
+    output.writeBoolean(pass != null);
+    if (pass != null) {
+      pass.writeTo(output);
+    }
+    FileTrailer.writeInts(output, dictionary.partitionIndexes());
+    output.writeLong(dictionary.entryCount());
+    output.writeLong(dictionary.valueBytes());
+    FileTrailer.writeBlocks(output, blocks);
+  }
+
+  int getPassIndex() {
+    DictionaryPass pass = dictionary.pass();
+    return pass == null ? 0 : pass.passIndex();
+  }
+
+  /** Reads a partition, or throws {@code STATE_LOST}. */
+  SavedDictionaries.Partition readPartition(int partitionIndex) {
+    int index = Arrays.binarySearch(dictionary.partitionIndexes(), partitionIndex);
+    if (index < 0) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "This worker has not saved partitionIndex=%d of %s"
+              .formatted(partitionIndex, dictionary.version()));
+    }
+    try {
+      ByteBuffer head = ByteBuffer.wrap(store.readOnce(blocks[2 * index]));
+      int valueCount = head.getInt();
+      long[] bounds = new long[head.getInt()];
+      Arrays.setAll(bounds, _ -> head.getLong());
+      byte[] lengths = Arrays.copyOfRange(head.array(), head.position(), head.limit());
+      return new SavedDictionaries.Partition(
+          new PackedValues(valueCount, lengths, store.readOnce(blocks[2 * index + 1])), bounds);
+    } finally {
+      store.getFile().releaseHandle();
+    }
+  }
+}

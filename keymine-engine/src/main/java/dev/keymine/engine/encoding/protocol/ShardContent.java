@@ -1,0 +1,58 @@
+package dev.keymine.engine.encoding.protocol;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TextEvidence;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * What the encoded columns of a shard were computed from. They serve any shard with the same {@code
+ * lookupKey} and checksum, under any name and in any snapshot.
+ *
+ * @param lookupKey see {@link #computeLookupKey}
+ */
+public record ShardContent(String lookupKey, ScanShard.Result scan) {
+  /** Returns a digest of the columns and of all options with which files are read. */
+  public static String computeSchemaKey(TableSchema schema) {
+    return Hashing.xxh3_128().hashCharsTo128Bits(schema.toString()).toString() + "/";
+  }
+
+  /**
+   * Returns what is known of a shard without reading it: the schema and, for a file on a worker's
+   * own disk, its {@code sizeBytes}, or else the version, range and deletes that its table lists.
+   */
+  public static String computeLookupKey(String schemaKey, ShardFile file, long sizeBytes) {
+    return schemaKey
+        + (file.file().sizeBytes() < 0 ? Long.toString(sizeBytes) : file.computeContentId());
+  }
+
+  public static ShardContent readFrom(DataInputStream input) throws IOException {
+    return new ShardContent(
+        input.readUTF(),
+        new ScanShard.Result(
+            input.readLong(),
+            readChecksum(input),
+            input.readLong(),
+            new TextEvidence(input.readBoolean(), input.readBoolean())));
+  }
+
+  /** A checksum with partition values can exceed the limit of {@code readUTF}. */
+  private static String readChecksum(DataInputStream input) throws IOException {
+    return new String(input.readNBytes(input.readInt()), StandardCharsets.UTF_8);
+  }
+
+  public void writeTo(DataOutputStream output) throws IOException {
+    output.writeUTF(lookupKey);
+    output.writeLong(scan.sizeBytes());
+    byte[] checksum = scan.checksum().getBytes(StandardCharsets.UTF_8);
+    output.writeInt(checksum.length);
+    output.write(checksum);
+    output.writeLong(scan.rowCount());
+    output.writeBoolean(scan.textEvidence().hasUtf8());
+    output.writeBoolean(scan.textEvidence().hasNonUtf8());
+  }
+}

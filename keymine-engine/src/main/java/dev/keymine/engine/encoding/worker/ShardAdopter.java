@@ -1,0 +1,126 @@
+package dev.keymine.engine.encoding.worker;
+
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptShards;
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Contents;
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Donors;
+import dev.keymine.engine.encoding.protocol.AdoptionProtocol.ListContents;
+import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.encoding.protocol.ShardContent;
+import dev.keymine.engine.encoding.store.ShardKey;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.storage.ShardChecksums;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.ShardFile;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shards that an earlier snapshot has encoded, so that they are not parsed again. */
+final class ShardAdopter {
+  /** The longest time from the adoption until the leader has stored the snapshot. */
+  private static final long REGISTRATION_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final WorkerContext context;
+  private final WorkerCaches caches;
+  private final Map<String, Long> adoptionNanosBySnapshot = new ConcurrentHashMap<>();
+
+  ShardAdopter(WorkerContext context, WorkerCaches caches) {
+    this.context = context;
+    this.caches = caches;
+  }
+
+  void registerHandlers(RequestRouter router) {
+    router.register(ScanShard.class, this::scanShard);
+    router.register(
+        ListContents.class,
+        request ->
+            new Contents(
+                caches.shards().listLookupKeys(ShardContent.computeSchemaKey(request.schema()))));
+    router.register(AdoptShards.class, this::adoptShards);
+    router.register(AdoptDictionaries.class, this::adoptDictionaries);
+  }
+
+  /** Returns whether the leader may not know a snapshot yet, although it is not deleted. */
+  boolean isBeingCreated(String snapshotId) {
+    long nowNanos = System.nanoTime();
+    adoptionNanosBySnapshot.values().removeIf(nanos -> nowNanos - nanos > REGISTRATION_NANOS);
+    return adoptionNanosBySnapshot.containsKey(snapshotId);
+  }
+
+  private ScanShard.Result scanShard(ScanShard request) {
+    ScanShard.Result known =
+        !context.config().persistCache() || caches.shards().isEmpty()
+            ? null
+            : findEncodedScan(request);
+    return known != null ? known : caches.staging().scanShard(request);
+  }
+
+  /** The size only selects the candidates. An ETag or the checksum decides. */
+  private ScanShard.@Nullable Result findEncodedScan(ScanShard request) {
+    ShardFile file = request.file();
+    long sizeBytes =
+        file.file().sizeBytes() >= 0
+            ? file.file().sizeBytes()
+            : context.getStorage().openFile(file).getSizeBytes();
+    String lookupKey =
+        ShardContent.computeLookupKey(
+            ShardContent.computeSchemaKey(request.schema()), file, sizeBytes);
+    List<ScanShard.Result> scans =
+        caches.shards().listScans(lookupKey, request.schema().columns().size());
+    if (scans.isEmpty()) {
+      return null;
+    }
+    if (FileReference.isS3Path(file.getPath())) {
+      return scans.getFirst();
+    }
+    String checksum = ShardChecksums.computeChecksum(context.getStorage(), file, request.schema());
+    return scans.stream().filter(scan -> scan.checksum().equals(checksum)).findFirst().orElse(null);
+  }
+
+  private Donors adoptShards(AdoptShards request) {
+    Set<String> donorIds = new HashSet<>();
+    if (context.config().persistCache() && !caches.shards().isEmpty()) {
+      String schemaKey = ShardContent.computeSchemaKey(request.schema());
+      request
+          .shardsByIndex()
+          .forEach((shardIndex, shard) -> {
+            markCreated(request.snapshotId());
+            String lookupKey =
+                ShardContent.computeLookupKey(
+                    schemaKey, shard.getFileAt(shard.id()), shard.sizeBytes());
+            String donorId =
+                caches
+                    .shards()
+                    .adoptFiles(
+                        new ShardKey(request.snapshotId(), shardIndex),
+                        lookupKey,
+                        shard.checksum(),
+                        request.schema().columns().size());
+            if (donorId != null) {
+              donorIds.add(donorId);
+            }
+          });
+      if (donorIds.isEmpty()) {
+        adoptionNanosBySnapshot.remove(request.snapshotId());
+      }
+    }
+    return new Donors(donorIds);
+  }
+
+  private Acknowledgement adoptDictionaries(AdoptDictionaries request) {
+    markCreated(request.snapshotId());
+    caches.dictionaries().adoptDictionaries(request);
+    return Acknowledgement.INSTANCE;
+  }
+
+  private void markCreated(String snapshotId) {
+    adoptionNanosBySnapshot.put(snapshotId, System.nanoTime());
+  }
+}

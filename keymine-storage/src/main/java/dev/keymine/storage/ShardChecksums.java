@@ -1,0 +1,68 @@
+package dev.keymine.storage;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.ShardReader;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Computes checksums without parsing any rows. */
+public final class ShardChecksums {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private ShardChecksums() {}
+
+  /** Returns what {@link ShardReader#getChecksum} would after a scan of {@code shard}. */
+  public static String computeChecksum(Storage storage, ShardFile shard, TableSchema schema) {
+    if (schema.format() == TableSchema.Format.PARQUET) {
+      try (ShardReader reader =
+          ShardReaders.openShard(storage, shard, schema, SplitSizing.DEFAULT)) {
+        // A split's bytes are added to the checksum when it is handed out, and decoded only later.
+        while (reader.readSplit() != null) {
+          yieldCarrier();
+        }
+        return reader.getChecksum();
+      }
+    }
+    String checksum = computeFileChecksum(storage.openFile(shard));
+    for (TableColumn column : schema.columns()) {
+      if (column.origin() == TableColumn.Origin.DIRECTORY) {
+        checksum =
+            Checksum.appendValue(
+                checksum, PartitionDirectories.findValue(shard.getPath(), column.name()));
+      }
+    }
+    return checksum;
+  }
+
+  /** Returns the checksum of all bytes of {@code file}. */
+  public static String computeFileChecksum(DataFile file) {
+    Checksum checksum = new Checksum();
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (InputStream input = file.openStream()) {
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        checksum.addBytes(buffer, 0, length);
+        yieldCarrier();
+      }
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file, e);
+    }
+    return checksum.formatValue();
+  }
+
+  /** File reads do not unmount a virtual thread, and heartbeats share its carriers. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void yieldCarrier() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new KeymineException(ErrorCode.CANCELLED, "The checksum computation was interrupted");
+    }
+    Thread.yield();
+  }
+}
