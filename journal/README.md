@@ -12,6 +12,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | Encoding | [encoding-staging](encoding-staging.md) | Staging and digit templates |
 | | [encoding-dictionaries](encoding-dictionaries.md) | Partitioned dictionaries |
 | | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |
+| | [encoding-reuse](encoding-reuse.md) | Reuse of encoded shards by later snapshots |
 | Search | [search-order](search-order.md) | Search order, and narrow against wide shuffles |
 | | [next-night](next-night.md) | Starting from an earlier job |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |

@@ -82,3 +82,26 @@ at 3.5 million rows each, the first job's CPU time did not change.
 The machines are 56% busy during the phase. For its first 5 s the slow ones encode their direct columns, which cannot move. A
 third round in flight might fill more of their gaps, but a fault would lose it too. Zstandard is now the largest part, about 60 ns
 of the CPU time for a dictionary value. A shared symbol table (FSST) would need no decompression, and was not built.
+
+## Huffman codes, background writes and overlap
+
+On the independent warehouse table (schema seed 3) with 20 million rows a machine, the phase took 20 to 27 s on 8 machines, at 45% CPU,
+and sent 83 bytes a row. Three to seven columns of each schema need a dictionary: UUIDs, digests, free text and names.
+
+Unless machines are named, the figures are for 5 million rows on 8 workers in one process, on a busy 32-core machine, in warm runs.
+
+| Change | Gain by itself |
+|---|---|
+| One Huffman code for each column instead of Zstandard, and one bit in the reply for a new value | 84.5 to 45.1 bytes a row sent, and 88.6 to 48.5 saved. CPU time without a network is the same: 2,730 to 3,700 ns a row before, 2,710 to 3,210 after. The code costs a tenth of that, and saves as much in copies and tables. |
+| 64 partitions instead of 512 for mostly distinct columns, and requests of 256 KiB | 2,710-3,210 to 2,220-2,590 ns a row. Thread switches had been a quarter of the profile. |
+| Large files written in the background, with direct I/O | Not timed apart. On the machines, a byte written through the page cache had cost 10 ns of system time. |
+| The three together, on 32 machines, one run | 16.9 s, 31 CPU seconds a worker, 49 bytes a row |
+| Batches charged their likely memory instead of its bound, and the largest first | Not measured on machines. In the run above, the bound of one column (2.3 GB, for 1.0 GB used) had filled the budget of 2.6 GB, so columns ran one at a time, and the CPUs were idle at each of their barriers. |
+
+Zstandard (last in 8763f08) also finds repeated substrings, which a code for single bytes does not: a column of URLs sends more now in
+clusters of 32 workers or more.
+
+Not built: fingerprints first, with a shard-local code for a value whose fingerprint occurs once. By calculation it would send about 15
+bytes a row instead of 45. But a later snapshot must compare its new values with those local ones, whose bytes then are on no owner. That
+needs a second saved copy on each holder, a protocol of three parties, and versions that exclude the shards that took no part. Denser codes
+for timestamps were not tried either.

@@ -151,7 +151,7 @@ public final class DictionaryOwner {
         .addValues(
             lookup.partitionIndex(),
             lookup.savedLineage(),
-            lookup.growing(),
+            lookup.mode(),
             scratch -> scratch.values.appendAll(lookup.values()),
             PackedIndexes::packIndexes);
   }

@@ -6,6 +6,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.LookupMode;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.values.LookupBuffers;
@@ -14,6 +15,7 @@ import dev.keymine.engine.runtime.MemoryAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -44,6 +46,9 @@ public final class DictionaryPartitions {
 
     /** The size of the saved partition once it is loaded, and otherwise -1. */
     int savedSize = -1;
+
+    /** Used instead of {@link #savedSize} while the partition grows. */
+    final AddedValues added = new AddedValues(table, hasher);
   }
 
   DictionaryPartitions(
@@ -63,33 +68,39 @@ public final class DictionaryPartitions {
 
   /**
    * In one compute task, adds the values of {@code loadValues} to a partition, and passes their
-   * indexes to {@code createResult}. With a {@code savedLineage} it starts as the saved partition,
-   * and a value that it lacks is an error unless it is {@code growing}.
+   * indexes to {@code createResult}. With a {@code savedLineage} it is the saved partition.
    */
   public <T> T addValues(
       int partitionIndex,
       @Nullable String savedLineage,
-      boolean growing,
+      LookupMode mode,
       Consumer<LookupBuffers> loadValues,
       BiFunction<int[], LookupBuffers, T> createResult) {
     Partition partition = getPartition(partitionIndex);
     Function<LookupBuffers, T> task =
         buffers -> {
           synchronized (partition) {
-            if (savedLineage != null && partition.savedSize < 0) {
+            if (mode == LookupMode.GROW && !partition.added.isMatched()) {
+              partition.table.allocateOnce(0, 0);
+              partition.added.matchValues(
+                  readGenerations(Objects.requireNonNull(savedLineage), partitionIndex));
+            }
+            boolean readOnly = mode == LookupMode.RESOLVE && savedLineage != null;
+            if (mode == LookupMode.RESOLVE && savedLineage != null && partition.savedSize < 0) {
               readSavedValues(savedLineage, partitionIndex, buffers);
               partition.savedSize = addToTable(partition, buffers).length;
               buffers.values.clear();
             }
             loadValues.accept(buffers);
             int[] indexes = addToTable(partition, buffers);
-            if (savedLineage != null
-                && !growing
-                && partition.table.getSize() != partition.savedSize) {
+            if (readOnly && partition.table.getSize() != partition.savedSize) {
               saved.dropSnapshot(run.snapshotId());
               throw new KeymineException(
                   ErrorCode.STATE_LOST,
                   "Saved partitionIndex=%d of %s lacks a value".formatted(partitionIndex, pass));
+            }
+            if (mode == LookupMode.GROW) {
+              partition.added.translateIndexes(indexes);
             }
             return createResult.apply(indexes, buffers);
           }
@@ -143,20 +154,27 @@ public final class DictionaryPartitions {
       @Nullable Partition partition,
       LookupBuffers buffers) {
     String savedLineage = plan.findSavedLineage(partitionIndex);
-    if (savedLineage != null && !plan.isGrowing()) {
+    if (savedLineage != null && plan.mode() == LookupMode.RESOLVE) {
       readSavedValues(savedLineage, partitionIndex, buffers);
     } else if (partition != null) {
       synchronized (partition) {
-        partition.table.copyValues(Math.max(0, partition.savedSize), buffers.values);
+        if (plan.mode() == LookupMode.GROW) {
+          partition.added.copyNewValues(buffers.values);
+        } else {
+          partition.table.copyValues(_ -> true, buffers.values);
+        }
       }
     }
     return new SavedDictionaries.Partition(buffers.packValues(), new long[0]);
   }
 
+  private List<SavedDictionaries.Partition> readGenerations(String lineage, int partitionIndex) {
+    return saved.readGenerations(
+        new ColumnVersion(pass.columnIndex(), lineage), pass.passIndex(), partitionIndex);
+  }
+
   private void readSavedValues(String lineage, int partitionIndex, LookupBuffers buffers) {
-    List<SavedDictionaries.Partition> generations =
-        saved.readGenerations(
-            new ColumnVersion(pass.columnIndex(), lineage), pass.passIndex(), partitionIndex);
+    List<SavedDictionaries.Partition> generations = readGenerations(lineage, partitionIndex);
     buffers.values.ensureCapacity(
         generations.stream().mapToInt(part -> part.values().count()).sum(),
         generations.stream().mapToInt(part -> part.values().data().length).sum());

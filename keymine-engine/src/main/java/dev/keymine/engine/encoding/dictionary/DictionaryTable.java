@@ -4,6 +4,7 @@ import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -41,6 +42,11 @@ public final class DictionaryTable {
     return size;
   }
 
+  /** Returns about what {@link #allocateOnce} takes. */
+  public static long countAllocatedBytes(long entryCount, long valueBytes) {
+    return (HEADER_BYTES + 2L * Long.BYTES) * entryCount + valueBytes;
+  }
+
   /** Allocates room for the expected values. It must be called before {@link #addAll}. */
   void allocateOnce(long entryCount, long valueBytes) {
     if (slots.length == 0) {
@@ -61,19 +67,57 @@ public final class DictionaryTable {
     return indexes;
   }
 
-  /** Appends the values after the first {@code skippedCount} to {@code target}, in order. */
-  void copyValues(int skippedCount, ValueBuffer target) {
-    int position = HEADER_BYTES;
-    for (int i = 0; i < skippedCount; i++) {
-      position += HEADER_BYTES + (int) Words.get(entries, position);
+  /** Appends the values whose indexes pass {@code filter} to {@code target}, in order. */
+  void copyValues(IntPredicate filter, ValueBuffer target) {
+    target.ensureCapacity(size, entryBytes - HEADER_BYTES * (size + 1));
+    for (int position = HEADER_BYTES; position < entryBytes; ) {
+      long header = Words.get(entries, position);
+      if (filter.test((int) (header >>> 32))) {
+        target.append(entries, position + HEADER_BYTES, (int) header);
+      }
+      position += HEADER_BYTES + (int) header;
     }
-    target.ensureCapacity(
-        size - skippedCount, entryBytes - position - HEADER_BYTES * (size - skippedCount));
-    while (position < entryBytes) {
-      int length = (int) Words.get(entries, position);
-      target.append(entries, position + HEADER_BYTES, length);
-      position += HEADER_BYTES + length;
+  }
+
+  /** Returns a bitmap of the values' hashes, which is much smaller than the table. */
+  long[] createFilter(int bitsPerValue) {
+    long[] filter = new long[2 * Integer.highestOneBit(size / (Long.SIZE / bitsPerValue) + 1)];
+    for (long slot : slots) {
+      if (slot != 0) {
+        int hash = (int) (slot >>> 32);
+        filter[(hash >>> 6) & (filter.length - 1)] |= 1L << hash;
+      }
     }
+    return filter;
+  }
+
+  static boolean mayContain(long[] filter, int hash) {
+    return (filter[(hash >>> 6) & (filter.length - 1)] >>> hash & 1) != 0;
+  }
+
+  /** Returns the index of a value, or 0 if it is absent. */
+  int findIndex(byte[] data, int start, int length, int hash) {
+    long slot = slots[findSlot(data, start, length, hash)];
+    return slot == 0 ? 0 : getIndex(slot);
+  }
+
+  private int getIndex(long slot) {
+    return (int) (Words.get(entries, (int) slot) >>> 32);
+  }
+
+  /** Returns the position of a value's slot, or of the empty slot at which it belongs. */
+  private int findSlot(byte[] data, int start, int length, int hash) {
+    long[] table = slots;
+    int position = getHomePosition(hash, table.length);
+    for (long slot = table[position]; slot != 0; slot = table[position]) {
+      if ((int) (slot >>> 32) == hash
+          && (int) Words.get(entries, (int) slot) == length
+          && Words.areEqual(entries, (int) slot + HEADER_BYTES, data, start, length)) {
+        break;
+      }
+      position = getNextPosition(position, table.length);
+    }
+    return position;
   }
 
   /** Issues independent loads without branches, so that their cache misses overlap. */
@@ -125,17 +169,9 @@ public final class DictionaryTable {
     if (size >= slots.length / 4 * 3) {
       resizeSlots(2L * slots.length);
     }
-    long[] table = slots;
-    int position = getHomePosition(hash, table.length);
-    for (long slot = table[position]; slot != 0; slot = table[position]) {
-      if ((int) (slot >>> 32) == hash) {
-        long header = Words.get(entries, (int) slot);
-        if ((int) header == length
-            && Words.areEqual(entries, (int) slot + HEADER_BYTES, data, start, length)) {
-          return (int) (header >>> 32);
-        }
-      }
-      position = getNextPosition(position, table.length);
+    int position = findSlot(data, start, length, hash);
+    if (slots[position] != 0) {
+      return getIndex(slots[position]);
     }
     int entry = entryBytes;
     long requiredBytes = (long) entry + HEADER_BYTES + length;
@@ -145,7 +181,7 @@ public final class DictionaryTable {
     Words.set(entries, entry, ((long) ++size << 32) | length);
     Words.copy(data, start, entries, entry + HEADER_BYTES, length);
     entryBytes = (int) requiredBytes;
-    table[position] = ((long) hash << 32) | entry;
+    slots[position] = ((long) hash << 32) | entry;
     return size;
   }
 

@@ -1,7 +1,6 @@
 package dev.keymine.engine.encoding.protocol;
 
 import dev.keymine.engine.encoding.ColumnHeader;
-import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
 import dev.keymine.engine.encoding.values.ColumnSummary;
@@ -14,6 +13,16 @@ public sealed interface ColumnPlan {
 
   default int getColumnIndex() {
     return header().version().columnIndex();
+  }
+
+  /** What an owner does with the values of a pass. */
+  enum LookupMode {
+    /** Returns their indexes. A saved partition must have them all, and any other adds them. */
+    RESOLVE,
+    /** Keeps them apart from the saved partition, and returns indexes without a meaning. */
+    COLLECT,
+    /** Once all shards' values are collected, returns their indexes in the grown partition. */
+    GROW
   }
 
   /** A fixed-width column whose codes follow from the header's bounds. */
@@ -56,12 +65,11 @@ public sealed interface ColumnPlan {
       DictionaryPass pass,
       PackedLongs ownerIndexes,
       @Nullable String savedLineage,
-      long[] savedPartitions)
+      long[] savedPartitions,
+      LookupMode mode)
       implements ColumnPlan {
-    /** Returns whether this pass adds values to saved partitions. */
-    public boolean isGrowing() {
-      ColumnVersion parent = header.version().findParent();
-      return parent != null && parent.lineage().equals(savedLineage);
+    public PassPlan withMode(LookupMode newMode) {
+      return new PassPlan(header, pass, ownerIndexes, savedLineage, savedPartitions, newMode);
     }
 
     /** Returns {@link #savedLineage} if the partition is saved, and otherwise null. */

@@ -283,13 +283,12 @@ public final class EncodingProtocol {
    * Values of one dictionary partition.
    *
    * @param savedLineage the version whose saved partition is loaded first, or null
-   * @param growing whether a saved partition may lack some of the values
    */
   public record PartitionLookup(
       DictionaryPass pass,
       int partitionIndex,
       @Nullable String savedLineage,
-      boolean growing,
+      ColumnPlan.LookupMode mode,
       PackedValues values) {}
 
   /** Saves and releases the receiver's partitions of passes that all shards have finished. */

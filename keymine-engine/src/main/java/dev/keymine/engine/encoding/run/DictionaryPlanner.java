@@ -4,6 +4,7 @@ import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.dictionary.DictionaryTable;
 import dev.keymine.engine.encoding.dictionary.HuffmanCode;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.LookupMode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PackedLongs;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Decides the partitions, owners and passes of dictionaries, so that each pass fits in memory. */
 public final class DictionaryPlanner {
@@ -39,6 +41,9 @@ public final class DictionaryPlanner {
 
   /** The most partitions, and so network traffic, of a fast owner, relative to the mean. */
   private static final double MAX_OWNER_RATIO = 1.25;
+
+  /** With the spare third of a table, this covers values that do not compress at all. */
+  private static final double MIN_PLANNED_SIZE_RATIO = 2.0 / 3;
 
   /** The smallest column whose values are compressed. */
   private static final long MIN_COMPRESSED_BYTES = 64 << 10;
@@ -71,12 +76,13 @@ public final class DictionaryPlanner {
   }
 
   /** Returns the most memory that each owner needs for one of {@code passes}. */
-  static long[] countOwnerBytes(List<PassPlan> passes, int ownerCount) {
+  static long[] countOwnerBytes(
+      List<PassPlan> passes, int ownerCount, ToLongFunction<DictionaryPass> getPartitionBytes) {
     long[] maxBytes = new long[ownerCount];
     for (PassPlan plan : passes) {
       long[] bytes = new long[ownerCount];
       for (long ownerIndex : plan.ownerIndexes().unpack()) {
-        bytes[(int) ownerIndex] += plan.pass().partitionBytes();
+        bytes[(int) ownerIndex] += getPartitionBytes.applyAsLong(plan.pass());
       }
       Arrays.setAll(maxBytes, i -> Math.max(maxBytes[i], bytes[i]));
     }
@@ -90,10 +96,7 @@ public final class DictionaryPlanner {
     return ownerIndex;
   }
 
-  /**
-   * Returns the passes of a new dictionary. Its memory is planned for uncompressed values, since
-   * {@code byteCounts} are those of a sample.
-   */
+  /** Returns the passes of a new dictionary, given the {@code byteCounts} of a sample. */
   public List<PassPlan> planDictionary(
       ColumnHeader header, ColumnSummary column, long[] byteCounts) {
     byte[] codeLengths =
@@ -102,8 +105,11 @@ public final class DictionaryPlanner {
             : HuffmanCode.computeCodeLengths(byteCounts);
     long allDistinctBytes = computeTableBytes(column.entryCount(), column.entryBytes());
 
+    double sizeRatio = HuffmanCode.computeSizeRatio(codeLengths, byteCounts);
     long tableBytes =
-        computeTableBytes(column.estimateDistinctCount(), column.estimateDistinctBytes());
+        computeTableBytes(
+            column.estimateDistinctCount(),
+            (long) (column.estimateDistinctBytes() * Math.max(MIN_PLANNED_SIZE_RATIO, sizeRatio)));
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
     long requiredOwnerCount =
         Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);
@@ -129,9 +135,7 @@ public final class DictionaryPlanner {
     long expectedEntryCount = column.sketch().estimateLikelyBound() / passCount / partitionCount;
     // Compression rounds each value up to whole bytes.
     double meanValueBytes =
-        HuffmanCode.computeSizeRatio(codeLengths, byteCounts)
-                * column.entryBytes()
-                / Math.max(1, column.entryCount())
+        sizeRatio * column.entryBytes() / Math.max(1, column.entryCount())
             + (codeLengths.length == 0 ? 0 : 1);
     int maxCountPerOwner =
         (int) (partitionsPerOwner * Math.min(MAX_OWNER_RATIO, (double) budgetBytes / ownerBytes));
@@ -152,7 +156,7 @@ public final class DictionaryPlanner {
               (long) (expectedEntryCount * meanValueBytes),
               ownerBytes / partitionsPerOwner,
               codeLengths);
-      passes.add(new PassPlan(header, pass, owners, null, new long[0]));
+      passes.add(new PassPlan(header, pass, owners, null, new long[0], LookupMode.RESOLVE));
     }
     return passes;
   }
@@ -193,7 +197,8 @@ public final class DictionaryPlanner {
               layout.withPassIndex(passIndex),
               PackedLongs.pack(ownerIndexes[passIndex]),
               header.version().lineage(),
-              savedPartitions[passIndex].toLongArray()));
+              savedPartitions[passIndex].toLongArray(),
+              LookupMode.RESOLVE));
     }
     return fitsMemory(passes) ? passes : List.of();
   }
@@ -212,9 +217,10 @@ public final class DictionaryPlanner {
     }
     DictionaryPass layout = saved.getFirst().pass();
     long partitionCount = (long) layout.passCount() * layout.partitionCount();
-    entryCount += added.estimateDistinctCount() / partitionCount;
-    valueBytes += added.estimateDistinctBytes() / partitionCount;
-    long partitionBytes = computeTableBytes(entryCount, valueBytes);
+    long addedCount = added.estimateDistinctCount() / partitionCount;
+    long addedBytes = added.estimateDistinctBytes() / partitionCount;
+    // A shard that is lost later needs the whole partition in a table.
+    long partitionBytes = computeTableBytes(entryCount + addedCount, valueBytes + addedBytes);
     if (partitionBytes > MAX_OVERCOMMIT * MAX_PARTITION_BYTES
         || partitionBytes > Math.max(MAX_OWNER_BYTES, MAX_GROWTH_RATIO * layout.partitionBytes())) {
       return List.of();
@@ -227,18 +233,19 @@ public final class DictionaryPlanner {
       passes.add(
           new PassPlan(
               child,
-              plan.pass()
-                  .withSizes(
-                      entryCount + entryCount / 32, valueBytes + valueBytes / 32, partitionBytes),
+              plan.pass().withSizes(addedCount, addedBytes, partitionBytes),
               plan.ownerIndexes(),
               plan.savedLineage(),
-              plan.savedPartitions()));
+              plan.savedPartitions(),
+              LookupMode.GROW));
     }
     return fitsMemory(passes) ? passes : List.of();
   }
 
   private boolean fitsMemory(List<PassPlan> passes) {
-    return Arrays.stream(countOwnerBytes(passes, workerCount)).max().orElseThrow()
+    return Arrays.stream(countOwnerBytes(passes, workerCount, DictionaryPass::partitionBytes))
+            .max()
+            .orElseThrow()
         <= MAX_OVERCOMMIT * budgetBytes;
   }
 

@@ -1,7 +1,9 @@
 package dev.keymine.engine.encoding.run;
 
 import dev.keymine.common.Futures;
+import dev.keymine.engine.encoding.dictionary.DictionaryTable;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
+import dev.keymine.engine.encoding.protocol.DictionaryPass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,12 @@ public final class DictionaryScheduler {
   /** Columns share a batch while a shard has at most this many bytes of values in them. */
   private static final long MAX_BATCH_SHARD_BYTES = 32 << 20;
 
+  /** The least part of a partition's bound that is charged, in case its estimate is too low. */
+  private static final double MIN_LIKELY_SHARE = 0.4;
+
+  /** A smaller budget is charged the bounds, since buffers fill much of the rest of its pool. */
+  private static final long MIN_ESTIMATED_BUDGET_BYTES = 256 << 20;
+
   private static final int PERMIT_COUNT = 1024;
 
   private final int ownerCount;
@@ -42,11 +50,13 @@ public final class DictionaryScheduler {
   private static final class Group {
     final List<PassPlan> plans = new ArrayList<>();
     final long[] bytesByOwner;
+    final long[] likelyBytesByOwner;
     final CompletableFuture<Void> started = new CompletableFuture<>();
     long shardBytes;
 
     Group(int ownerCount) {
       bytesByOwner = new long[ownerCount];
+      likelyBytesByOwner = new long[ownerCount];
     }
 
     List<List<PassPlan>> listBatches() {
@@ -101,17 +111,34 @@ public final class DictionaryScheduler {
   }
 
   private int countPermits(Group group) {
-    double share = (double) Arrays.stream(group.bytesByOwner).max().orElseThrow() / budgetBytes;
+    double share =
+        (double) Arrays.stream(group.likelyBytesByOwner).max().orElseThrow() / budgetBytes;
     return (int) Math.ceil(Math.min(share, 1) * PERMIT_COUNT);
   }
 
-  /** Returns the groups, with the smallest columns first. */
+  /** The planned bound is about twice what a partition usually needs. */
+  private long estimateLikelyBytes(DictionaryPass pass) {
+    long allocatedBytes =
+        DictionaryTable.countAllocatedBytes(pass.expectedEntryCount(), pass.expectedValueBytes());
+    return pass.expectedEntryCount() == 0 || budgetBytes < MIN_ESTIMATED_BUDGET_BYTES
+        ? pass.partitionBytes()
+        : Math.clamp(
+            allocatedBytes,
+            (long) (MIN_LIKELY_SHARE * pass.partitionBytes()),
+            pass.partitionBytes());
+  }
+
+  /**
+   * Returns the groups, with the largest columns first, so that a small one runs alone at the end.
+   */
   private List<Group> groupColumns(List<Column> columns) {
     List<Column> sorted = new ArrayList<>(columns);
-    sorted.sort((a, b) -> Long.compare(a.shardBytes(), b.shardBytes()));
+    sorted.sort((a, b) -> Long.compare(b.shardBytes(), a.shardBytes()));
     List<Group> groups = new ArrayList<>();
     for (Column column : sorted) {
-      long[] bytesByOwner = DictionaryPlanner.countOwnerBytes(column.passes(), ownerCount);
+      long[] bytesByOwner =
+          DictionaryPlanner.countOwnerBytes(
+              column.passes(), ownerCount, DictionaryPass::partitionBytes);
       int index = 0;
       while (index < groups.size() && !hasRoom(groups.get(index), column, bytesByOwner)) {
         index++;
@@ -123,6 +150,9 @@ public final class DictionaryScheduler {
       group.plans.addAll(column.passes());
       group.shardBytes += column.shardBytes();
       Arrays.setAll(group.bytesByOwner, i -> group.bytesByOwner[i] + bytesByOwner[i]);
+      long[] likelyBytes =
+          DictionaryPlanner.countOwnerBytes(column.passes(), ownerCount, this::estimateLikelyBytes);
+      Arrays.setAll(group.likelyBytesByOwner, i -> group.likelyBytesByOwner[i] + likelyBytes[i]);
     }
     return groups;
   }

@@ -309,6 +309,6 @@ final class EncodingRun {
       long shardBytes = summaries[passes.getFirst().getColumnIndex()].maxShardEntryBytes();
       columns.add(new DictionaryScheduler.Column(passes, shardBytes));
     }
-    scheduler.runBatches(columns, steps::encodeColumns, participants::closeDictionaries);
+    scheduler.runBatches(columns, steps::encodePasses, participants::closeDictionaries);
   }
 }

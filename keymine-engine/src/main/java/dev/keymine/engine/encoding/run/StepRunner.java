@@ -5,6 +5,8 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.LookupMode;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
@@ -56,6 +58,16 @@ final class StepRunner {
                 .runStep(
                     getWorkerId(shardIndex), new EncodeColumns(tag, shardIndex, stepIndex, pending))
                 .forEach(this::addColumn));
+  }
+
+  /** Encodes a batch of passes. The owners of a growing one first collect all its values. */
+  void encodePasses(List<PassPlan> plans) {
+    encodeColumns(
+        plans.stream()
+            .filter(plan -> plan.mode() == LookupMode.GROW)
+            .map(plan -> plan.withMode(LookupMode.COLLECT))
+            .toList());
+    encodeColumns(plans);
   }
 
   /** Returns whether no shard has stored a column in this run. */

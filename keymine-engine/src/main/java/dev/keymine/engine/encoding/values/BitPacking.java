@@ -219,7 +219,7 @@ public final class BitPacking {
   }
 
   /** As {@link #unpackFrom}, for values that fit an {@code int}. */
-  static void unpackInts(byte[] data, int start, int count, int[] values, int offset) {
+  public static void unpackInts(byte[] data, int start, int count, int[] values, int offset) {
     int width = data[start];
     long minimum = Words.get(data, start + 1);
     long mask = (1L << width) - 1;

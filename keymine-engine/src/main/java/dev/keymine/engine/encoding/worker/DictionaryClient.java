@@ -165,7 +165,7 @@ final class DictionaryClient {
             .addValues(
                 partition.index,
                 partition.plan.findSavedLineage(partition.index),
-                partition.plan.isGrowing(),
+                partition.plan.mode(),
                 buffers -> partition.loadValues(buffers.values),
                 (indexes, _) -> indexes));
   }
@@ -197,7 +197,7 @@ final class DictionaryClient {
             partition.plan.pass(),
             partition.index,
             partition.plan.findSavedLineage(partition.index),
-            partition.plan.isGrowing(),
+            partition.plan.mode(),
             buffers.packValues());
     return new SentPartition(lookup, positions);
   }

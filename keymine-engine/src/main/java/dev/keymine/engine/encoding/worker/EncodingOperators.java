@@ -72,7 +72,7 @@ public final class EncodingOperators implements AutoCloseable {
   public void registerHandlers(RequestRouter router) {
 
     adopter.registerHandlers(router);
-    
+
     router.register(ListColumns.class, this::listColumns);
     router.register(DiscardStagedShards.class, this::discardStagedShards);
     router.register(EncodeSnapshot.class, sharedRuns::joinRun);

@@ -107,6 +107,9 @@ final class RowResolver {
     DictionaryClient client = new DictionaryClient(run);
     client.addInputs(plan, List.of(inputs), repetitive);
     client.resolveIndexes();
+    if (plan.mode() == ColumnPlan.LookupMode.COLLECT) {
+      return;
+    }
     ColumnWriter.runForChunks(
         compute,
         from,

@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.dictionary.PartitionedValues;
 import dev.keymine.engine.encoding.protocol.ColumnPlan;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.LookupMode;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.OffsetPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
@@ -232,6 +233,9 @@ final class ShardEncoder {
     client.resolveIndexes();
     Map<Integer, ColumnMapping> mappings = new HashMap<>();
     for (int i = 0; i < inputs.length; i++) {
+      if (plans.get(i).mode() == LookupMode.COLLECT) {
+        continue;
+      }
       DictionaryPass pass = plans.get(i).pass();
       long[] codes =
           pass.passIndex() == 0
@@ -256,6 +260,10 @@ final class ShardEncoder {
 
   /** Resolves one pass, and returns whether it was the last, which goes to {@code output}. */
   private boolean resolveRows(PassPlan plan, ColumnWriter output) {
+    if (plan.mode() == LookupMode.COLLECT) {
+      new RowResolver(run, staged, plan, null, new BitSet(), output).resolveRows();
+      return false;
+    }
     DictionaryPass pass = plan.pass();
     PartialColumn input =
         pass.passIndex() == 0
@@ -281,7 +289,7 @@ final class ShardEncoder {
   private PartialColumn findSavedCodes(PassPlan plan) {
     StoredShard codes = null;
     String lineage = plan.savedLineage();
-    if (lineage != null) {
+    if (lineage != null && plan.mode() == LookupMode.RESOLVE) {
       List<ColumnVersion> versions = List.of(new ColumnVersion(plan.getColumnIndex(), lineage));
       codes = caches.shards().findShard(run.getSnapshotId(), shardIndex, versions);
     }
