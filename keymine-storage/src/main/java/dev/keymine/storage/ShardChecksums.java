@@ -2,20 +2,19 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.ChecksumInputStream;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.DataFile;
-import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
-import java.io.IOException;
-import java.io.InputStream;
 
 /** Computes checksums without parsing any rows. */
 public final class ShardChecksums {
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int READ_AHEAD_BYTES = 8 << 20;
 
   private ShardChecksums() {}
 
@@ -44,17 +43,13 @@ public final class ShardChecksums {
 
   /** Returns the checksum of all bytes of {@code file}. */
   public static String computeFileChecksum(DataFile file) {
-    Checksum checksum = new Checksum();
     byte[] buffer = new byte[BUFFER_BYTES];
-    try (InputStream input = file.openStream()) {
-      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
-        checksum.addBytes(buffer, 0, length);
+    try (ChecksumInputStream input = new ChecksumInputStream(file, READ_AHEAD_BYTES)) {
+      while (input.read(buffer, 0, buffer.length) >= 0) {
         yieldCarrier();
       }
-    } catch (IOException e) {
-      throw InputErrors.createUnavailable(file, e);
+      return input.getChecksum().formatValue();
     }
-    return checksum.formatValue();
   }
 
   /** File reads do not unmount a virtual thread, and heartbeats share its carriers. */

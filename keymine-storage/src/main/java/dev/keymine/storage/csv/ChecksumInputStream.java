@@ -14,7 +14,7 @@ import java.nio.file.Path;
  * changed when its end is reached, is an unchecked {@code SHARD_UNAVAILABLE}, which distinguishes
  * it from the {@code IOException} of a decoder above this stream.
  */
-final class ChecksumInputStream extends InputStream {
+public final class ChecksumInputStream extends InputStream {
   /** Small enough that the native copy, the heap copy and the hash share the L2 cache. */
   private static final int MAX_READ_BYTES = 64 << 10;
 
@@ -30,7 +30,7 @@ final class ChecksumInputStream extends InputStream {
   private final Checksum checksum = new Checksum();
 
   /** Opens {@code file}. If it is large, up to {@code readAheadBytes} are read in advance. */
-  ChecksumInputStream(DataFile file, int readAheadBytes) {
+  public ChecksumInputStream(DataFile file, int readAheadBytes) {
     this.file = file;
     initialVersion = file.getVersion();
     initialSizeBytes = file.getSizeBytes();
@@ -87,7 +87,7 @@ final class ChecksumInputStream extends InputStream {
     return new KeymineException(ErrorCode.SHARD_UNAVAILABLE, file + " changed while it was read");
   }
 
-  Checksum getChecksum() {
+  public Checksum getChecksum() {
     return checksum;
   }
 

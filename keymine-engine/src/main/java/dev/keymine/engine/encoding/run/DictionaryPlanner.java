@@ -45,6 +45,11 @@ public final class DictionaryPlanner {
   /** With the spare third of a table, this covers values that do not compress at all. */
   private static final double MIN_PLANNED_SIZE_RATIO = 2.0 / 3;
 
+  /**
+   * A smaller budget is planned on bounds alone, since buffers fill much of the rest of its pool.
+   */
+  static final long MIN_ESTIMATED_BUDGET_BYTES = 256 << 20;
+
   /** The smallest column whose values are compressed. */
   private static final long MIN_COMPRESSED_BYTES = 64 << 10;
 
@@ -106,10 +111,11 @@ public final class DictionaryPlanner {
     long allDistinctBytes = computeTableBytes(column.entryCount(), column.entryBytes());
 
     double sizeRatio = HuffmanCode.computeSizeRatio(codeLengths, byteCounts);
+    double plannedRatio =
+        budgetBytes < MIN_ESTIMATED_BUDGET_BYTES ? 1 : Math.max(MIN_PLANNED_SIZE_RATIO, sizeRatio);
     long tableBytes =
         computeTableBytes(
-            column.estimateDistinctCount(),
-            (long) (column.estimateDistinctBytes() * Math.max(MIN_PLANNED_SIZE_RATIO, sizeRatio)));
+            column.estimateDistinctCount(), (long) (column.estimateDistinctBytes() * plannedRatio));
     long messageCount = column.maxShardEntryBytes() / MIN_MESSAGE_BYTES;
     long requiredOwnerCount =
         Math.max(Math.ceilDiv(tableBytes, budgetBytes), allDistinctBytes / MAX_OWNER_BYTES);

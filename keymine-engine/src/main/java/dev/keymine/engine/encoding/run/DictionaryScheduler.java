@@ -29,9 +29,6 @@ public final class DictionaryScheduler {
   /** The least part of a partition's bound that is charged, in case its estimate is too low. */
   private static final double MIN_LIKELY_SHARE = 0.4;
 
-  /** A smaller budget is charged the bounds, since buffers fill much of the rest of its pool. */
-  private static final long MIN_ESTIMATED_BUDGET_BYTES = 256 << 20;
-
   private static final int PERMIT_COUNT = 1024;
 
   private final int ownerCount;
@@ -120,7 +117,8 @@ public final class DictionaryScheduler {
   private long estimateLikelyBytes(DictionaryPass pass) {
     long allocatedBytes =
         DictionaryTable.countAllocatedBytes(pass.expectedEntryCount(), pass.expectedValueBytes());
-    return pass.expectedEntryCount() == 0 || budgetBytes < MIN_ESTIMATED_BUDGET_BYTES
+    return pass.expectedEntryCount() == 0
+            || budgetBytes < DictionaryPlanner.MIN_ESTIMATED_BUDGET_BYTES
         ? pass.partitionBytes()
         : Math.clamp(
             allocatedBytes,

@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
  */
 final class ColumnFileIndex {
   private final NavigableMap<ShardKey, List<ColumnFile>> filesByShard = new TreeMap<>();
-  private final Map<ColumnFile, Set<ShardKey>> usersByFile = new IdentityHashMap<>();
+  private final IdentityHashMap<ColumnFile, Set<ShardKey>> usersByFile = new IdentityHashMap<>();
   private final Map<String, NavigableSet<ShardKey>> shardsByLookupKey = new HashMap<>();
 
   /** Adds {@code file} to a shard, in place of any files with other chunks. */

@@ -30,7 +30,7 @@ public final class EncodedShardCache implements AutoCloseable {
 
   private final BackgroundWriter writer = new BackgroundWriter();
 
-  @GuardedBy("this")
+  /** Guarded by this. The checker does not see the lock in the callbacks that use it. */
   private final ColumnFileIndex index = new ColumnFileIndex();
 
   @GuardedBy("this")

@@ -9,6 +9,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.run.EncodingDriver;
@@ -113,6 +114,7 @@ final class TestCluster implements Transport, AutoCloseable {
             });
     RequestRouter router = new RequestRouter();
     operators.registerHandlers(router);
+    router.register(DropSnapshot.class, operators::dropSnapshot);
     workers.put(workerId, new Worker(context, operators, router));
     network.addNode(workerId, router);
   }
