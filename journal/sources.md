@@ -43,6 +43,10 @@ The first pair of Parquet runs, on cold workers, took 81 s and 57 s, and is not 
 A table of 37 rows took 2.5 s as Delta, and one of 34 rows 3.2 s as Iceberg, in one run each: the libraries are not in the AOT cache.
 They add 18 MB to the installation.
 
+An appended version, once: delta-rs wrote 2 million rows in eight files with a checkpoint, and then 10,000 more. On four workers, behind
+a proxy that counted responses, the first version transferred 293 MB. The second transferred 2.2 MB, and its only data requests were
+for the new file. Both results were exact.
+
 ## What went wrong
 
 - The first version started 70 ms slower on CSV. The 39 further jars were the suspect, but no class of theirs was loaded. The cause was
