@@ -168,7 +168,8 @@ public final class SeededTable {
    */
   private Stream<List<@Nullable String>> streamRows(int shardIndex, int copyCount) {
     if (isLateShard(shardIndex)) {
-      List<@Nullable String> row = createRow(0, BLOCK_ROWS - 1);
+      // Like every last row of a shard, it has no NULL, which FileDamage could not restore.
+      List<@Nullable String> row = createRow(0, 0);
       row.set(0, "late");
       row.set(row.size() - 1, "late");
       return Stream.<List<@Nullable String>>of(row);
