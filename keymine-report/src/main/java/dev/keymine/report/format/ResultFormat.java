@@ -3,7 +3,6 @@ package dev.keymine.report.format;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.model.ResultReader;
-import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -70,7 +69,7 @@ public enum ResultFormat {
   public void write(
       ResultReader reader, FormatOptions options, long budgetBytes, OutputStream output)
       throws IOException {
-    if (this != DECOMPOSITION && !options.choices().equals(Decomposition.Choices.NONE)) {
+    if (this != DECOMPOSITION && !options.choices().isEmpty()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
           "'extract' and 'keep' apply only to the format decomposition");

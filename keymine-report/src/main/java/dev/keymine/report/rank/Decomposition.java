@@ -47,6 +47,10 @@ public record Decomposition(
    */
   public record Choices(List<String> keptColumns, List<List<String>> extractedKeys) {
     public static final Choices NONE = new Choices(List.of(), List.of());
+
+    public boolean isEmpty() {
+      return keptColumns.isEmpty() && extractedKeys.isEmpty();
+    }
   }
 
   /**

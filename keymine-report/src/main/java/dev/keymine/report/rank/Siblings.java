@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds items that hold only because a part of their LHS nearly does. Such a part has so few
@@ -21,7 +22,18 @@ final class Siblings {
   private final ChanceModel model;
   private final Map<Part, List<Integer>> completionsByPart = new HashMap<>();
 
+  /** Generated equals and hashCode methods would cost tens of milliseconds at startup. */
   private record Part(List<Integer> lhs, int rhs) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Part part && part.rhs == rhs && part.lhs.equals(lhs);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * lhs.hashCode() + rhs;
+    }
+
     static Part omitColumn(int[] lhs, int omitted, int rhs) {
       return new Part(Arrays.stream(lhs).filter(column -> column != omitted).boxed().toList(), rhs);
     }
