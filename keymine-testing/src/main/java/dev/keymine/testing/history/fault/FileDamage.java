@@ -64,7 +64,8 @@ final class FileDamage {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         int nextByte = '\n';
         for (long offset = file.length() - 2; readByte(file, offset) != '\n'; offset--) {
-          if (nextByte == '\n' || nextByte == ',') {
+          // An empty value ends with the previous delimiter, which must stay.
+          if ((nextByte == '\n' || nextByte == ',') && readByte(file, offset) != ',') {
             flipBits(file, offset, DIGIT_BIT);
           }
           nextByte = readByte(file, offset);

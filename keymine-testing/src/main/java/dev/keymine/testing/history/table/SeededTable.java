@@ -168,7 +168,6 @@ public final class SeededTable {
    */
   private Stream<List<@Nullable String>> streamRows(int shardIndex, int copyCount) {
     if (isLateShard(shardIndex)) {
-      // Like every last row of a shard, it has no NULL, which FileDamage could not restore.
       List<@Nullable String> row = createRow(0, 0);
       row.set(0, "late");
       row.set(row.size() - 1, "late");
