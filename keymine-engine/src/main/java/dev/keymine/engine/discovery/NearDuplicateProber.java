@@ -263,7 +263,10 @@ final class NearDuplicateProber {
     for (int i = 0; i < sets.size() && !blocks.isEmpty(); i++) {
       ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
       for (ColumnSet block : 2 * agreeSet.size() > columns.size() ? blocks : List.<ColumnSet>of()) {
-        if (agreeSet.containsAll(block) && isSelective(agreeSet.minus(block))) {
+        // A table may have too few selective columns for a second block.
+        if (agreeSet.containsAll(block)
+            && (4 * columns.minus(agreeSet).size() <= columns.size()
+                || isSelective(agreeSet.minus(block)))) {
           nearDuplicates.add(agreeSet);
         }
       }
