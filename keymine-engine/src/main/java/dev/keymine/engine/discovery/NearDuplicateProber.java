@@ -24,13 +24,22 @@ final class NearDuplicateProber {
   /** A block may have this many bits less than there are pairs, so about 16 collide by chance. */
   private static final int TOLERATED_COLLISION_BITS = 4;
 
-  /** Added to the blocks after a probe has found too many pairs, for correlated columns. */
+  /**
+   * The tolerance if the columns are too few for a better block. A check can list 2^14 conflicts.
+   */
+  private static final int MAX_TOLERATED_COLLISION_BITS = 11;
+
+  /**
+   * Added to a block that shares two columns with one that overflowed, since they may correlate.
+   */
   private static final int OVERFLOW_MARGIN_BITS = 10;
 
-  private static final int MAX_OVERFLOW_COUNT = 2;
+  private static final int MAX_OVERFLOW_COUNT = 3;
 
   /** One probe sorts while the other waits for the network. */
   private static final int BLOCKS_PER_ROUND = 2;
+
+  private static final int DRAWS_PER_BLOCK = 4;
 
   private static final int MAX_ROUND_COUNT = 16;
 
@@ -58,6 +67,8 @@ final class NearDuplicateProber {
   private final List<ColumnSet> determinants = new ArrayList<>();
 
   private final Set<ColumnSet> nearDuplicates = new HashSet<>();
+  private final List<ColumnSet> overflowedBlocks = new ArrayList<>();
+  private int toleratedBits = TOLERATED_COLLISION_BITS;
   private int roundCount;
   private int overflowCount;
   private int unproductiveRoundCount;
@@ -123,12 +134,18 @@ final class NearDuplicateProber {
   private boolean runRound(List<Item> candidates) {
     List<ColumnSet> probedBlocks = listProbedBlocks();
     List<Check> checks = new ArrayList<>();
-    for (int i = 0; i < BLOCKS_PER_ROUND; i++) {
+    // The RHS of a drawn candidate may exclude too many columns, so each block gets several draws.
+    int drawCount = BLOCKS_PER_ROUND * (candidates.isEmpty() ? 1 : DRAWS_PER_BLOCK);
+    for (int i = 0; i < drawCount && checks.size() < BLOCKS_PER_ROUND; i++) {
       ColumnSet block = chooseBlock(probedBlocks, candidates);
       if (isSelective(block) && !probedBlocks.contains(block)) {
         probedBlocks.add(block);
         checks.add(validator.createCheck(new Item(block, state.getKeySet()), false));
       }
+    }
+    if (checks.isEmpty() && toleratedBits < MAX_TOLERATED_COLLISION_BITS) {
+      toleratedBits = MAX_TOLERATED_COLLISION_BITS;
+      return runRound(candidates);
     }
     if (checks.isEmpty() || roundCount++ == MAX_ROUND_COUNT) {
       roundCount = MAX_ROUND_COUNT;
@@ -137,9 +154,16 @@ final class NearDuplicateProber {
     int knownCount = nearDuplicates.size();
     session.statistics.addCount("probes", checks.size());
     var _ = validator.runChecks(checks);
-    overflowCount += listProbedBlocks().containsAll(probedBlocks) ? 0 : 1;
+    probedBlocks.removeAll(listProbedBlocks());
+    overflowedBlocks.addAll(probedBlocks);
+    overflowCount += probedBlocks.isEmpty() ? 0 : 1;
     collectNearDuplicates();
     unproductiveRoundCount = nearDuplicates.size() > knownCount ? 0 : unproductiveRoundCount + 1;
+    // Shorter blocks avoid more pairs, and leave more choice among the columns.
+    toleratedBits =
+        unproductiveRoundCount > 0 && !candidates.isEmpty()
+            ? MAX_TOLERATED_COLLISION_BITS
+            : toleratedBits;
     session.log.logDetail(() ->
         "probes blocks=%s candidates=%d near_duplicates=%d overflows=%d"
             .formatted(
@@ -242,8 +266,11 @@ final class NearDuplicateProber {
   }
 
   private double countMissingBits(ColumnSet block) {
-    return selectivity.countMissingBits(
-        block, TOLERATED_COLLISION_BITS - overflowCount * OVERFLOW_MARGIN_BITS);
+    int marginBits = 0;
+    for (ColumnSet overflowed : overflowedBlocks) {
+      marginBits += block.intersect(overflowed).size() > 1 ? OVERFLOW_MARGIN_BITS : 0;
+    }
+    return selectivity.countMissingBits(block, toleratedBits - marginBits);
   }
 
   /** Returns the column sets for which the cover has every agreeing pair. */
