@@ -48,10 +48,10 @@ class TextInputsTest {
   void nullMarkerIsNullOrTextOnlyByOption() {
     Path file = INPUT_DIRECTORY.resolve("pg-copy-null.tsv");
     runProfile(file, "").assertFailure(2, "line 3: a field is \\N");
-    assertThat(exportSql(file, "--null-value", "")).contains("ADD PRIMARY KEY");
-    assertThat(exportSql(file, "--null-value", "\\N")).doesNotContain("ADD PRIMARY KEY");
-    assertThat(exportSql(file, "--quote=none", "--escape=backslash"))
-        .doesNotContain("ADD PRIMARY KEY");
+    assertThat(exportColumns(file, "--null-value", "")).contains("\"email\",3,3,0\n");
+    assertThat(exportColumns(file, "--null-value", "\\N")).contains("\"email\",3,2,1\n");
+    assertThat(exportColumns(file, "--quote=none", "--escape=backslash"))
+        .contains("\"email\",3,2,1\n");
   }
 
   @Test
@@ -67,9 +67,9 @@ class TextInputsTest {
     assertThat(runProfile(directory, "--encoding latin1").assertSuccess()).isEqualTo(expected);
   }
 
-  private static String exportSql(Path file, String firstArgument, String secondArgument) {
+  private static String exportColumns(Path file, String firstArgument, String secondArgument) {
     return CommandResult.runCommand(
-            Map.of(), "profile", file, "--format", "sql", firstArgument, secondArgument)
+            Map.of(), "profile", file, "--format", "columns", firstArgument, secondArgument)
         .assertSuccess();
   }
 
