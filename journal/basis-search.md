@@ -54,6 +54,18 @@ These four changes were not timed apart, and their gain in wall time is within t
 the 41 checks' Java code; the rest is the network's tunnel, TLS, collections and the compiler. Cores are 50 to 60% busy, because a
 round of probes has only two waves, which wait for the network together.
 
+## Held-out seeds
+
+Of seeds 101 to 120 at 20 million rows on 8 machines, three (102, 109 and 113) fell back to wide shuffles: 13 to 21 s and 225 to 333
+bytes a row, against about 9 s. They have few selective columns. The test for near-duplicate rows was too strict for them, and one
+overflow raised the demanded selectivity of every later block by 10 bits, after which no block qualified.
+
+Relaxing the test alone changed nothing. With a margin that applies only to the block that overflowed, and several draws for each block,
+they take 7.5 to 8.8 s and 44 to 73 bytes a row. Seeds 141 to 150, first run after this change, take 6.9 to 11.4 s.
+
+At 640 million rows on 32 machines, held-out seed 112 takes 64.6 s against a target of 60 s. Its snapshot and encoding take 42 s, so the
+next gain lies in the scan and the dictionary exchange, not in the search.
+
 ## Not built
 
 A probe that carries a signature of the other columns, and reports the most similar pairs of a weak block, would need fewer bits. But

@@ -31,6 +31,8 @@ the earlier build kept its leader too.
 The last row is unsolved. A likely cause is that handshakes exceed their timeout and start again, so that the work is wasted.
 Admitting whole handshakes in arrival order, or spreading the workers' first attempts, was not tried.
 
+On 32 machines of 4 cores, 1,000 real workers registered in about 38 s, and the leader kept its first term through a snapshot and a job.
+
 ## Slow listings
 
 A listing holds its memory while its client reads, and two took the whole budget. Spooling to disk would cost gigabytes for each
