@@ -1,7 +1,7 @@
 // The token of the signed-in user. It survives a reload, and no other way of leaving the page.
 //
 // Each coordinator is an origin with its own storage, which Sign out on another coordinator cannot
-// clear. A stored token is therefore valid only for the document that directly replaces this one.
+// clear. A stored token is therefore valid only for the reload that directly replaces this document.
 
 const STORAGE_KEY = 'keymine.token';
 
@@ -13,8 +13,10 @@ let token = takeStoredToken();
 function takeStoredToken() {
   const [savedAt, storedToken = null] = sessionStorage.getItem(STORAGE_KEY)?.split(' ') ?? [];
   sessionStorage.removeItem(STORAGE_KEY);
+  const isReload = performance.getEntriesByType('navigation')[0]?.type === 'reload';
   // The previous document is hidden after the navigation to this one has started.
-  return Number(savedAt) >= performance.timeOrigin - CLOCK_TOLERANCE_MILLIS ? storedToken : null;
+  const isRecent = Number(savedAt) >= performance.timeOrigin - CLOCK_TOLERANCE_MILLIS;
+  return isReload && isRecent ? storedToken : null;
 }
 
 export function getToken() {

@@ -95,6 +95,13 @@ class WebPageTest {
   }
 
   @Test
+  void endsSessionOnNavigationToAnotherDocument() {
+    browser.openUrl(config.coordinators().getFirst() + "/index.html");
+    assertThat(browser.waitForText("Sign in")).doesNotContain("Sign out");
+    signIn();
+  }
+
+  @Test
   void showsRankedResultWithNamesAsText() throws IOException {
     submitJob();
     assertThat(browser.waitForText("Top dependencies")).contains("complete", "1,200");
