@@ -27,8 +27,13 @@ def test_profiles_a_data_frame_and_deletes_its_upload(
     assert profile.keys == [("order", "line")]
     assert profile.dependencies == [Dependency(("order",), "città, name")]
     assert (profile.complete, profile.row_count) == (True, 5)
-    assert 'PRIMARY KEY ("order", "line")' in profile.export("sql", table="orders")
     assert profile.status["snapshot"] not in cluster.run_admin_command("snapshot", "list")
+
+
+def test_exports_a_key_that_chance_does_not_explain(client: keymine.Client) -> None:
+    frame = pandas.DataFrame([divmod(index, 4) for index in range(400)], columns=["order", "line"])
+    script = client.profile(frame).export("sql", table="orders")
+    assert 'ALTER TABLE "orders" ADD PRIMARY KEY ("order", "line")' in script
 
 
 def test_includes_only_the_named_levels_of_the_index(client: keymine.Client) -> None:
