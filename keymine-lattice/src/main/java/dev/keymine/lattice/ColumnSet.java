@@ -106,7 +106,7 @@ public record ColumnSet(long[] words) {
   }
 
   /** Counts the bits of {@code columns} below the first that {@code word} lacks. */
-  static int countLeadingMembers(long word, long columns) {
+  public static int countLeadingMembers(long word, long columns) {
     return Long.bitCount(columns & (Long.lowestOneBit(columns & ~word) - 1));
   }
 

@@ -74,7 +74,7 @@ public record ItemBlock(long[][] lhs, long[][] rhs) {
   }
 
   /** Unites the right-hand sides of equal left-hand sides. Overwrites this block. */
-  ItemBlock mergeEqualLhs() {
+  public ItemBlock mergeEqualLhs() {
     // A slot holds one more than the index of a kept item.
     int[] slots = new int[Integer.highestOneBit(lhs[0].length + 1) * 4];
     int slotShift = Long.numberOfLeadingZeros(slots.length) + 1;

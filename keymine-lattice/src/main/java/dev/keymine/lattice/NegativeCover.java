@@ -74,7 +74,7 @@ public final class NegativeCover {
     return sets;
   }
 
-  synchronized SetMatrix getMatrix(Compute compute) {
+  public synchronized SetMatrix getMatrix(Compute compute) {
     if (matrix == null) {
       matrix = new SetMatrix(SetSorter.sortByHighBits(sets, compute), compute);
     }

@@ -16,7 +16,7 @@ public final class SetList {
   }
 
   /** Takes over the arrays of {@code sets}. */
-  SetList(long[][] sets) {
+  public SetList(long[][] sets) {
     words = sets.clone();
     size = sets[0].length;
   }
@@ -39,7 +39,7 @@ public final class SetList {
   }
 
   /** Appends set {@code index} of a word-major list. */
-  void add(long[][] sets, int index) {
+  public void add(long[][] sets, int index) {
     ensureCapacity(size + 1);
     for (int w = 0; w < words.length; w++) {
       words[w][size] = sets[w][index];
@@ -95,7 +95,7 @@ public final class SetList {
   }
 
   /** Returns how many members of {@code mask} set {@code index} lacks. */
-  static int countMissing(long[][] sets, int index, long[] mask) {
+  public static int countMissing(long[][] sets, int index, long[] mask) {
     int count = Long.bitCount(mask[0] & ~sets[0][index]);
     for (int w = 1; w < mask.length; w++) {
       count += Long.bitCount(mask[w] & ~sets[w][index]);
@@ -106,7 +106,7 @@ public final class SetList {
   /**
    * Removes from {@code mask} what set {@code index} lacks, and returns whether anything is left.
    */
-  static boolean retainMembers(long[][] sets, int index, long[] mask) {
+  public static boolean retainMembers(long[][] sets, int index, long[] mask) {
     long remaining = 0;
     for (int w = 0; w < mask.length; w++) {
       mask[w] &= sets[w][index];

@@ -4,7 +4,7 @@ import dev.keymine.common.Compute;
 import java.util.Arrays;
 
 /** A sorted list of sets, and its transpose: for each bit, the sets that have it. Immutable. */
-final class SetMatrix {
+public final class SetMatrix {
   private static final int SLICE_BLOCK_COUNT = 1 << 10;
 
   /** Word-major. */
@@ -19,7 +19,7 @@ final class SetMatrix {
   private final SetSelection allSets = new SetSelection();
 
   /** Takes {@code sortedSets}, which are ascending as unsigned numbers. */
-  SetMatrix(long[][] sortedSets, Compute compute) {
+  public SetMatrix(long[][] sortedSets, Compute compute) {
     sets = sortedSets;
     blockCount = Math.ceilDiv(sets[0].length, Long.SIZE);
     setsByBit = new long[Math.multiplyExact(sets.length * Long.SIZE, blockCount)];

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Some sets of a {@link SetMatrix}, as the nonzero words of a bitmap. Filtering them by a column
  * takes one operation for each word, and sorted sets need few words. Reusable.
  */
-final class SetSelection {
+public final class SetSelection {
   /** The number of columns on which {@link #intersectSupersets} tests a whole block. */
   static final int FILTER_COLUMN_COUNT = 12;
 
@@ -21,7 +21,7 @@ final class SetSelection {
 
   private int length;
 
-  void selectAll(SetMatrix source) {
+  public void selectAll(SetMatrix source) {
     matrix = source;
     length = 2 * matrix.blockCount;
     ensureCapacity(length);
@@ -32,7 +32,7 @@ final class SetSelection {
   }
 
   /** Selects the sets of {@code parent} that contain {@code column}, or those that lack it. */
-  void selectMatching(SetSelection parent, int column, boolean contained) {
+  public void selectMatching(SetSelection parent, int column, boolean contained) {
     matrix = parent.matrix;
     ensureCapacity(parent.length);
     long[] setsByBit = matrix.setsByBit;
@@ -50,7 +50,7 @@ final class SetSelection {
     length = end;
   }
 
-  SetSelection copy() {
+  public SetSelection copy() {
     SetSelection copy = new SetSelection();
     copy.matrix = matrix;
     copy.blocks = Arrays.copyOf(blocks, length);
@@ -59,11 +59,11 @@ final class SetSelection {
   }
 
   /** Returns the word-major list that set indexes refer to. */
-  long[][] getSets() {
+  public long[][] getSets() {
     return matrix.sets;
   }
 
-  int getBlockCount() {
+  public int getBlockCount() {
     return length / 2;
   }
 
@@ -71,7 +71,7 @@ final class SetSelection {
    * Returns the bits of {@code mask}, which is word {@code w} of a set, that are in every set that
    * {@link #selectMatching} would select.
    */
-  long intersectMatching(int column, boolean contained, int w, long mask) {
+  public long intersectMatching(int column, boolean contained, int w, long mask) {
     long[] setsByBit = matrix.setsByBit;
     long[] words = matrix.sets[w];
     int offset = column * matrix.blockCount;
@@ -124,7 +124,7 @@ final class SetSelection {
    * Deselects the sets that refute none of {@code rhs}, and removes from {@code rhs} what a
    * superset of {@code allowed} refutes. Returns the number of sets left, or 0 if no RHS is left.
    */
-  int pruneRefuting(long[] allowed, long[] rhs) {
+  public int pruneRefuting(long[] allowed, long[] rhs) {
     int count = 0;
     for (int i = 0; i < length; i += 2) {
       long kept = 0;
@@ -146,7 +146,7 @@ final class SetSelection {
    * Returns the index of the set that lacks the fewest {@code allowed} columns, among those that
    * refute some of {@code rhs}.
    */
-  int findSmallestEdge(long[] allowed, long[] rhs) {
+  public int findSmallestEdge(long[] allowed, long[] rhs) {
     long best = Long.MAX_VALUE;
     for (int i = 0; i < length; i += 2) {
       for (long rest = blocks[i + 1]; rest != 0; rest &= rest - 1) {

@@ -4,7 +4,7 @@ import dev.keymine.common.Compute;
 import java.util.function.IntPredicate;
 
 /** Parallel radix sorts and merges of word-major sets. The inputs stay unchanged. */
-final class SetSorter {
+public final class SetSorter {
   private static final int SLICE_SIZE = 1 << 16;
   private static final int DIGIT_COUNT = 1 << Byte.SIZE;
 
@@ -21,7 +21,7 @@ final class SetSorter {
   }
 
   /** Sorts as unsigned numbers. The result may share the arrays of a full, sorted list. */
-  static long[][] sortByHighBits(SetList list, Compute compute) {
+  public static long[][] sortByHighBits(SetList list, Compute compute) {
     if (list.getWords()[0].length == list.size() && isSorted(list.getWords())) {
       return list.getWords().clone();
     }
@@ -34,7 +34,7 @@ final class SetSorter {
   }
 
   /** Sorts so that the sets that are equal below any one bit are adjacent. */
-  static long[][] sortByLowBits(SetList list, Compute compute) {
+  public static long[][] sortByLowBits(SetList list, Compute compute) {
     SetSorter sorter = new SetSorter(list, compute);
     for (int bit = (sorter.findBitLimit() - 1) & -Byte.SIZE; bit >= 0; bit -= Byte.SIZE) {
       sorter.sortByByte(bit, /* reversed= */ true);
@@ -78,7 +78,7 @@ final class SetSorter {
   /**
    * Returns the first index of a range that the monotonic {@code predicate} accepts, or its end.
    */
-  static int findFirst(int start, int end, IntPredicate predicate) {
+  public static int findFirst(int start, int end, IntPredicate predicate) {
     int low = start;
     for (int high = end; low < high; ) {
       int middle = (low + high) >>> 1;
@@ -92,7 +92,7 @@ final class SetSorter {
   }
 
   /** Compares two sets as unsigned numbers. */
-  static int compareSets(long[][] first, int firstIndex, long[][] second, int secondIndex) {
+  public static int compareSets(long[][] first, int firstIndex, long[][] second, int secondIndex) {
     int w = first.length - 1;
     while (w > 0 && first[w][firstIndex] == second[w][secondIndex]) {
       w--;

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * queries. The queries are sorted, so each reuses the selections of its predecessor for the highest
  * bits, which they share.
  */
-final class SupersetJoin {
+public final class SupersetJoin {
   private static final int SLICE_SIZE = 1 << 11;
 
   /** A selection is built if this many further queries can use it. */
@@ -36,7 +36,7 @@ final class SupersetJoin {
   }
 
   /** Removes from the ascending {@code items} the right-hand sides that no target refutes. */
-  static void retainRefuted(ItemBlock items, SetMatrix targets, Compute compute) {
+  public static void retainRefuted(ItemBlock items, SetMatrix targets, Compute compute) {
     compute.runSlices(
         items.size(),
         // The first query of a slice reads every block.

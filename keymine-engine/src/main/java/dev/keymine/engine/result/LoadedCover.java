@@ -10,7 +10,7 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.lattice.NegativeCover;
-import dev.keymine.lattice.ResultEnumerator;
+import dev.keymine.lattice.enumeration.ResultEnumerator;
 import dev.keymine.report.model.BlockEncoder;
 import java.util.Arrays;
 

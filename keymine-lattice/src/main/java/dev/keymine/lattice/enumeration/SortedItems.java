@@ -1,7 +1,8 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
 import static dev.keymine.lattice.SetSorter.findFirst;
 
+import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
 import java.util.List;
 

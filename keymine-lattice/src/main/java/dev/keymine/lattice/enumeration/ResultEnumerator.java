@@ -1,7 +1,14 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
 import dev.keymine.common.Compute;
-import dev.keymine.lattice.SubtractionEnumerator.Budget;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.ItemCounter;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.enumeration.SubtractionEnumerator.Budget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

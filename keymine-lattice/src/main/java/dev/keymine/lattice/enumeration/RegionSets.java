@@ -1,6 +1,12 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
 import dev.keymine.common.Compute;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.SetMatrix;
+import dev.keymine.lattice.SetSorter;
+import dev.keymine.lattice.SupersetJoin;
 import java.util.Arrays;
 import java.util.List;
 

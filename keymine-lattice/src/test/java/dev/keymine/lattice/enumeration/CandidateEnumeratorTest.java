@@ -1,9 +1,15 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.RandomSets;
+import dev.keymine.lattice.Region;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,12 +1,17 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
-import static dev.keymine.lattice.CandidateEnumeratorTest.findByDefinition;
-import static dev.keymine.lattice.CandidateEnumeratorTest.toMap;
+import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.findByDefinition;
+import static dev.keymine.lattice.enumeration.CandidateEnumeratorTest.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
-import dev.keymine.lattice.ResultEnumerator.RegionItems;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.RandomSets;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.enumeration.ResultEnumerator.RegionItems;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,10 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
 import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetSorter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

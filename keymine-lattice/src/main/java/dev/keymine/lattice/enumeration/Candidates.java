@@ -1,4 +1,6 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
+
+import dev.keymine.lattice.ItemBlock;
 
 /**
  * The minimal left-hand sides of a region that the negative cover does not refute.

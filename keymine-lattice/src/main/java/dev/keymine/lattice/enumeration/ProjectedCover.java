@@ -1,5 +1,8 @@
-package dev.keymine.lattice;
+package dev.keymine.lattice.enumeration;
 
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetList;
 import java.util.Arrays;
 
 /**
