@@ -1,5 +1,8 @@
 package dev.keymine.api;
 
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.api.result.ViolationFile;
+
 /** What a job computes. The API calls it the job's {@code kind}. */
 public enum JobType {
   /** All minimal keys and dependencies. */

@@ -1,7 +1,7 @@
 package dev.keymine.client;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.UploadRequest;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.SnapshotJson;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package dev.keymine.engine;
 
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;

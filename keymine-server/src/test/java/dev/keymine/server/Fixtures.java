@@ -2,7 +2,7 @@ package dev.keymine.server;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.Version;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.raft.model.FileReference;

@@ -2,7 +2,7 @@ package dev.keymine.testing;
 
 import static dev.keymine.testing.EngineScenario.chooseElement;
 
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.storage.spi.ShardLocation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

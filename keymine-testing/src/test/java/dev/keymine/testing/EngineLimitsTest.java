@@ -2,8 +2,8 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;

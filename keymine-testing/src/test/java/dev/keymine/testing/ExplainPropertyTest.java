@@ -2,7 +2,7 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.api.Explanation;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig.ShuffleMode;
 import dev.keymine.storage.spi.Shard;

@@ -3,8 +3,8 @@ package dev.keymine.testing;
 import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;

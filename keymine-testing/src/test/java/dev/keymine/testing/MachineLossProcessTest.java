@@ -4,7 +4,7 @@ import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;

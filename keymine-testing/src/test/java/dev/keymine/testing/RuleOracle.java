@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.Contract;
 import dev.keymine.api.ErrorLimit;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.ListingOptions;
 import dev.keymine.api.Rule;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;

@@ -1,6 +1,6 @@
 package dev.keymine.cli.admin;
 
-import dev.keymine.api.BackupEntries;
+import dev.keymine.api.cluster.BackupEntries;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.result.OutputFile;

@@ -1,6 +1,6 @@
 package dev.keymine.cli.admin;
 
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.process.ExitStatus;

@@ -1,7 +1,7 @@
 package dev.keymine.cli.profile;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotDefinition.ManifestShard;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.storage.PartitionDirectories;

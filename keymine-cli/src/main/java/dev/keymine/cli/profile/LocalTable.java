@@ -1,8 +1,8 @@
 package dev.keymine.cli.profile;
 
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.cli.option.InputOptionsMixin;
 import dev.keymine.cli.terminal.JobReporter;
 import dev.keymine.cli.terminal.JobText;

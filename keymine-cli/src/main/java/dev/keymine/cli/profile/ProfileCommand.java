@@ -4,7 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.cluster.TemporaryCluster;

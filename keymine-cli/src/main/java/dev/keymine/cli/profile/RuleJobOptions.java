@@ -1,8 +1,8 @@
 package dev.keymine.cli.profile;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.cli.client.ClientOptions;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.cli.option.DurationConverter;

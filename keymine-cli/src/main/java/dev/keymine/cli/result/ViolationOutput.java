@@ -1,6 +1,6 @@
 package dev.keymine.cli.result;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.ApiClient;

@@ -1,8 +1,8 @@
 package dev.keymine.cli.snapshot;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotDefinition.EqualFiles;
-import dev.keymine.api.SnapshotDefinition.ManifestShard;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.client.ListCommand;
 import dev.keymine.cli.option.InputOptionsMixin;

@@ -1,6 +1,6 @@
 package dev.keymine.cli.snapshot;
 
-import dev.keymine.api.UploadRequest;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.cli.client.ClientCommand;
 import dev.keymine.cli.option.DurationConverter;
 import dev.keymine.cli.option.InputOptionsMixin;

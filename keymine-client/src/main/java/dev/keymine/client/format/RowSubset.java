@@ -1,6 +1,6 @@
 package dev.keymine.client.format;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

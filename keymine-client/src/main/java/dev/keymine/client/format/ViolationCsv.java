@@ -1,6 +1,6 @@
 package dev.keymine.client.format;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;

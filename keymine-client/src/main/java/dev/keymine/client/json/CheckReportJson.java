@@ -2,14 +2,14 @@ package dev.keymine.client.json;
 
 import dev.keymine.api.Contract;
 import dev.keymine.api.ErrorLimit;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobType;
 import dev.keymine.api.ListingOptions;
 import dev.keymine.api.RowCountChange;
 import dev.keymine.api.Rule;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleVerdict;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.RuleReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package dev.keymine.client.json;
 
-import dev.keymine.api.CoordinatorView;
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.User;
-import dev.keymine.api.WorkerReport;
-import dev.keymine.api.WorkerView;
+import dev.keymine.api.cluster.CoordinatorView;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.cluster.WorkerReport;
+import dev.keymine.api.cluster.WorkerView;
 
 /** The JSON form of nodes and users. */
 public final class ClusterJson {

@@ -1,6 +1,6 @@
 package dev.keymine.client.json;
 
-import dev.keymine.api.Explanation;
+import dev.keymine.api.result.Explanation;
 
 /** The JSON form of an {@link Explanation}. */
 public final class ExplanationJson {

@@ -1,8 +1,8 @@
 package dev.keymine.client.json;
 
 import dev.keymine.api.JobType;
-import dev.keymine.api.RuleReport;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.report.model.ItemKind;
 import dev.keymine.storage.parquet.ValueType;
 import java.util.List;

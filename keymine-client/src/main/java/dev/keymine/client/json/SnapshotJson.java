@@ -1,10 +1,10 @@
 package dev.keymine.client.json;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotDefinition.EqualFiles;
-import dev.keymine.api.SnapshotDefinition.ManifestShard;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.Upload;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.CsvDialect;

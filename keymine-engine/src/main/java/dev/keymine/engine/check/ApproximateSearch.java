@@ -1,6 +1,6 @@
 package dev.keymine.engine.check;
 
-import dev.keymine.api.RuleReport;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.validation.protocol.Candidate;

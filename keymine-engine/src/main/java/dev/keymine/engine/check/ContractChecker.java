@@ -1,10 +1,10 @@
 package dev.keymine.engine.check;
 
 import dev.keymine.api.Contract;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.Rule;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.scope.RowScope;
 import dev.keymine.engine.shuffle.protocol.FindRows;

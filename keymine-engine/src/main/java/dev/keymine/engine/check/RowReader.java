@@ -1,7 +1,7 @@
 package dev.keymine.engine.check;
 
-import dev.keymine.api.Explanation;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;

@@ -1,14 +1,14 @@
 package dev.keymine.engine.check;
 
 import dev.keymine.api.Contract;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobType;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.Rule;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;

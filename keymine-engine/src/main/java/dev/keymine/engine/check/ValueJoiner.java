@@ -1,6 +1,6 @@
 package dev.keymine.engine.check;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.shuffle.protocol.FindRows;

@@ -2,10 +2,10 @@ package dev.keymine.engine.check;
 
 import dev.keymine.api.ListingOptions;
 import dev.keymine.api.Rule;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;

@@ -2,7 +2,7 @@ package dev.keymine.engine.job;
 
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.RuleReport;
+import dev.keymine.api.result.RuleReport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.ShardFile;

@@ -1,6 +1,6 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.common.Compute;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.parquet.ParquetSchemas;

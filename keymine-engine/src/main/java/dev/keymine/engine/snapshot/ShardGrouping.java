@@ -1,8 +1,8 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotDefinition.EqualFiles;
-import dev.keymine.api.SnapshotDefinition.ManifestShard;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.ScanShard;

@@ -1,6 +1,6 @@
 package dev.keymine.engine.snapshot;
 
-import dev.keymine.api.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.Shard;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotDefinition.EqualFiles;
-import dev.keymine.api.SnapshotDefinition.ManifestShard;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.common.ComputePool;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.engine.encoding.protocol.ScanShard;

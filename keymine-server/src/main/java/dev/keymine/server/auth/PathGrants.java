@@ -1,8 +1,8 @@
 package dev.keymine.server.auth;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.Upload;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ReadScope;

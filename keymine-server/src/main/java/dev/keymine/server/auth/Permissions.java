@@ -1,7 +1,7 @@
 package dev.keymine.server.auth;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.util.ArrayList;

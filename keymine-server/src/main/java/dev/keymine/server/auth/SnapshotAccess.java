@@ -1,6 +1,6 @@
 package dev.keymine.server.auth;
 
-import dev.keymine.api.SnapshotView;
+import dev.keymine.api.snapshot.SnapshotView;
 import java.util.List;
 
 /**

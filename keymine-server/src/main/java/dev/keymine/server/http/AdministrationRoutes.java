@@ -1,7 +1,7 @@
 package dev.keymine.server.http;
 
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;

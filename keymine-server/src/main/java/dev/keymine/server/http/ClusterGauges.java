@@ -1,8 +1,8 @@
 package dev.keymine.server.http;
 
 import dev.keymine.api.JobState;
-import dev.keymine.api.User;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.Version;
 import dev.keymine.server.auth.Permissions;

@@ -1,6 +1,6 @@
 package dev.keymine.server.http;
 
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;

@@ -2,7 +2,7 @@ package dev.keymine.server.http;
 
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
-import dev.keymine.api.ViolationFile;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.client.format.ParquetRows;
 import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.format.RowSubset;

@@ -1,8 +1,8 @@
 package dev.keymine.server.http;
 
-import dev.keymine.api.Explanation;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.UploadRequest;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.ExplanationJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.NullSemantics;

@@ -3,7 +3,7 @@ package dev.keymine.server.membership;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.Signal;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;

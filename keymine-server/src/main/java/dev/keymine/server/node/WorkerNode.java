@@ -1,7 +1,7 @@
 package dev.keymine.server.node;
 
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.WorkerEngine;
 import dev.keymine.engine.check.RuleJob;

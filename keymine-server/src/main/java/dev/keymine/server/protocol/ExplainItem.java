@@ -1,6 +1,6 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.api.Explanation;
+import dev.keymine.api.result.Explanation;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.spi.Snapshot;

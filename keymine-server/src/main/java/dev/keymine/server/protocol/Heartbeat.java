@@ -1,7 +1,7 @@
 package dev.keymine.server.protocol;
 
 import dev.keymine.api.JobProgress;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
 import dev.keymine.rpc.Request;
 import java.util.List;

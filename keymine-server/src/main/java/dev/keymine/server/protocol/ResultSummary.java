@@ -2,8 +2,8 @@ package dev.keymine.server.protocol;
 
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.RuleReport;
 import dev.keymine.api.RuleVerdict;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.client.format.CheckText;
 import dev.keymine.client.format.ReportFormat;
 import dev.keymine.client.json.RuleReportJson;

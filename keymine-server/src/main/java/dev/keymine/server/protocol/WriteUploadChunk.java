@@ -1,6 +1,6 @@
 package dev.keymine.server.protocol;
 
-import dev.keymine.api.Upload;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.security.CoordinatorOnly;

@@ -3,7 +3,7 @@ package dev.keymine.server.scheduler;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.RuleReport;
+import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;

@@ -5,7 +5,7 @@ import dev.keymine.api.JobState;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RuleVerdict;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.ResultSummary;
 import dev.keymine.server.state.ClusterState;

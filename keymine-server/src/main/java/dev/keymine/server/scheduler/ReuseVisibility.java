@@ -2,7 +2,7 @@ package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;

@@ -1,7 +1,7 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.SnapshotView;
+import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;

@@ -1,6 +1,6 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.BackupEntries;
+import dev.keymine.api.cluster.BackupEntries;
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;

@@ -2,9 +2,9 @@ package dev.keymine.server.service;
 
 import dev.keymine.api.JobState;
 import dev.keymine.api.RuleVerdict;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.User;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.cluster.WorkerReport;
+import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;

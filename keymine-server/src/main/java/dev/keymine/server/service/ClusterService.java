@@ -1,16 +1,16 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.CoordinatorView;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.UploadRequest;
-import dev.keymine.api.User;
-import dev.keymine.api.WorkerView;
+import dev.keymine.api.cluster.CoordinatorView;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.cluster.WorkerView;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.raft.model.ContentWriter;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.CoordinatorView;
+import dev.keymine.api.cluster.CoordinatorView;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;

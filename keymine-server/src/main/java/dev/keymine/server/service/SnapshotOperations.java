@@ -1,12 +1,12 @@
 package dev.keymine.server.service;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.api.Explanation;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.Upload;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.result.Explanation;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;

@@ -1,11 +1,11 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.Upload;
-import dev.keymine.api.UploadRequest;
-import dev.keymine.api.User;
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.cluster.WorkerReport;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;

@@ -1,7 +1,7 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.Upload;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.snapshot.ComputeChecksum;

@@ -1,7 +1,7 @@
 package dev.keymine.server.service;
 
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptShards;
 import dev.keymine.engine.encoding.protocol.DonorFilter;
 import dev.keymine.engine.encoding.protocol.ScanShard;

@@ -2,7 +2,7 @@ package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.protocol.DriverId;

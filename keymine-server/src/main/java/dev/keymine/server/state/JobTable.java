@@ -2,7 +2,7 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;

@@ -1,7 +1,7 @@
 package dev.keymine.server.state;
 
-import dev.keymine.api.SnapshotView;
-import dev.keymine.api.Upload;
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.List;

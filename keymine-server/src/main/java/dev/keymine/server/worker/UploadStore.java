@@ -1,7 +1,7 @@
 package dev.keymine.server.worker;
 
-import dev.keymine.api.Upload;
-import dev.keymine.api.UploadRequest;
+import dev.keymine.api.snapshot.Upload;
+import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;

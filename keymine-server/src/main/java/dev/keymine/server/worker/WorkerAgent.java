@@ -1,6 +1,6 @@
 package dev.keymine.server.worker;
 
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;

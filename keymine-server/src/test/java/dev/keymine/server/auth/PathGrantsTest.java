@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.keymine.api.SnapshotDefinition;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;

@@ -11,7 +11,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobStatistics;
 import dev.keymine.api.JobView;
-import dev.keymine.api.User;
+import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.lattice.ColumnStatistics;

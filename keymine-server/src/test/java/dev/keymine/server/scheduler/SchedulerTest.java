@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
-import dev.keymine.api.SnapshotView;
+import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.rpc.InMemoryTransport;

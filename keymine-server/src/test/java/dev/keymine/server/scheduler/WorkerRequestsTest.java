@@ -3,7 +3,7 @@ package dev.keymine.server.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keymine.api.WorkerReport;
+import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.common.Version;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.membership.WorkerDirectory;

@@ -2,7 +2,7 @@ package dev.keymine.testing.analysts;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.cli.client.RemoteJobs;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;

@@ -2,7 +2,7 @@ package dev.keymine.testing.benchmark;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
-import dev.keymine.api.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;

@@ -1,5 +1,7 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.CsvBuffer;
+import dev.keymine.testing.warehouse.values.Formats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

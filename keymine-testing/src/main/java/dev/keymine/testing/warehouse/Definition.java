@@ -1,5 +1,7 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.GappedSequence;
+import dev.keymine.testing.warehouse.values.Hashing;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 

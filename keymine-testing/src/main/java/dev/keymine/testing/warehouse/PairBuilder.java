@@ -1,5 +1,6 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.GappedSequence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,7 +2,9 @@ package dev.keymine.testing.warehouse;
 
 import dev.keymine.client.format.ParquetRows;
 import dev.keymine.common.Futures;
-import dev.keymine.testing.warehouse.Formats.NumericFormat;
+import dev.keymine.testing.warehouse.values.CsvBuffer;
+import dev.keymine.testing.warehouse.values.Formats;
+import dev.keymine.testing.warehouse.values.Formats.NumericFormat;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

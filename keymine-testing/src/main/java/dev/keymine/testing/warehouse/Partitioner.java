@@ -1,5 +1,6 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.Hashing;
 import java.util.function.LongConsumer;
 
 /**

@@ -1,5 +1,6 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.Formats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

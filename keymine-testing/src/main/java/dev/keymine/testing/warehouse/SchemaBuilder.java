@@ -1,5 +1,8 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.Distributions;
+import dev.keymine.testing.warehouse.values.Formats;
+import dev.keymine.testing.warehouse.values.Hashing;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;

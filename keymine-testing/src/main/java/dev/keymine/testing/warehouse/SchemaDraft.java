@@ -1,5 +1,9 @@
 package dev.keymine.testing.warehouse;
 
+import dev.keymine.testing.warehouse.values.Distributions;
+import dev.keymine.testing.warehouse.values.Formats;
+import dev.keymine.testing.warehouse.values.GappedSequence;
+import dev.keymine.testing.warehouse.values.Hashing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

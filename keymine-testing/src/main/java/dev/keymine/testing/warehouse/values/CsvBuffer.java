@@ -1,4 +1,4 @@
-package dev.keymine.testing.warehouse;
+package dev.keymine.testing.warehouse.values;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growable byte buffer. Callers use {@link #reserveBytes} before they append. */
-final class CsvBuffer {
+public final class CsvBuffer {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final long ASCII_ZEROS = 0x3030303030303030L;
@@ -17,23 +17,23 @@ final class CsvBuffer {
   private byte[] bytes = new byte[1 << 16];
   private int length;
 
-  void reserveBytes(int byteCount) {
+  public void reserveBytes(int byteCount) {
     if (length + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * (length + byteCount));
     }
   }
 
-  void appendCharacter(char character) {
+  public void appendCharacter(char character) {
     bytes[length++] = (byte) character;
   }
 
-  void appendBytes(byte[] source) {
+  public void appendBytes(byte[] source) {
     System.arraycopy(source, 0, bytes, length, source.length);
     length += source.length;
   }
 
   /** Appends a copy of {@code byteCount} bytes that start at {@code offset} in this buffer. */
-  void appendCopy(int offset, int byteCount) {
+  public void appendCopy(int offset, int byteCount) {
     for (int copied = 0; copied < byteCount; copied += Long.BYTES) {
       LONG_VIEW.set(bytes, length + copied, (long) LONG_VIEW.get(bytes, offset + copied));
     }
@@ -41,7 +41,7 @@ final class CsvBuffer {
   }
 
   /** Appends a non-negative {@code value}, padded with zeros to {@code minimumDigitCount}. */
-  void appendDecimal(long value, int minimumDigitCount) {
+  public void appendDecimal(long value, int minimumDigitCount) {
     if (value >= EIGHT_DIGIT_BOUND || minimumDigitCount > 8) {
       appendDecimal(value / EIGHT_DIGIT_BOUND, Math.max(1, minimumDigitCount - 8));
       appendDecimal(value % EIGHT_DIGIT_BOUND, 8);
@@ -60,7 +60,7 @@ final class CsvBuffer {
   }
 
   /** Appends the low {@code digitCount} hexadecimal digits of {@code value}. */
-  void appendHex(long value, int digitCount) {
+  public void appendHex(long value, int digitCount) {
     if (digitCount > 8) {
       appendHex(value >>> 32, digitCount - 8);
     }
@@ -74,27 +74,27 @@ final class CsvBuffer {
   /**
    * Appends a word of 1 to 8 non-zero bytes, packed big-endian into the low bytes of {@code word}.
    */
-  void appendPackedWord(long word) {
+  public void appendPackedWord(long word) {
     appendLowBytes(word, 8 - Long.numberOfLeadingZeros(word) / 8);
   }
 
-  int getLength() {
+  public int getLength() {
     return length;
   }
 
-  void clear() {
+  public void clear() {
     length = 0;
   }
 
   /** Returns the value of the one field that this buffer holds. */
-  byte[] copyUnquotedField() {
+  public byte[] copyUnquotedField() {
     return bytes[0] == '"'
         ? Formats.encodeText(
             new String(bytes, 1, length - 2, StandardCharsets.UTF_8).replace("\"\"", "\""))
         : Arrays.copyOf(bytes, length);
   }
 
-  ByteBuffer toByteBuffer() {
+  public ByteBuffer toByteBuffer() {
     return ByteBuffer.wrap(bytes, 0, length);
   }
 

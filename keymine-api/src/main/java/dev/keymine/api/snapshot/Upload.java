@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.snapshot;
 
 /**
  * The uploaded file of a snapshot, which workers store outside their data roots.

@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.snapshot;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;

@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.snapshot;
 
 import dev.keymine.storage.spi.InputOptions;
 import java.time.Duration;

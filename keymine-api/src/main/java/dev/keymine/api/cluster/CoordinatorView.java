@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.cluster;
 
 import org.jspecify.annotations.Nullable;
 

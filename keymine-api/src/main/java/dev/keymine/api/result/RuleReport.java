@@ -1,5 +1,10 @@
-package dev.keymine.api;
+package dev.keymine.api.result;
 
+import dev.keymine.api.Contract;
+import dev.keymine.api.ErrorLimit;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.Rule;
+import dev.keymine.api.RuleTask;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 import java.util.Objects;

@@ -1,19 +1,19 @@
-package dev.keymine.testing.warehouse;
+package dev.keymine.testing.warehouse.values;
 
 import java.util.function.LongUnaryOperator;
 
 /** Functions from a uniform 64-bit hash to a value. StrictMath makes them platform-independent. */
-final class Distributions {
+public final class Distributions {
   private static final int QUANTILE_COUNT = 256;
 
   private Distributions() {}
 
-  static LongUnaryOperator createUniform(long cardinality) {
+  public static LongUnaryOperator createUniform(long cardinality) {
     return hash -> Hashing.toRange(hash, cardinality);
   }
 
   /** Returns ranks in [0, cardinality), by a piecewise linear inverse CDF of the power law. */
-  static LongUnaryOperator createZipf(long cardinality, double exponent) {
+  public static LongUnaryOperator createZipf(long cardinality, double exponent) {
     double power = Math.abs(1 - exponent) < 0.01 ? 0.01 : 1 - exponent;
     double scale = StrictMath.pow((double) (cardinality + 1), power) - 1;
     double[] quantiles = new double[QUANTILE_COUNT + 1];
@@ -30,7 +30,7 @@ final class Distributions {
   }
 
   /** Returns a right-skewed distribution on [0, bound) with its mode above zero. */
-  static LongUnaryOperator createRightSkewed(long bound) {
+  public static LongUnaryOperator createRightSkewed(long bound) {
     return hash -> {
       double product = (hash >>> 32) * 0x1.0p-32 * ((hash & 0xFFFFFFFFL) * 0x1.0p-32);
       return (long) (bound * product * (0.1 + 0.9 * product)) + bound / 200;
@@ -38,7 +38,7 @@ final class Distributions {
   }
 
   /** Returns {@code value} with probability {@code share}, and otherwise samples {@code base}. */
-  static LongUnaryOperator mixValue(long value, double share, LongUnaryOperator base) {
+  public static LongUnaryOperator mixValue(long value, double share, LongUnaryOperator base) {
     return hash ->
         Hashing.toFraction(hash) < share ? value : base.applyAsLong(Hashing.mixBits(hash));
   }

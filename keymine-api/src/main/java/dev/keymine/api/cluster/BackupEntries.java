@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.cluster;
 
 /** The entries of a backup, which is a ZIP file, in their order. */
 public final class BackupEntries {

@@ -1,5 +1,6 @@
-package dev.keymine.api;
+package dev.keymine.api.result;
 
+import dev.keymine.api.JobType;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.parquet.ValueType;
 import java.io.ByteArrayInputStream;

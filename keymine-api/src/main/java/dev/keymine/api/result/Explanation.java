@@ -1,4 +1,4 @@
-package dev.keymine.api;
+package dev.keymine.api.result;
 
 import java.util.List;
 import java.util.Map;

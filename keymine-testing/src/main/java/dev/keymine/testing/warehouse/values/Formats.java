@@ -1,4 +1,4 @@
-package dev.keymine.testing.warehouse;
+package dev.keymine.testing.warehouse.values;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Text formats. Each is injective and non-empty, so two fields are equal exactly if their values
  * are.
  */
-final class Formats {
-  static final int MAX_FIELD_BYTES = 512;
-  static final int SECONDS_PER_DAY = 86_400;
+public final class Formats {
+  public static final int MAX_FIELD_BYTES = 512;
+  public static final int SECONDS_PER_DAY = 86_400;
   private static final LogicalTypeAnnotation TIMESTAMP =
       LogicalTypeAnnotation.timestampType(
           /* isAdjustedToUTC= */ false, LogicalTypeAnnotation.TimeUnit.MILLIS);
@@ -29,7 +29,7 @@ final class Formats {
           .mapToLong(word -> new BigInteger(encodeText(word)).longValueExact())
           .toArray();
 
-  interface Format {
+  public interface Format {
     void appendValue(CsvBuffer buffer, long value);
   }
 
@@ -39,7 +39,7 @@ final class Formats {
    *
    * @param annotation the logical type, or null for a plain integer
    */
-  record NumericFormat(
+  public record NumericFormat(
       @Nullable LogicalTypeAnnotation annotation, long offset, long factor, Format text)
       implements Format {
     @Override
@@ -47,19 +47,19 @@ final class Formats {
       text.appendValue(buffer, value);
     }
 
-    boolean isDate() {
+    public boolean isDate() {
       return annotation instanceof LogicalTypeAnnotation.DateLogicalTypeAnnotation;
     }
   }
 
   private Formats() {}
 
-  static Format createInteger(long offset) {
+  public static Format createInteger(long offset) {
     return new NumericFormat(
         null, offset, 1, (buffer, value) -> buffer.appendDecimal(offset + value, 1));
   }
 
-  static Format createPrefixed(String prefix, int digitCount) {
+  public static Format createPrefixed(String prefix, int digitCount) {
     byte[] encodedPrefix = encodeText(prefix);
     return (buffer, value) -> {
       buffer.appendBytes(encodedPrefix);
@@ -67,7 +67,7 @@ final class Formats {
     };
   }
 
-  static Format createFixedPoint(int scale) {
+  public static Format createFixedPoint(int scale) {
     long divisor = Math.round(StrictMath.pow(10, scale));
     Format text =
         (buffer, value) -> {
@@ -85,7 +85,7 @@ final class Formats {
    * Writes 16 digits that encode the value, then {@code extraDigitCount} (at most 16) hashed
    * digits.
    */
-  static Format createHex(long salt, int extraDigitCount) {
+  public static Format createHex(long salt, int extraDigitCount) {
     return (buffer, value) -> {
       long hash = Hashing.hashValue(salt, value);
       buffer.appendHex(hash, 16);
@@ -94,7 +94,7 @@ final class Formats {
   }
 
   /** Writes a version 4 UUID. The first 12 and the last 4 digits encode the value. */
-  static Format createUuid(long salt) {
+  public static Format createUuid(long salt) {
     return (buffer, value) -> {
       long hash = Hashing.hashValue(salt, value);
       long filler = Hashing.mixBits(hash);
@@ -111,13 +111,13 @@ final class Formats {
     };
   }
 
-  static Format createLabels(String... labels) {
+  public static Format createLabels(String... labels) {
     byte[][] encodedLabels = Arrays.stream(labels).map(Formats::encodeText).toArray(byte[][]::new);
     return (buffer, value) -> buffer.appendBytes(encodedLabels[(int) value]);
   }
 
   /** Returns {@code labelCount} distinct upper-case labels. */
-  static Format createRandomLabels(long salt, int labelCount) {
+  public static Format createRandomLabels(long salt, int labelCount) {
     String[] labels = new String[labelCount];
     Arrays.setAll(
         labels,
@@ -131,7 +131,7 @@ final class Formats {
    * maxExtraWordCount} hashed words, and the remaining bits, if any, as a number. Some fields with
    * extra words contain a comma or a quotation mark, and are quoted.
    */
-  static Format createText(long salt, int wordCount, int maxExtraWordCount) {
+  public static Format createText(long salt, int wordCount, int maxExtraWordCount) {
     int bitCount = WORD_BIT_COUNT * wordCount;
     long mask = (1L << bitCount) - 1;
     return (buffer, value) -> {
@@ -170,12 +170,12 @@ final class Formats {
   }
 
   /** Formats days since 1970-01-01. */
-  static Format createDate() {
+  public static Format createDate() {
     return new NumericFormat(LogicalTypeAnnotation.dateType(), 0, 1, Formats::appendDate);
   }
 
   /** Formats seconds since 1970-01-01. */
-  static Format createTimestamp(char separator) {
+  public static Format createTimestamp(char separator) {
     Format text =
         (buffer, value) -> {
           appendDate(buffer, value / SECONDS_PER_DAY);
@@ -190,7 +190,7 @@ final class Formats {
   }
 
   /** Formats milliseconds since 1970-01-01. */
-  static Format createMillisecondTimestamp(char separator) {
+  public static Format createMillisecondTimestamp(char separator) {
     Format secondsFormat = createTimestamp(separator);
     Format text =
         (buffer, value) -> {
@@ -202,7 +202,7 @@ final class Formats {
   }
 
   /** Formats {@code year * periodsPerYear + period}, such as 2024-Q1 or 2024-03. */
-  static Format createPeriod(int periodsPerYear, String separator, int digitCount) {
+  public static Format createPeriod(int periodsPerYear, String separator, int digitCount) {
     Format periodFormat = createPrefixed(separator, digitCount);
     return (buffer, value) -> {
       buffer.appendDecimal(value / periodsPerYear, 4);
@@ -210,7 +210,7 @@ final class Formats {
     };
   }
 
-  static byte[] encodeText(String text) {
+  public static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
