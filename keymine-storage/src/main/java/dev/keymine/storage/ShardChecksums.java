@@ -2,7 +2,7 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.csv.ChecksumInputStream;
+import dev.keymine.storage.csv.stream.ChecksumInputStream;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.ShardFile;

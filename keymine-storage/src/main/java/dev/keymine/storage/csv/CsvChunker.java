@@ -2,14 +2,13 @@ package dev.keymine.storage.csv;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.spi.DataFile;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the text of a file into chunks of whole records. Not thread-safe. */
 final class CsvChunker implements AutoCloseable {
-  /** The limit on a record with its line break, and so on a field and on a chunk. */
-  static final int MAX_RECORD_BYTES = 16 << 20;
 
   private static final int SKIP_BUFFER_BYTES = 4096;
 
@@ -22,7 +21,7 @@ final class CsvChunker implements AutoCloseable {
   /** Whole records in {@code data[0..end)}, the last of which ends with a line break. */
   record Chunk(byte[] data, int end) {}
 
-  /** The next record exceeds {@link #MAX_RECORD_BYTES}. */
+  /** The next record exceeds {@link TextInput#MAX_RECORD_BYTES}. */
   static final class OversizedRecordException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
@@ -30,7 +29,7 @@ final class CsvChunker implements AutoCloseable {
       return new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "%s: line %d: a quoted field is unclosed, or the row exceeds the limit of %d MiB"
-              .formatted(file, precedingLineCount + 1, MAX_RECORD_BYTES >> 20));
+              .formatted(file, precedingLineCount + 1, TextInput.MAX_RECORD_BYTES >> 20));
     }
   }
 
@@ -95,10 +94,12 @@ final class CsvChunker implements AutoCloseable {
         unread(new Chunk(data, end), boundary);
         return new Chunk(data, boundary);
       }
-      if (capacity >= MAX_RECORD_BYTES) {
+      if (capacity >= TextInput.MAX_RECORD_BYTES) {
         throw new OversizedRecordException();
       }
-      data = Arrays.copyOf(data, Math.min(2 * capacity, MAX_RECORD_BYTES) + CsvBytes.PADDING_BYTES);
+      data =
+          Arrays.copyOf(
+              data, Math.min(2 * capacity, TextInput.MAX_RECORD_BYTES) + CsvBytes.PADDING_BYTES);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keymine.storage.csv;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.stream.Compression;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.ShardFile;

@@ -3,6 +3,7 @@ package dev.keymine.storage.csv;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
+import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputOptions;
 import java.util.ArrayList;

@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvChunker.Chunk;
 import dev.keymine.storage.csv.CsvChunker.OversizedRecordException;
-import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.csv.stream.ChecksumInputStream;
+import dev.keymine.storage.csv.stream.TextInput;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
@@ -97,7 +99,7 @@ public final class CsvShardReader implements ShardReader {
     return Math.clamp(
         Math.min(Math.min(preferredBytes, fileBytes + 1), sizing.maxSplitBytes()),
         1,
-        CsvChunker.MAX_RECORD_BYTES);
+        TextInput.MAX_RECORD_BYTES);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keymine.storage.csv;
 
+import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;

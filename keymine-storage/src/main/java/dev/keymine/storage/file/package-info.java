@@ -1,5 +1,5 @@
 /**
- * Files under a data root: path resolution, globs and checksums.
+ * What all formats share: path resolution under a data root, globs, checksums and column names.
  *
  * <p>Runs on workers.
  */

@@ -1,6 +1,6 @@
 package dev.keymine.storage.parquet;
 
-import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;

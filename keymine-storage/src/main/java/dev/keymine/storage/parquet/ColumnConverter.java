@@ -4,6 +4,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.parquet.ValueType.Kind;
+import dev.keymine.storage.parquet.codec.PlainDecoder;
 import dev.keymine.storage.spi.ColumnValues;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;

@@ -1,6 +1,7 @@
 package dev.keymine.storage.parquet;
 
 import dev.keymine.storage.parquet.PageCursor.PageSlice;
+import dev.keymine.storage.parquet.codec.RunDecoder;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
 import java.util.Arrays;

@@ -13,6 +13,8 @@ import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.schema.ColumnSchema;
+import dev.keymine.storage.parquet.codec.BitPackedLevels;
+import dev.keymine.storage.parquet.codec.Decompressors;
 import dev.keymine.storage.spi.ColumnValues;
 import java.io.EOFException;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
+import dev.keymine.storage.parquet.codec.PlainDecoder;
 import dev.keymine.storage.spi.ColumnValues;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

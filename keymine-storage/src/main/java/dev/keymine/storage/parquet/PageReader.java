@@ -3,6 +3,8 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
+import dev.keymine.storage.parquet.codec.PlainDecoder;
+import dev.keymine.storage.parquet.codec.RunDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive rows of one page, first their definition levels and then their values. */

@@ -3,7 +3,7 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
-import dev.keymine.storage.spi.ColumnNames;
+import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;

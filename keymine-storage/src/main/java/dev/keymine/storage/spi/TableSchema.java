@@ -1,5 +1,6 @@
 package dev.keymine.storage.spi;
 
+import dev.keymine.storage.file.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

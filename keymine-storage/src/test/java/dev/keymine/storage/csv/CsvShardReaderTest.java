@@ -7,6 +7,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.TestTables;
+import dev.keymine.storage.csv.stream.TextInput;
 import dev.keymine.storage.file.Checksum;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.ShardReader;
@@ -109,7 +110,7 @@ class CsvShardReaderTest {
 
   @Test
   void refusesRowAboveLimit() throws IOException {
-    String largest = "1," + "x".repeat(CsvChunker.MAX_RECORD_BYTES - 3) + "\n";
+    String largest = "1," + "x".repeat(TextInput.MAX_RECORD_BYTES - 3) + "\n";
     assertThat(TestTables.readRows(writeFile("0,0\n" + largest), createSchema(2, ""))).hasSize(2);
     Path file = writeFile("0,0\n1" + largest);
     assertThatThrownBy(() -> TestTables.readRows(file, createSchema(2, "")))

@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv;
+package dev.keymine.storage.csv.stream;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -83,7 +83,7 @@ public final class ChecksumInputStream extends InputStream {
     }
   }
 
-  static KeymineException createChangedError(DataFile file) {
+  public static KeymineException createChangedError(DataFile file) {
     return new KeymineException(ErrorCode.SHARD_UNAVAILABLE, file + " changed while it was read");
   }
 

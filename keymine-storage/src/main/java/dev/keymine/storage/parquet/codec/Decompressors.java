@@ -1,4 +1,4 @@
-package dev.keymine.storage.parquet;
+package dev.keymine.storage.parquet.codec;
 
 import com.github.luben.zstd.Zstd;
 import dev.hardwood.internal.compression.Decompressor;
@@ -20,8 +20,8 @@ import org.brotli.dec.BrotliInputStream;
  * code, which a {@code noexec} temporary directory prevents, and its LZ4 decodes Hadoop's frames
  * wrongly.
  */
-final class Decompressors extends DecompressorFactory {
-  static final Decompressors INSTANCE = new Decompressors();
+public final class Decompressors extends DecompressorFactory {
+  public static final Decompressors INSTANCE = new Decompressors();
 
   private Decompressors() {
     super(null);
@@ -46,7 +46,7 @@ final class Decompressors extends DecompressorFactory {
 
   /** Fills the rest of {@code target} from the rest of {@code source}. Both are on the heap. */
   @SuppressWarnings("ByteBufferBackingArray")
-  static void decompressInto(CompressionCodec codec, ByteBuffer source, ByteBuffer target)
+  public static void decompressInto(CompressionCodec codec, ByteBuffer source, ByteBuffer target)
       throws IOException {
     byte[] input = source.array();
     int start = source.arrayOffset() + source.position();

@@ -1,4 +1,4 @@
-package dev.keymine.storage.parquet;
+package dev.keymine.storage.parquet.codec;
 
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.lz4.Lz4JavaDecompressor;

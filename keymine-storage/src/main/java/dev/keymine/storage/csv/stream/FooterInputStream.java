@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv;
+package dev.keymine.storage.csv.stream;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,10 +45,10 @@ final class FooterInputStream extends InputStream {
     while (position == limit && !ended) {
       end -= limit;
       System.arraycopy(buffer, limit, buffer, 0, end);
-      if (end > CsvChunker.MAX_RECORD_BYTES) {
+      if (end > TextInput.MAX_RECORD_BYTES) {
         throw new IOException(
             "the lines of --skip-footer %d exceed the limit of %d MiB"
-                .formatted(footerLineCount, CsvChunker.MAX_RECORD_BYTES >> 20));
+                .formatted(footerLineCount, TextInput.MAX_RECORD_BYTES >> 20));
       }
       if (2 * end > buffer.length) {
         buffer = Arrays.copyOf(buffer, 2 * buffer.length);

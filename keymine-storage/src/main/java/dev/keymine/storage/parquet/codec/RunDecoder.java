@@ -1,4 +1,4 @@
-package dev.keymine.storage.parquet;
+package dev.keymine.storage.parquet.codec;
 
 import java.util.Arrays;
 import java.util.Objects;
@@ -7,7 +7,7 @@ import java.util.Objects;
  * Reads Parquet's hybrid of run-length encoding and bit packing, in pieces. Hardwood's decoder
  * cannot skip to a row, or tell that a range has no NULL without writing its levels.
  */
-final class RunDecoder {
+public final class RunDecoder {
   private final byte[] data;
   private final int end;
   private final int bitWidth;
@@ -20,7 +20,7 @@ final class RunDecoder {
   private int repeatedValue;
 
   /** At least 8 bytes of {@code data} follow {@code end}. */
-  RunDecoder(byte[] data, int start, int end, int bitWidth) {
+  public RunDecoder(byte[] data, int start, int end, int bitWidth) {
     this.data = data;
     this.end = end;
     this.bitWidth = Objects.checkIndex(bitWidth, Integer.SIZE + 1);
@@ -28,7 +28,7 @@ final class RunDecoder {
   }
 
   /** Returns a decoder of plain booleans, which are one bit-packed run without a header. */
-  static RunDecoder ofBits(byte[] data, int start, int end) {
+  public static RunDecoder ofBits(byte[] data, int start, int end) {
     RunDecoder decoder = new RunDecoder(data, start, end, 1);
     decoder.packed = true;
     decoder.remainingCount = Long.MAX_VALUE;
@@ -36,7 +36,7 @@ final class RunDecoder {
   }
 
   /** Writes the next values, plus {@code addend}, to {@code output[from..to)}. */
-  void readInts(int[] output, int from, int to, int addend) {
+  public void readInts(int[] output, int from, int to, int addend) {
     for (int start = from; start < to; ) {
       int count = startRun(to - start);
       long firstBit = bitOffset;
@@ -51,7 +51,7 @@ final class RunDecoder {
   }
 
   /** Skips the next {@code count} values if they are in one run of {@code value}. */
-  boolean trySkipRepeats(int value, int count) {
+  public boolean trySkipRepeats(int value, int count) {
     if (startRun(count) < count || packed || repeatedValue != value) {
       return false;
     }
@@ -59,7 +59,7 @@ final class RunDecoder {
     return true;
   }
 
-  void skipValues(int skippedCount) {
+  public void skipValues(int skippedCount) {
     for (int missingCount = skippedCount; missingCount > 0; ) {
       int count = startRun(missingCount);
       advanceInRun(count);
@@ -68,7 +68,7 @@ final class RunDecoder {
   }
 
   /** Skips {@code skippedCount} values, and returns how many equal the positive {@code value}. */
-  int skipAndCount(int value, int skippedCount) {
+  public int skipAndCount(int value, int skippedCount) {
     int matchCount = 0;
     for (int missingCount = skippedCount; missingCount > 0; ) {
       int count = startRun(missingCount);

@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv;
+package dev.keymine.storage.csv.stream;
 
 import dev.keymine.common.DirectIo;
 import dev.keymine.common.KeymineException;

@@ -1,4 +1,4 @@
-package dev.keymine.storage.parquet;
+package dev.keymine.storage.parquet.codec;
 
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.spi.ColumnValues;
@@ -11,7 +11,7 @@ import java.util.Objects;
 /**
  * Reads values of Parquet's plain encoding in place, without an array for each. Not for booleans.
  */
-final class PlainDecoder {
+public final class PlainDecoder {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
@@ -26,7 +26,7 @@ final class PlainDecoder {
   private int position;
 
   /** {@link ColumnValues#PADDING_BYTES} of {@code data} follow {@code end}. */
-  PlainDecoder(ColumnSchema column, byte[] data, int start, int end) {
+  public PlainDecoder(ColumnSchema column, byte[] data, int start, int end) {
     this.data = data;
     this.end = end;
     position = start;
@@ -40,11 +40,11 @@ final class PlainDecoder {
         };
   }
 
-  static long getLong(byte[] bytes, int offset) {
+  public static long getLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
   }
 
-  static int getInt(byte[] bytes, int offset) {
+  public static int getInt(byte[] bytes, int offset) {
     return (int) INTS.get(bytes, offset);
   }
 
@@ -52,21 +52,21 @@ final class PlainDecoder {
     return new IllegalArgumentException("a page ends before its last value");
   }
 
-  byte[] getData() {
+  public byte[] getData() {
     return data;
   }
 
   /** Returns the offset after the last value that was read. */
-  int getPosition() {
+  public int getPosition() {
     return position;
   }
 
   /** Moves past one value, and returns the offset of its first byte. */
-  int readValue() {
+  public int readValue() {
     return advanceBytes(width >= 0 ? width : getInt(data, advanceBytes(Integer.BYTES)));
   }
 
-  void skipValues(int count) {
+  public void skipValues(int count) {
     for (int i = 0; width < 0 && i < count; i++) {
       var _ = readValue();
     }
@@ -74,7 +74,7 @@ final class PlainDecoder {
   }
 
   /** Writes the bits of values of 4 or 8 bytes to {@code output[from..to)}, sign-extended. */
-  void readLongs(long[] output, int from, int to) {
+  public void readLongs(long[] output, int from, int to) {
     byte[] bytes = data;
     int start = advanceBytes((long) (to - from) * width);
     if (width == Long.BYTES) {
@@ -90,7 +90,7 @@ final class PlainDecoder {
   }
 
   /** Writes where the values are in {@link #getData} to the elements {@code [from..to)}. */
-  void locateValues(int[] starts, int[] lengths, int from, int to) {
+  public void locateValues(int[] starts, int[] lengths, int from, int to) {
     for (int i = from; i < to; i++) {
       int start = readValue();
       starts[i] = start;

@@ -1,4 +1,4 @@
-package dev.keymine.storage.parquet;
+package dev.keymine.storage.parquet.codec;
 
 import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.compression.DecompressorFactory;
@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
  * Decompresses one data page, and transcodes its definition levels from the deprecated {@code
  * BIT_PACKED} encoding to {@code RLE}, which Hardwood assumes whatever the page header says.
  */
-final class BitPackedLevels extends DecompressorFactory implements Decompressor {
+public final class BitPackedLevels extends DecompressorFactory implements Decompressor {
   /** The header of an RLE run of one value. */
   private static final byte SINGLE_VALUE_RUN = 1 << 1;
 
@@ -19,7 +19,7 @@ final class BitPackedLevels extends DecompressorFactory implements Decompressor 
   private final int valueCount;
   private final int bitWidth;
 
-  BitPackedLevels(CompressionCodec codec, int valueCount, int maxDefinitionLevel) {
+  public BitPackedLevels(CompressionCodec codec, int valueCount, int maxDefinitionLevel) {
     super(null);
     this.codec = codec;
     this.valueCount = valueCount;

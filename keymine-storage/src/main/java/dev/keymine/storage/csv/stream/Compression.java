@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv;
+package dev.keymine.storage.csv.stream;
 
 import dev.keymine.storage.file.Zstandard;
 import dev.keymine.storage.spi.DataFile;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
 
 /** The compression formats of CSV files. Each reads all concatenated streams of a file. */
-enum Compression {
+public enum Compression {
   GZIP,
   ZSTD,
   BZIP2,
@@ -29,7 +29,7 @@ enum Compression {
   static final int MAGIC_BYTES = 10;
 
   /** Returns the format of a file that starts with {@code start}, in ISO-8859-1, if any. */
-  static @Nullable Compression findFormat(String start) {
+  public static @Nullable Compression findFormat(String start) {
     if (start.startsWith("\037\213")) {
       return GZIP;
     }

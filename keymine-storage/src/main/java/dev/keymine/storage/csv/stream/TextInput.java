@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv;
+package dev.keymine.storage.csv.stream;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -18,7 +18,10 @@ import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The text of a file: decompressed, as UTF-8, and without a byte order mark and a footer. */
-final class TextInput implements AutoCloseable {
+public final class TextInput implements AutoCloseable {
+  /** The limit on a record with its line break, and so on a field and on a chunk. */
+  public static final int MAX_RECORD_BYTES = 16 << 20;
+
   private static final String UTF_8_MARK = "\357\273\277";
   private static final String UTF_16_LE_MARK = "\377\376";
   private static final String UTF_16_BE_MARK = "\376\377";
@@ -33,7 +36,8 @@ final class TextInput implements AutoCloseable {
   private @Nullable Charset charset;
 
   /** Opens {@code file}. A byte order mark overrides {@code encoding}. */
-  TextInput(DataFile file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
+  public TextInput(
+      DataFile file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
     this.file = file;
     charset = encoding == null ? null : parseEncoding(encoding);
     source = new ChecksumInputStream(file, readAheadBytes);
@@ -47,7 +51,7 @@ final class TextInput implements AutoCloseable {
     estimatedBytes = file.getSizeBytes() * (compression != null ? ASSUMED_COMPRESSION_RATIO : 1);
   }
 
-  static Charset parseEncoding(String name) {
+  public static Charset parseEncoding(String name) {
     try {
       return Charset.forName(name);
     } catch (IllegalArgumentException e) {
@@ -92,7 +96,7 @@ final class TextInput implements AutoCloseable {
   }
 
   /** Reads {@code length} bytes, or fewer at the end of the text, and returns the count. */
-  int read(byte[] buffer, int offset, int length) {
+  public int read(byte[] buffer, int offset, int length) {
     try {
       int count = text.readNBytes(buffer, offset, length);
       if (count < length) {
@@ -105,16 +109,16 @@ final class TextInput implements AutoCloseable {
     }
   }
 
-  long getEstimatedBytes() {
+  public long getEstimatedBytes() {
     return estimatedBytes;
   }
 
-  Checksum getChecksum() {
+  public Checksum getChecksum() {
     return source.getChecksum();
   }
 
   /** See {@link ChecksumInputStream#checkUnchanged}. */
-  void checkUnchanged() {
+  public void checkUnchanged() {
     source.checkUnchanged();
   }
 

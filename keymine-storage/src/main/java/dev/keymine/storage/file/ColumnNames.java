@@ -1,5 +1,6 @@
-package dev.keymine.storage.spi;
+package dev.keymine.storage.file;
 
+import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

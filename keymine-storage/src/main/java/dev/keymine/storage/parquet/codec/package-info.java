@@ -1,0 +1,6 @@
+/**
+ * Decompresses Parquet's pages, and decodes their plain, run-length and bit-packed values.
+ *
+ * <p>Runs on workers.
+ */
+package dev.keymine.storage.parquet.codec;
