@@ -29,7 +29,8 @@ public final class ClusterSession {
   public final EncodedTable table;
   public final StageRunner stages;
 
-  private final AtomicLong lastTaskId = new AtomicLong();
+  private final AtomicLong lastTaskId;
+  private final boolean waitsForShards;
 
   /** {@code waitsForShards} is {@link JobKind#waitsForShards}. */
   ClusterSession(
@@ -55,7 +56,34 @@ public final class ClusterSession {
     leases = new JobLeases(tag, context.config().workerId(), monitor, client);
     stages = new StageRunner(this);
     phases = new PhaseTracker(this, monitor);
-    table = new EncodedTable(this, waitsForShards);
+    table = new EncodedTable(this, waitsForShards, null);
+    lastTaskId = new AtomicLong();
+    this.waitsForShards = waitsForShards;
+  }
+
+  /**
+   * Creates a session of the job of {@code parent} on the shard files of {@code files}, which it
+   * never encodes.
+   */
+  public ClusterSession(ClusterSession parent, FileLocator files) {
+    context = parent.context;
+    tag = parent.tag;
+    snapshot = files.getUnion();
+    rowCount = snapshot.countRows();
+    options = parent.options;
+    config = parent.config;
+    listener = parent.listener;
+    compute = parent.compute;
+    log = parent.log;
+    statistics = parent.statistics;
+    workers = parent.workers;
+    client = parent.client;
+    leases = parent.leases;
+    phases = parent.phases;
+    lastTaskId = parent.lastTaskId;
+    waitsForShards = parent.waitsForShards;
+    stages = new StageRunner(this);
+    table = new EncodedTable(this, waitsForShards, files);
   }
 
   /** Returns an id that is higher than all earlier ones of this driver. */

@@ -32,6 +32,9 @@ public final class EncodedTable {
   private final RetryPolicy retryPolicy;
   private final boolean waitsForShards;
 
+  /** Present if the session reads only files, so that its encoding has no codes. */
+  private final @Nullable FileLocator files;
+
   /** Held while the workers confirm or restore the encoding, which concurrent attempts share. */
   private final Semaphore encodingPermit = new Semaphore(1);
 
@@ -48,7 +51,8 @@ public final class EncodedTable {
 
   private volatile UnaryOperator<Encoding> extension = UnaryOperator.identity();
 
-  EncodedTable(ClusterSession session, boolean waitsForShards) {
+  EncodedTable(ClusterSession session, boolean waitsForShards, @Nullable FileLocator files) {
+    this.files = files;
     this.session = session;
     this.waitsForShards = waitsForShards;
     retryPolicy = new RetryPolicy(session.statistics, session.log);
@@ -179,12 +183,14 @@ public final class EncodedTable {
         copies.locateEncoding(
             previous,
             () ->
-                EncodingDriver.ensureEncoded(
-                    session.client.getTransport(),
-                    session.context.config().workerId(),
-                    session.tag,
-                    session.snapshot,
-                    workers));
+                files != null
+                    ? files.locateFiles(workers)
+                    : EncodingDriver.ensureEncoded(
+                        session.client.getTransport(),
+                        session.context.config().workerId(),
+                        session.tag,
+                        session.snapshot,
+                        workers));
     current.receivedBytesByWorker().forEach(session.statistics::countReceivedBytes);
     current = extension.apply(current);
     if (previous == null || previous.id().equals(current.id())) {

@@ -13,14 +13,18 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard file of a snapshot again, on all compute threads, and verifies its checksum. */
@@ -69,6 +73,46 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
           ErrorCode.INVALID_ARGUMENT,
           "%s has rowCount=%d, but the request has rowIndex=%d"
               .formatted(file.formatId(), rowCount, endRowIndex - 1));
+    }
+  }
+
+  /**
+   * Passes each split to {@code consumer}, concurrently and on compute threads.
+   *
+   * @param splitPermits bounds the splits in memory, which concurrent passes share
+   * @throws KeymineException {@code SHARD_UNAVAILABLE} if the file has changed
+   */
+  public void readSplits(
+      Storage storage,
+      Compute compute,
+      Semaphore splitPermits,
+      Consumer<ShardReader.Split> consumer) {
+    SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);
+    Semaphore readPermit = new Semaphore(1);
+    try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
+      Supplier<Boolean> readNextSplit =
+          () -> {
+            Optional<ShardReader.Split> split =
+                Futures.callWithPermits(
+                    readPermit, 1, () -> Optional.ofNullable(reader.readSplit()));
+            split.ifPresent(next -> compute.runAll(1, _ -> consumer.accept(next)));
+            return split.isPresent();
+          };
+      int laneCount = compute.getThreadCount() + 1;
+      Futures.runForEach(
+          Collections.nCopies(laneCount, readNextSplit),
+          laneCount,
+          lane -> {
+            boolean hasSplit = true;
+            while (hasSplit) {
+              hasSplit = Futures.callWithPermits(splitPermits, 1, lane);
+            }
+          });
+      if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {
+        throw createChangedError(null);
+      }
+    } catch (KeymineException e) {
+      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
     }
   }
 

@@ -8,6 +8,7 @@ import dev.keymine.engine.shuffle.protocol.OpenExchange;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.RelayGrid;
+import dev.keymine.rpc.Request;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Opens and fills the exchanges of pushed records. */
 record ExchangeClient(ClusterSession session) {
   /** Sends the assigned buckets to a new exchange, whose lease the caller must close. */
-  Delivery deliverRows(
-      List<StreamPlan> streams, WaveAssignment assignment, SendQueue.Ticket ticket) {
+  Delivery deliverRows(ShufflePlan plan, WaveAssignment assignment, SendQueue.Ticket ticket) {
+    List<StreamPlan> streams = plan.streams();
     List<String> reducerIds = assignment.reducerIds();
     JobLeases.WaveLease lease = session.leases.openWave(id -> new CloseExchange(session.tag, id));
     try {
@@ -37,15 +38,17 @@ record ExchangeClient(ClusterSession session) {
           (senderId, partIds) ->
               callSender(
                   senderId,
-                  new SendRows(
-                      session.tag,
-                      lease.waveId,
-                      session.table.getEncoding().id(),
-                      partIds,
-                      streams,
-                      assignment.reducerByBucket(),
-                      reducerIds,
-                      relaysBySender.apply(senderId))),
+                  plan.wrapRequest()
+                      .apply(
+                          new SendRows(
+                              session.tag,
+                              lease.waveId,
+                              session.table.getEncoding().id(),
+                              partIds,
+                              streams,
+                              assignment.reducerByBucket(),
+                              reducerIds,
+                              relaysBySender.apply(senderId)))),
           totals::addReceipt);
       Delivery delivery = totals.createDelivery(lease, reducerIds);
       for (int stream = 0; stream < streams.size(); stream++) {
@@ -63,7 +66,7 @@ record ExchangeClient(ClusterSession session) {
     }
   }
 
-  private SendRows.Receipt callSender(String senderId, SendRows request) {
+  private SendRows.Receipt callSender(String senderId, Request<SendRows.Receipt> request) {
     SendRows.Receipt receipt = session.client.getTransport().call(senderId, request);
     if (receipt.failedReducerId() != null) {
       throw session.workers.excludeReducer(receipt.failedReducerId());

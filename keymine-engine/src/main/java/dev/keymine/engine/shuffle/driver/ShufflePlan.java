@@ -1,12 +1,28 @@
 package dev.keymine.engine.shuffle.driver;
 
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 
-/** The rows of one shuffle: those of every bucket whose estimated size is positive. */
-public record ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCount) {
+/**
+ * The rows of one shuffle: those of every bucket whose estimated size is positive.
+ *
+ * @param wrapRequest returns a sender's request, for streams whose records are not codes
+ */
+public record ShufflePlan(
+    List<StreamPlan> streams,
+    double[] bucketBytes,
+    int reducerCount,
+    Function<SendRows, Request<SendRows.Receipt>> wrapRequest) {
+  /** Plans a shuffle of codes. */
+  public ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int reducerCount) {
+    this(streams, bucketBytes, reducerCount, request -> request);
+  }
+
   boolean isEmpty() {
     return sumBytes() == 0;
   }
@@ -22,6 +38,6 @@ public record ShufflePlan(List<StreamPlan> streams, double[] bucketBytes, int re
   public ShufflePlan selectBuckets(IntPredicate filter) {
     double[] selectedBytes = new double[bucketBytes.length];
     Arrays.setAll(selectedBytes, bucket -> filter.test(bucket) ? bucketBytes[bucket] : 0);
-    return new ShufflePlan(streams, selectedBytes, reducerCount);
+    return new ShufflePlan(streams, selectedBytes, reducerCount, wrapRequest);
   }
 }

@@ -214,7 +214,7 @@ public final class Wave implements AutoCloseable {
   }
 
   private Delivery deliverRows(WaveAssignment buckets, SendQueue.Ticket ticket) {
-    Delivery delivered = new ExchangeClient(session).deliverRows(plan.streams(), buckets, ticket);
+    Delivery delivered = new ExchangeClient(session).deliverRows(plan, buckets, ticket);
     openDeliveries.add(delivered);
     return delivered;
   }

@@ -16,6 +16,15 @@ public record StreamPlan(
     List<BucketFilter> scope,
     boolean nullsDistinct,
     @Nullable ConflictingFingerprints conflicts) {
+  /** A stream of records of variable length. The exchange counts each of its bytes as a record. */
+  public static final StreamPlan BYTES =
+      new StreamPlan(
+          new ShuffleKey(new int[0], new int[0], 0, 0),
+          RecordLayout.create(0, new int[0], new int[0]),
+          List.of(),
+          false,
+          null);
+
   /**
    * The keys under which a narrow shuffle found a conflict.
    *

@@ -74,6 +74,7 @@ public final class Exchange implements JobRegistry.Resource {
   private static final class StreamSlot {
     final ReentrantLock lock = new ReentrantLock();
     long @Nullable [][] partitions;
+    @Nullable List<ByteSlice> blocks;
   }
 
   Exchange(Memory memory) {
@@ -129,6 +130,20 @@ public final class Exchange implements JobRegistry.Resource {
         partitions -> DuplicateRecordFilter.removeDuplicates(partitions, input, compute));
   }
 
+  /** Returns the blocks of a stream as they were sent, and fails as {@link #getPartitions} does. */
+  public List<ByteSlice> getBlocks(StreamInput input, long expectedRecordCount, Compute compute) {
+    StreamSlot slot = getSlot(input, compute);
+    slot.lock.lock();
+    try {
+      if (slot.blocks == null) {
+        slot.blocks = takeBlocks(input, expectedRecordCount);
+      }
+      return slot.blocks;
+    } finally {
+      slot.lock.unlock();
+    }
+  }
+
   @Override
   public synchronized void release() {
     released = true;
@@ -151,18 +166,22 @@ public final class Exchange implements JobRegistry.Resource {
     return copy;
   }
 
+  private StreamSlot getSlot(StreamInput input, Compute compute) {
+    readers.add(compute);
+    return partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
+  }
+
   private long[][] partitionStream(
       StreamInput input,
       long expectedRecordCount,
       int partitionCount,
       Compute compute,
       Consumer<long[][]> filter) {
-    readers.add(compute);
-    StreamSlot slot =
-        partitionedStreams.computeIfAbsent(input.streamIndex(), _ -> new StreamSlot());
+    StreamSlot slot = getSlot(input, compute);
     slot.lock.lock();
     try {
       if (slot.partitions == null) {
+        reservePadding(input.layout(), expectedRecordCount);
         long[][] partitions =
             RecordPartitioner.partitionRecords(
                 takeBlocks(input, expectedRecordCount), input, partitionCount, compute);
@@ -196,9 +215,11 @@ public final class Exchange implements JobRegistry.Resource {
           "Exchange %d has recordCount=%d, but the receipts add up to %d"
               .formatted(input.exchangeId(), recordCount, expectedRecordCount));
     }
-    receivedBytes +=
-        (long) (recordCount * (input.layout().getPlannedBytes() - input.layout().getByteCount()));
-    reserve(receivedBytes);
     return accepted;
+  }
+
+  private synchronized void reservePadding(RecordLayout layout, long recordCount) {
+    receivedBytes += (long) (recordCount * (layout.getPlannedBytes() - layout.getByteCount()));
+    reserve(receivedBytes);
   }
 }

@@ -1,0 +1,121 @@
+package dev.keymine.engine.driver;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.SnapshotSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker that reads each shard file, for a session that needs no codes. The shards of
+ * its snapshots are numbered consecutively. Thread-safe.
+ */
+public final class FileLocator {
+  /** A shared file that this many workers could not read has itself changed or gone. */
+  private static final int MAX_SHARED_FAILURE_COUNT = 3;
+
+  private final Snapshot union;
+  private final List<SnapshotSource> sources = new ArrayList<>();
+
+  /** By shard index, the workers that could not read the file. */
+  @GuardedBy("this")
+  private final Map<Integer, Set<String>> failedIds = new HashMap<>();
+
+  @GuardedBy("this")
+  private final Map<Integer, String> chosenIds = new HashMap<>();
+
+  public FileLocator(List<Snapshot> snapshots) {
+    List<Shard> shards = new ArrayList<>();
+    for (Snapshot snapshot : snapshots) {
+      shards.addAll(snapshot.shards());
+      sources.addAll(Collections.nCopies(snapshot.shards().size(), snapshot.source()));
+    }
+    union = snapshots.getFirst().withShards(shards);
+  }
+
+  /** Returns the first snapshot with the shards of all. */
+  Snapshot getUnion() {
+    return union;
+  }
+
+  /**
+   * Stops using one copy of a shard. Throws {@code INVALID_INPUT} if it was the last one, since a
+   * changed file does not change back.
+   */
+  public synchronized void excludeCopy(int shardIndex, String workerId, String cause) {
+    Set<String> ids = failedIds.computeIfAbsent(shardIndex, _ -> new HashSet<>());
+    Shard shard = union.shards().get(shardIndex);
+    // A worker is asked for a shared file again only if no other can read it.
+    boolean isRepeated = !ids.add(workerId);
+    if (shard.file() == null
+        ? shard.locations().stream().allMatch(location -> ids.contains(location.workerId()))
+        : isRepeated || ids.size() == MAX_SHARED_FAILURE_COUNT) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT, "Shard " + shard.id() + " has no readable copy: " + cause);
+    }
+  }
+
+  /** Returns an encoding without codes, whose holders are those of the files. */
+  synchronized Encoding locateFiles(List<WorkerCapacity> workers) {
+    Map<String, Long> loadBytes = new TreeMap<>();
+    workers.forEach(worker -> loadBytes.put(worker.workerId(), 0L));
+    List<String> workerIds = new ArrayList<>();
+    List<String> unreachableIds = new ArrayList<>();
+    for (int index = 0; index < union.shards().size(); index++) {
+      Shard shard = union.shards().get(index);
+      String workerId = chooseWorker(index, loadBytes);
+      if (workerId == null) {
+        unreachableIds.add(shard.id());
+      } else {
+        workerIds.add(workerId);
+        chosenIds.put(index, workerId);
+        loadBytes.merge(workerId, shard.sizeBytes(), Long::sum);
+      }
+    }
+    if (!unreachableIds.isEmpty()) {
+      throw new ShardsUnreachableException(unreachableIds);
+    }
+    return new Encoding(
+        union.id(),
+        Collections.nCopies(union.schema().columns().size(), new Encoding.Column(1, 0, 0, 0)),
+        workerIds,
+        Map.of(),
+        0);
+  }
+
+  /** Keeps the earlier choice, whose worker may have read the file already. */
+  @GuardedBy("this")
+  private @Nullable String chooseWorker(int shardIndex, Map<String, Long> loadBytes) {
+    Shard shard = union.shards().get(shardIndex);
+    Set<String> excludedIds = failedIds.getOrDefault(shardIndex, Set.of());
+    String previousId = chosenIds.get(shardIndex);
+    Stream<String> candidateIds =
+        shard.file() == null
+            ? shard.locations().stream()
+                .map(ShardLocation::workerId)
+                .filter(id -> loadBytes.containsKey(id) && !excludedIds.contains(id))
+            : loadBytes.keySet().stream().filter(sources.get(shardIndex)::isReadableBy);
+    return candidateIds
+        .min(
+            Comparator.<String, Boolean>comparing(excludedIds::contains)
+                .thenComparing(id -> !id.equals(previousId))
+                .thenComparing(id -> loadBytes.getOrDefault(id, 0L)))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keymine.engine.shuffle.worker;
+
+import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import dev.keymine.rpc.ByteSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One execution of {@link SendRows} for one stream of records of variable length, which the caller
+ * packs. See {@link StreamPlan#BYTES}.
+ */
+public record BatchSender(WorkerContext context, SendRows request) {
+
+  private static final long BLOCK_BYTES = 192 << 10;
+  private static final int FLIGHT_COUNT = 2;
+
+  /** The lanes of one sender reserve at most this fraction of the memory pool. */
+  private static final long POOL_DIVISOR = 12;
+
+  /**
+   * Sends the {@code batches} that stand for {@code rowCount} rows. Each is packed on a compute
+   * thread, and has one slice for each reducer.
+   */
+  public SendRows.Receipt sendBatches(List<Supplier<ByteSlice[]>> batches, long rowCount) {
+    Compute compute = context.getCompute(request.tag());
+    int reducerCount = request.reducerIds().size();
+    long attemptId = ThreadLocalRandom.current().nextLong();
+    long laneBytes = context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount();
+    long flightBytes = Math.min(laneBytes / (FLIGHT_COUNT + 1), BLOCK_BYTES * reducerCount);
+    List<BlockWindow> windows = new ArrayList<>();
+    while (windows.size() < Math.min(compute.getThreadCount(), batches.size())) {
+      windows.add(
+          new BlockWindow(
+              context.transport(), request, attemptId, flightBytes, FLIGHT_COUNT * flightBytes));
+    }
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicLongArray sentBytes = new AtomicLongArray(reducerCount);
+    String failedReducerId = null;
+    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
+      memory.reserve(windows.size() * (FLIGHT_COUNT + 1L) * flightBytes);
+      Futures.runForEach(
+          windows,
+          compute.getThreadCount(),
+          window -> {
+            for (int index = nextIndex.getAndIncrement();
+                index < batches.size();
+                index = nextIndex.getAndIncrement()) {
+              ByteSlice[] slices = compute.call(batches.get(index));
+              for (int reducer = 0; reducer < reducerCount; reducer++) {
+                sentBytes.addAndGet(reducer, slices[reducer].length());
+              }
+              window.addBatch(index, 0, slices);
+            }
+            window.flushBatches();
+          });
+    } catch (KeymineException e) {
+      failedReducerId =
+          windows.stream()
+              .map(window -> window.failedReducerId)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElseThrow(() -> e);
+    }
+    long[] byteCounts = IntStream.range(0, reducerCount).mapToLong(sentBytes::get).toArray();
+    // A receipt accounts for the sum of its records and its skipped rows.
+    long skippedCount = rowCount - Arrays.stream(byteCounts).sum();
+    return new SendRows.Receipt(
+        attemptId,
+        List.of(new SendRows.StreamReceipt(byteCounts, skippedCount, 0, false)),
+        new long[reducerCount],
+        failedReducerId);
+  }
+}
