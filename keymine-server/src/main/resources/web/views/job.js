@@ -83,7 +83,7 @@ function createInterimCard(job) {
       createDownloadButton(job, 'Download CSV', () => ({format: 'csv', interim: true})));
 }
 
-function describeOptions({options, previous, reused_job: reusedJob}) {
+function describeOptions({options, previous, no_previous_reason: noPreviousReason, reused_job: reusedJob}) {
   return [
     options.max_error && `up to ${options.max_error} of the rows removed`,
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
@@ -93,6 +93,8 @@ function describeOptions({options, previous, reused_job: reusedJob}) {
     options.nulls === 'distinct' && 'NULLs distinct',
     options.priority !== 'normal' && `${options.priority} priority`,
     previous && `started from job ${previous.job}, ${formatQuantity(previous.new_row_count, 'new row')}`,
+    previous?.deleted_row_count > 0 && formatQuantity(previous.deleted_row_count, 'deleted row'),
+    noPreviousReason && `nothing reused: ${noPreviousReason}`,
     reusedJob && `answered from job ${reusedJob}`,
   ].filter(Boolean);
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param counters how often each mechanism of the search ran, by name; for diagnosis only
  * @param reuse null if the search started from no earlier job
+ * @param noReuseReason why it did not, or null if it has not looked for one
  */
 public record JobStatistics(
     long rowCount,
@@ -18,14 +19,23 @@ public record JobStatistics(
     Map<String, Long> receivedBytesByWorker,
     List<Phase> phases,
     Map<String, Long> counters,
-    @Nullable Reuse reuse) {
+    @Nullable Reuse reuse,
+    @Nullable String noReuseReason) {
   /**
    * What a search took over from an earlier job.
    *
-   * @param oldRowCount the rows in files that the earlier job had too
+   * @param oldRowCount the rows that the earlier job had too, in whichever file
    * @param agreeSetCount the earlier job's agree sets whose rows still exist
+   * @param deletedRowCount the earlier job's other rows; null in a job of release 0.2.0
+   * @param lostAgreeSetCount its other agree sets; null likewise
    */
-  public record Reuse(String jobId, long oldRowCount, long newRowCount, long agreeSetCount) {}
+  public record Reuse(
+      String jobId,
+      long oldRowCount,
+      long newRowCount,
+      long agreeSetCount,
+      @Nullable Long deletedRowCount,
+      @Nullable Long lostAgreeSetCount) {}
 
   /**
    * The cost of one phase. CPU time is summed over the worker processes; memory is their maximum.

@@ -26,12 +26,14 @@ class NextNightCommandsTest {
       writeRows("worker-1", "b", ROWS_PER_FILE);
       JsonObject first = profileNight(fixture, "first");
       assertThat(first.hasValue("previous")).isFalse();
+      assertThat(fixture.runCommand("job", "status", first.getString("id")).assertSuccess())
+          .contains("none: no earlier job with the same schema and options");
 
       writeFile("worker-1", "c", Stream.of("-1,7,misspelled"));
       JsonObject second = profileNight(fixture, "second");
       assertThat(second.getObject("previous").getString("job")).isEqualTo(first.getString("id"));
       assertThat(second.getObject("previous").getLong("new_row_count")).isEqualTo(1);
-      assertThat(second.getObject("stats").getObject("counters").getLong("new_row_probes"))
+      assertThat(second.getObject("stats").getObject("counters").getLong("new_row_filters"))
           .isPositive();
       assertThat(fixture.runCommand("job", "status", second.getString("id")).assertSuccess())
           .contains("4,000 old rows, 1 new rows");
@@ -40,6 +42,7 @@ class NextNightCommandsTest {
 
       JsonObject cold = submitJob(fixture, "second", "--no-previous");
       assertThat(cold.hasValue("previous") || cold.hasValue("reused_job")).isFalse();
+      assertThat(cold.getString("no_previous_reason")).contains("options exclude earlier jobs");
       assertThat(downloadResult(fixture, second))
           .hasSameBinaryContentAs(downloadResult(fixture, cold));
 
@@ -47,6 +50,17 @@ class NextNightCommandsTest {
       JsonObject third = profileNight(fixture, "third", "--previous", cold.getString("id"));
       assertThat(third.getObject("previous").getString("job")).isEqualTo(cold.getString("id"));
       assertThat(third.getString("result_checksum")).isEqualTo(first.getString("result_checksum"));
+      assertThat(fixture.runCommand("job", "status", third.getString("id")).assertSuccess())
+          .contains("4,000 old rows, 0 new rows", "1 deleted rows");
+
+      // A file is rewritten under another name, without its first row and with a new last one.
+      Files.delete(getFile("worker-1", "b"));
+      writeRows("worker-1", "d", ROWS_PER_FILE + 1);
+      assertThat(
+              fixture
+                  .runCommand("job", "status", profileNight(fixture, "fourth").getString("id"))
+                  .assertSuccess())
+          .contains("3,999 old rows, 1 new rows");
 
       fixture
           .runCommand("job", "submit", "third", "--previous", "0123")
@@ -57,7 +71,7 @@ class NextNightCommandsTest {
       assertOtherUserRunsCold(fixture, first.getString("id"));
 
       assertThat(countBaselines()).isPositive();
-      for (String name : List.of("first", "second", "third", "shared")) {
+      for (String name : List.of("first", "second", "third", "fourth", "shared")) {
         fixture.runCommand("snapshot", "delete", name).assertSuccess();
       }
       Conditions.waitUntil("no baseline is left", () -> countBaselines() == 0);

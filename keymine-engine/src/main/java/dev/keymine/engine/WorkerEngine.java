@@ -75,9 +75,8 @@ public final class WorkerEngine implements AutoCloseable {
     new FingerprintOperators(context, shuffles).registerHandlers(router);
     new WitnessOperators(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
-    ValidationOperators validation = new ValidationOperators(context);
-    validation.registerHandlers(router);
-    new IncrementalOperators(context, shuffles, validation).registerHandlers(router);
+    new ValidationOperators(context, baselines).registerHandlers(router);
+    new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
     router.register(DropSnapshot.class, this::dropSnapshot);

@@ -294,7 +294,7 @@ class MachineLossTest {
           }
         });
     if (SeedRunner.usesDefaultSeeds()) {
-      assertThat(counterNames).contains("new_row_probes", "new_row_joins");
+      assertThat(counterNames).contains("new_row_filters", "new_pair_shuffles");
     }
   }
 

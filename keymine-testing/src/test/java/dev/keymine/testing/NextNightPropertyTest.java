@@ -9,9 +9,8 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
-import dev.keymine.engine.incremental.protocol.FetchCodes;
-import dev.keymine.engine.incremental.protocol.JoinNewRows;
-import dev.keymine.engine.incremental.protocol.ProbeNewRows;
+import dev.keymine.engine.incremental.protocol.KeyRequests;
+import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.lattice.LhsStatistics;
@@ -51,7 +50,7 @@ class NextNightPropertyTest {
   private enum Fault {
     NONE,
     LOST_MESSAGES,
-    /** No worker can copy the new rows of another. */
+    /** No worker can send the rows of changed shards to another. */
     CUT_LINKS,
     DAMAGED_BASELINES,
     /** A worker restarts without some of its cache files. */
@@ -71,7 +70,14 @@ class NextNightPropertyTest {
                 RandomTable.create(random, random.nextInt(2, 10), random.nextInt(4, 250)),
                 Fault.NONE));
     assertCounted(
-        50, "new_row_probes", "new_row_joins", "lost_agree_sets", "narrow_checks", "wide_shuffles");
+        50,
+        "new_row_filters",
+        "new_pair_shuffles",
+        "lost_agree_sets",
+        "compared_changed_rows",
+        "inherited_counts",
+        "narrow_checks",
+        "wide_shuffles");
   }
 
   @Test
@@ -85,7 +91,7 @@ class NextNightPropertyTest {
                 directory,
                 RandomTable.create(random, random.nextInt(4, 9), random.nextInt(20, 200)),
                 Fault.values()));
-    assertCounted(5, "new_row_probes", "new_row_joins", "retries");
+    assertCounted(5, "new_row_filters", "new_pair_shuffles", "retries");
   }
 
   @Test
@@ -95,7 +101,7 @@ class NextNightPropertyTest {
         root,
         (random, directory) ->
             checkNights(random, directory, RandomTable.createWide(random), Fault.NONE));
-    assertCounted(2, "new_row_probes");
+    assertCounted(2, "new_row_filters");
   }
 
   private void checkNights(
@@ -205,7 +211,7 @@ class NextNightPropertyTest {
           });
       case CUT_LINKS ->
           network.setInterceptor(message -> {
-            if (message.isRemote() && message.request() instanceof FetchCodes) {
+            if (message.isRemote() && message.request() instanceof RowRequests.SendChangedShards) {
               throw FaultyNetwork.createFailure(message);
             }
             return network.deliverMessage(message);
@@ -213,8 +219,8 @@ class NextNightPropertyTest {
       case REPLACED_DRIVER ->
           network.setInterceptor(message -> {
             boolean isCheck =
-                message.request() instanceof ProbeNewRows
-                    || message.request() instanceof JoinNewRows;
+                message.request() instanceof KeyRequests.ListKeys
+                    || message.request() instanceof RowRequests.SendScopedRows;
             if (isCheck && faultIndexes.contains(messageCount.getAndIncrement())) {
               throw new KeymineException(
                   ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
@@ -240,7 +246,7 @@ class NextNightPropertyTest {
   }
 
   private static boolean isIncremental(FaultyNetwork.Message message) {
-    return message.request().getClass().getPackageName().equals(FetchCodes.class.getPackageName());
+    return message.request().getClass().getPackageName().equals(RowRequests.class.getPackageName());
   }
 
   /** Truncates each baseline, or increments one of its bytes. */

@@ -41,16 +41,9 @@ public final class JobText {
       }
     }
     if (job.hasValue("previous")) {
-      JsonObject reuse = job.getObject("previous");
-      rows.add(
-          List.of(
-              "previous",
-              "job %s: %s old rows, %s new rows, %s agree sets"
-                  .formatted(
-                      reuse.getString("job"),
-                      formatCount(reuse.getLong("old_row_count")),
-                      formatCount(reuse.getLong("new_row_count")),
-                      formatCount(reuse.getLong("agree_set_count")))));
+      rows.add(List.of("previous", formatReuse(job.getObject("previous"))));
+    } else if (job.hasValue("no_previous_reason")) {
+      rows.add(List.of("previous", "none: " + job.getString("no_previous_reason")));
     }
     rows.add(List.of("levels_checked", formatLevels(job)));
     if (job.hasValue("progress")) {
@@ -103,6 +96,23 @@ public final class JobText {
     int namedCount = Math.min(shardIds.size(), MAX_NAMED_SHARD_COUNT);
     return String.join(", ", shardIds.subList(0, namedCount))
         + (namedCount < shardIds.size() ? " and " + (shardIds.size() - namedCount) + " more" : "");
+  }
+
+  private static String formatReuse(JsonObject reuse) {
+    String text =
+        "job %s: %s old rows, %s new rows, %s agree sets"
+            .formatted(
+                reuse.getString("job"),
+                formatCount(reuse.getLong("old_row_count")),
+                formatCount(reuse.getLong("new_row_count")),
+                formatCount(reuse.getLong("agree_set_count")));
+    return reuse.hasValue("deleted_row_count") && reuse.getLong("deleted_row_count") > 0
+        ? "%s; %s deleted rows, %s lost agree sets"
+            .formatted(
+                text,
+                formatCount(reuse.getLong("deleted_row_count")),
+                formatCount(reuse.getLong("lost_agree_set_count")))
+        : text;
   }
 
   private static String formatStep(JsonObject step) {

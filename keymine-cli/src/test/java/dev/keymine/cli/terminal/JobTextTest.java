@@ -18,7 +18,8 @@ class JobTextTest {
         List.of(
             new JobProgress.Step("Levels 2 to 4", "the table is large", true),
             new JobProgress.Step("All levels", "the low levels are finished", false));
-    JobStatistics statistics = new JobStatistics(9, 0, 0, 0, Map.of(), List.of(), Map.of(), null);
+    JobStatistics statistics =
+        new JobStatistics(9, 0, 0, 0, Map.of(), List.of(), Map.of(), null, null);
     JobProgress progress =
         new JobProgress("search", List.of(), 1, 2, 4, 0, 0, -1, steps, statistics);
     String status =

@@ -42,6 +42,7 @@ public final class JobJson {
         .set("result_version", job.resultVersion())
         .set("reused_job", job.reusedJobId())
         .set("previous", encodeReuse(job.statistics().reuse()))
+        .set("no_previous_reason", job.statistics().noReuseReason())
         .set("submitted_at", formatTime(job.submitTimeMillis()))
         .set("started_at", formatTime(job.startTimeMillis()))
         .set("finished_at", formatTime(job.finishTimeMillis()));
@@ -142,7 +143,9 @@ public final class JobJson {
             .set("job", reuse.jobId())
             .set("old_row_count", reuse.oldRowCount())
             .set("new_row_count", reuse.newRowCount())
-            .set("agree_set_count", reuse.agreeSetCount());
+            .set("deleted_row_count", reuse.deletedRowCount())
+            .set("agree_set_count", reuse.agreeSetCount())
+            .set("lost_agree_set_count", reuse.lostAgreeSetCount());
   }
 
   private static JsonObject encodePhase(JobStatistics.Phase phase) {

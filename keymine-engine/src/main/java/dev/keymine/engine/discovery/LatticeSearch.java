@@ -282,7 +282,7 @@ final class LatticeSearch {
   }
 
   private RegionSearch createRegionSearch(SearchState known, RowSample sample) {
-    return new RegionSearch(session, known, sample, shuffler, history.findNewPairValidator());
+    return new RegionSearch(session, known, sample, shuffler);
   }
 
   private long getRemainingNanos() {

@@ -1,25 +1,33 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.api.JobStatistics;
-import dev.keymine.engine.discovery.checks.NewPairValidator;
+import dev.keymine.engine.discovery.knowledge.PairScope;
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.knowledge.WitnessSink;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.driver.Baseline;
 import dev.keymine.engine.incremental.driver.BaselineClient;
-import dev.keymine.engine.incremental.driver.ColumnMapping;
 import dev.keymine.engine.incremental.driver.Inheritance;
-import dev.keymine.engine.incremental.driver.NewRowClient;
-import dev.keymine.engine.incremental.driver.WitnessLog;
+import dev.keymine.engine.incremental.driver.ReuseException;
+import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.SetList;
+import dev.keymine.storage.spi.Shard;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one job's search with the baseline of an earlier job, and leaves one for the next. */
@@ -27,20 +35,20 @@ final class SearchHistory {
   /** A larger cover is saved as it is, since compacting it would delay the result. */
   private static final int MAX_COMPACTED_SET_COUNT = 1 << 18;
 
-  /** A baseline is one message. */
-  private static final long MAX_COVER_BYTES = 1 << 29;
+  /** With a larger share of new rows, nearly every group has one. */
+  private static final double MAX_NEW_ROW_SHARE = 0.2;
+
+  /** The rest of the cover's memory is left for new sets. */
+  private static final double MAX_INHERITED_MEMORY_SHARE = 0.9;
 
   private final ClusterSession session;
   private final JobSpecification specification;
   private final int[] selectedColumns;
   private final int targetLevel;
   private final BaselineClient baselines;
-  private final WitnessLog witnesses;
-
+  private final List<WitnessSink> sinks = new ArrayList<>();
   private boolean loaded;
   private @Nullable Inheritance inheritance;
-  private @Nullable NewRowClient newRows;
-  private @Nullable NewPairValidator newPairs;
 
   SearchHistory(
       ClusterSession session,
@@ -52,32 +60,44 @@ final class SearchHistory {
     this.selectedColumns = selectedColumns;
     this.targetLevel = targetLevel;
     baselines = new BaselineClient(session, selectedColumns, targetLevel);
-    witnesses =
-        new WitnessLog(
-            specification.savesBaseline() ? specification.driverMemoryBytes() : 0,
-            selectedColumns.length);
   }
 
   /**
    * Loads an earlier baseline, if there is one, and returns whether the search has inherited it.
    */
   boolean loadBaseline() {
-    Baseline baseline = loaded ? null : baselines.loadBaseline(specification.previousSnapshotIds());
-    if (baseline != null && fitsMemory(baseline.agreeSets())) {
-      Inheritance inherited = Inheritance.create(session, selectedColumns, baseline);
-      inherited.witnesses().forEach(witnesses::addWitnesses);
-      session.statistics.setReuse(
-          new JobStatistics.Reuse(
-              baseline.jobId(),
-              session.rowCount - inherited.newRowCount(),
-              inherited.newRowCount(),
-              inherited.validSets()[0].length));
-      session.statistics.addCount("lost_agree_sets", inherited.lostSets()[0].length);
-      inheritance = inherited;
-      newRows = new NewRowClient(session, selectedColumns, inherited);
+    if (!loaded
+        && (specification.savesBaseline() || !specification.previousSnapshotIds().isEmpty())) {
+      try {
+        inheritance =
+            session.statistics.measureTime("baseline_load_microseconds", this::inheritBaseline);
+      } catch (ReuseException e) {
+        session.statistics.setNoReuseReason(Objects.requireNonNull(e.getMessage()));
+      }
     }
     loaded = true;
     return inheritance != null;
+  }
+
+  private Inheritance inheritBaseline() {
+    long maxCoverBytes =
+        (long)
+            (MAX_INHERITED_MEMORY_SHARE
+                * specification.driverMemoryBytes()
+                / SearchState.COVER_COPY_COUNT);
+    Inheritance inherited =
+        Inheritance.create(session, specification, selectedColumns, baselines, maxCoverBytes);
+    long newRowCount = inherited.newRows().countRows();
+    session.statistics.setReuse(
+        new JobStatistics.Reuse(
+            inherited.jobId(),
+            session.rowCount - newRowCount,
+            newRowCount,
+            inherited.validSets()[0].length,
+            inherited.deletedRowCount(),
+            (long) inherited.lostSets()[0].length));
+    session.statistics.addCount("lost_agree_sets", inherited.lostSets()[0].length);
+    return inherited;
   }
 
   /**
@@ -85,67 +105,70 @@ final class SearchHistory {
    * any check.
    */
   void attachState(SearchState state, boolean reduced) {
-
     ColumnMapping mapping = createMapping(state.space);
-    if (inheritance != null && newRows != null) {
+    if (inheritance != null) {
       long[][] validSets = mapping.projectSets(inheritance.validSets());
       state.addAgreeSets(reduced ? validSets : selectLevelOneSets(validSets));
-      // Such a cover is complete only for short left-hand sides, which is too little to reason
+      // A limited cover is complete only for short left-hand sides, which is too little to reason
       // about lost sets.
-      if (targetLevel == PairRegion.UNLIMITED || inheritance.lostSets()[0].length == 0) {
-        long[][] lostSets = mapping.projectSets(inheritance.lostSets());
-        newPairs =
-            new NewPairValidator(
-                session,
-                state,
-                inheritance,
-                newRows,
-                validSets,
-                IntStream.range(0, lostSets[0].length)
-                    .mapToObj(i -> ColumnSet.read(lostSets, i))
-                    .toList(),
-                targetLevel,
-                session.options.keysOnly() && !reduced);
+      if ((targetLevel == PairRegion.UNLIMITED || inheritance.lostSets()[0].length == 0)
+          && (inheritance.newRows().countRows() <= MAX_NEW_ROW_SHARE * session.rowCount
+              || session.config.forcesNewRowChecks())) {
+        state.pairScope = new PairScope(session, inheritance, mapping, targetLevel, reduced);
       }
     }
-    state.witnessSink = new WitnessSink(session, state.space, mapping, witnesses);
-  }
-
-  /** Returns the validator of the state that was attached last, or null without a baseline. */
-  @Nullable NewPairValidator findNewPairValidator() {
-    return newPairs;
+    if (specification.savesBaseline()) {
+      sinks.add(new WitnessSink(session, state.space, mapping, baselines));
+      state.witnessSink = sinks.getLast();
+    }
   }
 
   /**
    * Saves the cover of the reduced {@code state}, which must be complete up to the target level.
    */
   void saveBaseline(SearchState state) {
-    if (!specification.savesBaseline()) {
-      return;
-    }
-    if (state.cover.getSets().size() <= MAX_COMPACTED_SET_COUNT) {
-      state.cover.compactSets(session.compute);
-    }
-    long[][] agreeSets = createMapping(state.space).expandSets(state.cover.getSets().toArrays());
-    long[] distinctCounts = new long[session.snapshot.schema().columns().size()];
-    Arrays.fill(distinctCounts, Baseline.UNKNOWN_COUNT);
-    for (LhsStatistics statistics : state.getLhsStatistics().values()) {
-      if (statistics.exact() && statistics.classIndexes().length == 1) {
-        for (int column : state.space.classes().get(statistics.classIndexes()[0])) {
-          distinctCounts[column] = statistics.distinctCount();
-        }
-      }
-    }
-    if (fitsMemory(agreeSets)) {
-      baselines.saveBaseline(agreeSets, witnesses.takeWitnesses(agreeSets), distinctCounts);
+    if (specification.savesBaseline()) {
+      long startNanos = System.nanoTime();
+      baselines.saveBaseline(createBaseline(state));
+      session.statistics.addCount(
+          "baseline_save_microseconds", (System.nanoTime() - startNanos) / 1000);
     }
   }
 
-  /** Half of the cover's memory is left for new sets, so that a baseline never exhausts it. */
-  private boolean fitsMemory(long[][] agreeSets) {
-    long bytes = (long) agreeSets.length * agreeSets[0].length * Long.BYTES;
-    return bytes <= MAX_COVER_BYTES
-        && 2 * bytes * SearchState.COVER_COPY_COUNT <= specification.driverMemoryBytes();
+  private Baseline createBaseline(SearchState state) {
+    if (state.cover.getSets().size() <= MAX_COMPACTED_SET_COUNT) {
+      state.cover.compactSets(session.compute);
+    }
+    int[] classIds = new int[session.snapshot.schema().columns().size()];
+    for (int bit = 1; bit < state.space.getBitCount(); bit++) {
+      for (int column : state.space.classes().get(bit)) {
+        classIds[column] = bit;
+      }
+    }
+    Map<List<Integer>, Long> distinctCounts = new HashMap<>();
+    for (LhsStatistics statistics : state.getLhsStatistics().values()) {
+      if (statistics.exact()) {
+        distinctCounts.put(
+            Arrays.stream(statistics.classIndexes()).boxed().toList(), statistics.distinctCount());
+      }
+    }
+    Set<int[]> digestColumnIndexes = new TreeSet<>(Arrays::compare);
+    // The digests of the unreduced columns, which an earlier driver may have stored.
+    digestColumnIndexes.add(selectedColumns);
+    sinks.forEach(sink -> digestColumnIndexes.add(sink.getDigestColumnIndexes()));
+    digestColumnIndexes.addAll(inheritance == null ? List.of() : inheritance.digestColumnIndexes());
+    Encoding encoding = session.table.getEncoding();
+    List<Shard> shards = session.snapshot.shards();
+    return new Baseline(
+        session.tag.jobId(),
+        encoding.id(),
+        encoding.columns().stream().mapToInt(Encoding.Column::codeBits).toArray(),
+        shards.stream().map(ShardContent::computeRowsId).toList(),
+        shards.stream().mapToLong(Shard::rowCount).toArray(),
+        createMapping(state.space).expandSets(state.cover.getSets().toArrays()),
+        List.copyOf(digestColumnIndexes),
+        classIds,
+        distinctCounts);
   }
 
   private ColumnMapping createMapping(SearchSpace space) {

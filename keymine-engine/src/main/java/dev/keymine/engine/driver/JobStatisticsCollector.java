@@ -62,6 +62,9 @@ public final class JobStatisticsCollector {
   @GuardedBy("this")
   private JobStatistics.@Nullable Reuse reuse;
 
+  @GuardedBy("this")
+  private @Nullable String noReuseReason;
+
   public record SearchProgress(
       int finishedPivotCount,
       int pivotCount,
@@ -88,6 +91,10 @@ public final class JobStatisticsCollector {
 
   public synchronized void setReuse(JobStatistics.Reuse reuse) {
     this.reuse = reuse;
+  }
+
+  public synchronized void setNoReuseReason(String reason) {
+    noReuseReason = reason;
   }
 
   public synchronized void countShuffle() {
@@ -177,7 +184,8 @@ public final class JobStatisticsCollector {
         new TreeMap<>(receivedBytesByWorker),
         List.copyOf(phases),
         new TreeMap<>(counters),
-        reuse);
+        reuse,
+        noReuseReason);
   }
 
   synchronized void publishProgress() {

@@ -20,7 +20,9 @@ import java.time.Duration;
  *     levels
  * @param maxInlineSetCount the most copies of agree sets that the driver itself sends in one round
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
- * @param forcesNewRowChecks whether new rows are checked in place however many they are; for tests
+ * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
+ *     tests
+ * @param baselinePageWordCount the words of agree sets in one file of a baseline
  */
 public record SearchConfig(
     int sampleRowCount,
@@ -38,7 +40,8 @@ public record SearchConfig(
     long shortJobWorkPerThread,
     int maxInlineSetCount,
     Duration stragglerMargin,
-    boolean forcesNewRowChecks) {
+    boolean forcesNewRowChecks,
+    int baselinePageWordCount) {
   public static final SearchConfig DEFAULT = builder().build();
 
   /** Returns a builder that starts with the default thresholds. */
@@ -77,6 +80,7 @@ public record SearchConfig(
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
     private boolean forcesNewRowChecks;
+    private int baselinePageWordCount = 1 << 19;
 
     private Builder() {}
 
@@ -155,6 +159,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setBaselinePageWordCount(int baselinePageWordCount) {
+      this.baselinePageWordCount = baselinePageWordCount;
+      return this;
+    }
+
     public Builder setForcesNewRowChecks(boolean forcesNewRowChecks) {
       this.forcesNewRowChecks = forcesNewRowChecks;
       return this;
@@ -177,7 +186,8 @@ public record SearchConfig(
           shortJobWorkPerThread,
           maxInlineSetCount,
           stragglerMargin,
-          forcesNewRowChecks);
+          forcesNewRowChecks,
+          baselinePageWordCount);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,6 +32,17 @@ public record EncodingId(String snapshotId, List<ColumnVersion> versions) {
   /** Returns whether {@code version}, of snapshot {@code creatorId}, is adopted but not used. */
   public boolean replaces(ColumnVersion version, String creatorId) {
     return !creatorId.equals(snapshotId) && !versions.get(version.columnIndex()).includes(version);
+  }
+
+  /**
+   * Returns whether a value of {@code columnIndexes} that both encodings have has one code in both,
+   * and no code two values.
+   */
+  public boolean sharesCodes(EncodingId other, int[] columnIndexes) {
+    return Arrays.stream(columnIndexes)
+        .allMatch(i ->
+            versions.get(i).includes(other.versions.get(i))
+                || other.versions.get(i).includes(versions.get(i)));
   }
 
   /** Returns the snapshot's id, followed by each lineage and the bitset of its columns. */

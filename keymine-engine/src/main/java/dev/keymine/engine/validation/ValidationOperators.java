@@ -1,7 +1,7 @@
 package dev.keymine.engine.validation;
 
 import dev.keymine.common.Compute;
-import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.incremental.worker.BaselineStore;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.protocol.StoreTask;
@@ -14,8 +14,10 @@ public final class ValidationOperators {
 
   private final WorkerContext context;
   private final TaskStore tasks;
+  private final BaselineStore baselines;
 
-  public ValidationOperators(WorkerContext context) {
+  public ValidationOperators(WorkerContext context, BaselineStore baselines) {
+    this.baselines = baselines;
     this.context = context;
     tasks = new TaskStore(context);
   }
@@ -26,22 +28,6 @@ public final class ValidationOperators {
     router.register(ValidateRows.class, this::validateRows);
   }
 
-  /** Returns the task that {@code request} holds or names, or throws {@code STATE_LOST}. */
-  public ValidateRows.Task getTask(ValidateRows request) {
-    return tasks.getTask(request);
-  }
-
-  /** Validates records that belong to no exchange. Each partition ends in one word of padding. */
-  public ValidateRows.Reply validatePartitions(
-      JobTag tag, ValidateRows.Task task, long[][] partitions) {
-    return RegionRound.searchPartitions(
-        task,
-        partitions,
-        new boolean[partitions.length],
-        context.getMemory(tag),
-        context.getCompute(tag));
-  }
-
   private ValidateRows.Reply validateRows(ValidateRows request) {
     Compute compute = context.getCompute(request.tag());
     ValidateRows.Task task = tasks.getTask(request);
@@ -49,7 +35,13 @@ public final class ValidationOperators {
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
             .getDeduplicatedPartitions(
                 request.input(), request.recordCount(), request.finished().length, compute);
-    return RegionRound.searchPartitions(
-        task, partitions, request.finished(), context.getMemory(request.tag()), compute);
+    ValidateRows.Reply reply =
+        RegionRound.searchPartitions(
+            task, partitions, request.finished(), context.getMemory(request.tag()), compute);
+    // The digests stay on this worker, so that a baseline costs a search no network traffic.
+    if (request.witnessTarget() != null && reply.witnesses().size() > 0) {
+      baselines.writePages(request.witnessTarget().createRequest(reply.witnesses()));
+    }
+    return reply.removeWitnesses();
   }
 }

@@ -81,7 +81,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
 
   /** Returns the statistics of a job that has done no work. */
   public static JobStatistics createEmptyStatistics(long rowCount) {
-    return new JobStatistics(rowCount, 0, 0, 0, Map.of(), List.of(), Map.of(), null);
+    return new JobStatistics(rowCount, 0, 0, 0, Map.of(), List.of(), Map.of(), null, null);
   }
 
   /** Returns why the job or its contract failed, or for which workers and files it is held. */

@@ -47,7 +47,9 @@ record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
         statistics.receivedBytesByWorker(),
         statistics.phases(),
         counters,
-        reuse);
+        reuse,
+        // It describes the snapshots that the job's owner may read.
+        ownsJob(producerId) ? statistics.noReuseReason() : null);
   }
 
   private boolean ownsJob(String jobId) {

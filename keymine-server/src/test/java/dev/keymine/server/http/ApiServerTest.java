@@ -83,7 +83,7 @@ class ApiServerTest {
             .setCheckedLevel(2)
             .setKeyCount(1)
             .setDependencyCount(1)
-            .setStatistics(new JobStatistics(0, 0, 0, 0, Map.of(), List.of(), Map.of(), null))
+            .setStatistics(new JobStatistics(0, 0, 0, 0, Map.of(), List.of(), Map.of(), null, null))
             .build();
     service =
         (ClusterService)

@@ -1,5 +1,6 @@
 package dev.keymine.engine.discovery.checks;
 
+import dev.keymine.engine.discovery.knowledge.PairScope;
 import dev.keymine.engine.discovery.knowledge.SampleEvidence;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.knowledge.StreamFactory;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,6 @@ public final class FingerprintValidator {
   private final BasisPlanner planner;
   private final FingerprintShuffler fingerprints;
   private final WitnessCollector witnesses;
-  private final @Nullable NewPairValidator newPairs;
 
   /** The left-hand sides of the tentative checks that had too many violations. */
   private final Set<ColumnSet> abandonedLhsSet = new HashSet<>();
@@ -59,9 +60,7 @@ public final class FingerprintValidator {
       SearchState state,
       RowSample sample,
       Shuffler shuffler,
-      StreamFactory streams,
-      @Nullable NewPairValidator newPairs) {
-    this.newPairs = newPairs;
+      StreamFactory streams) {
     this.session = session;
     this.state = state;
     this.sample = sample;
@@ -103,7 +102,7 @@ public final class FingerprintValidator {
    * Returns whether the cover is complete for all but a few new rows, so that most candidates hold.
    */
   boolean inheritsCover() {
-    return newPairs != null && newPairs.coversMostPairs();
+    return state.pairScope != null && !state.pairScope.hasLostSets();
   }
 
   public SampleEvidence getEvidence() {
@@ -118,7 +117,7 @@ public final class FingerprintValidator {
   public boolean runChecks(List<Check> checks) {
     long initialVersion = state.cover.getVersion();
     int initialCount = state.getProvenItemCount() + abandonedLhsSet.size();
-    runShuffles(checkNewPairs(checks), /* countsExactly= */ false);
+    runShuffles(checks, /* countsExactly= */ false);
     return state.cover.getVersion() != initialVersion
         || state.getProvenItemCount() + abandonedLhsSet.size() > initialCount;
   }
@@ -126,7 +125,8 @@ public final class FingerprintValidator {
   /** Runs checks that hold, to count the values of each LHS exactly if its codes fit a word. */
   public void countDistinctValues(List<Check> checks) {
     runShuffles(
-        newPairs == null ? checks : newPairs.countValues(checks), /* countsExactly= */ true);
+        state.pairScope == null ? checks : countNewValues(checks, state.pairScope),
+        /* countsExactly= */ true);
   }
 
   /** Checks what is open of {@code item}, and returns whether all that is then unrefuted holds. */
@@ -148,28 +148,76 @@ public final class FingerprintValidator {
     }
   }
 
-  /** Runs the checks that a baseline spares the shuffle, and returns the others. */
-  private List<Check> checkNewPairs(List<Check> checks) {
-    if (newPairs == null) {
-      return checks;
+  /** Adds the new values to the baseline's counts, and returns the checks that are left. */
+  private List<Check> countNewValues(List<Check> checks, PairScope scope) {
+    List<Optional<Long>> counts =
+        scope.countDistinctValues(
+            checks.stream().map(check -> estimateCost(check, /* countsExactly= */ true)).toList());
+    List<Check> uncounted = new ArrayList<>();
+    for (int i = 0; i < checks.size(); i++) {
+      Check check = checks.get(i);
+      counts
+          .get(i)
+          .ifPresentOrElse(
+              count -> state.recordDistinctCount(check.item().lhs(), count, /* exact= */ true),
+              () -> uncounted.add(check));
     }
-    checks.stream()
-        .filter(Check::tentative)
-        .forEach(check -> abandonedLhsSet.add(check.item().lhs()));
-    return newPairs.runChecks(checks);
+    session.statistics.addCount("inherited_counts", checks.size() - uncounted.size());
+    return uncounted;
+  }
+
+  private PairScope.ShuffleCost estimateCost(Check check, boolean countsExactly) {
+    return new PairScope.ShuffleCost(
+        streams.createFingerprint(check.item().lhs(), countsExactly),
+        check.costBytes() - (double) ROW_OVERHEAD_BYTES * session.rowCount);
+  }
+
+  /** Plans each check, on only some rows if the old pairs cannot matter to it. */
+  private Map<FingerprintCheck, Check> planShuffles(List<Check> checks, boolean countsExactly) {
+    PairScope scope = countsExactly ? null : state.pairScope;
+    Map<FingerprintCheck, Check> checksByShuffle = new LinkedHashMap<>();
+    List<Check> scoped = new ArrayList<>();
+    for (Check check : checks) {
+      if (scope != null && scope.coversItem(check.item(), state)) {
+        scoped.add(check);
+      } else {
+        checksByShuffle.put(
+            planShuffle(check, streams.createFingerprint(check.item().lhs(), countsExactly), 1),
+            check);
+      }
+    }
+    if (scope != null) {
+      List<PairScope.ShuffleCost> costs =
+          scoped.stream().map(check -> estimateCost(check, /* countsExactly= */ false)).toList();
+      List<PairScope.Selection> selections = scope.selectRows(costs, sample);
+      for (int i = 0; i < scoped.size(); i++) {
+        FingerprintCheck shuffle =
+            planShuffle(scoped.get(i), costs.get(i).key(), selections.get(i).rowShare());
+        if (selections.get(i).scope().keyFilter() != null) {
+          scope.addOldViolations(scoped.get(i).item(), state);
+          shuffle.setScope(selections.get(i).scope());
+        }
+        checksByShuffle.put(shuffle, scoped.get(i));
+      }
+    }
+    return checksByShuffle;
   }
 
   private void runShuffles(List<Check> checks, boolean countsExactly) {
     session.statistics.countCandidates(checks.size());
     session.statistics.addCount(countsExactly ? "distinct_counts" : "narrow_checks", checks.size());
-    Map<FingerprintCheck, Check> checksByShuffle = new LinkedHashMap<>();
-    checks.forEach(check -> checksByShuffle.put(planShuffle(check, countsExactly), check));
+    Map<FingerprintCheck, Check> checksByShuffle = planShuffles(checks, countsExactly);
     fingerprints.runChecks(
         List.copyOf(checksByShuffle.keySet()),
         verified -> {
           Item item = Objects.requireNonNull(checksByShuffle.get(verified)).item();
           recordDistinctCount(item, verified);
-          state.addChecked(item);
+          if (verified.hasScope() && !state.isUnrefuted(item)) {
+            // Only old pairs violate it, and the cover has those.
+            state.addDecided(item);
+          } else {
+            state.addChecked(item);
+          }
         });
     List<WitnessCollector.Conflicts> conflicts = new ArrayList<>();
     checksByShuffle.forEach((shuffle, check) -> {
@@ -194,19 +242,21 @@ public final class FingerprintValidator {
     witnesses.collectWitnesses(conflicts);
   }
 
-  private FingerprintCheck planShuffle(Check check, boolean countsExactly) {
+  private FingerprintCheck planShuffle(Check check, ShuffleKey key, double rowShare) {
     Item item = check.item();
-    ShuffleKey key = streams.createFingerprint(item.lhs(), countsExactly);
     SampleEvidence.Summary summary = evidence.summarizeLhs(item.lhs());
     return fingerprints.createCheck(
         key,
         item.isKey() ? new int[0] : streams.getColumnIndexes(item.rhs().without(ItemBlock.KEY_BIT)),
-        new KeyEstimate(summary.distinctCount(), sample.getRowCount(), summary.repeatedRowCount()),
+        new KeyEstimate(
+            Math.min(summary.distinctCount(), rowShare * session.rowCount),
+            sample.getRowCount(),
+            summary.repeatedRowCount()),
         check.tentative() || overflowRate > MIN_PILOT_OVERFLOW_RATE);
   }
 
   private void recordDistinctCount(Item item, FingerprintCheck shuffle) {
-    if (!shuffle.hasOverflowed()) {
+    if (!shuffle.hasOverflowed() && !shuffle.hasScope()) {
       state.recordDistinctCount(
           item.lhs(), shuffle.getDistinctCount(), shuffle.getPlan().key().isExact());
     }

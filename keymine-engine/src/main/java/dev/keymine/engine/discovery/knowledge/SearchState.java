@@ -2,6 +2,7 @@ package dev.keymine.engine.discovery.knowledge;
 
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidateRows;
@@ -40,8 +41,11 @@ public final class SearchState {
   public final NegativeCover cover;
   public final ColumnSet universe;
 
-  /** Set by the search's history, before any check. */
+  /** Set by the search's history before any check, if the job leaves a baseline. */
   public @Nullable WitnessSink witnessSink;
+
+  /** Set by the search's history before any check, if a baseline spares it the old pairs. */
+  public @Nullable PairScope pairScope;
 
   /** Meaningful once the columns are reduced. */
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
@@ -180,9 +184,16 @@ public final class SearchState {
 
   /** Returns the table columns that the digests of witnesses cover, or null if none are needed. */
   public int @Nullable [] findDigestColumnIndexes() {
-    return witnessSink != null && witnessSink.acceptsWitnesses()
-        ? witnessSink.getDigestColumnIndexes()
-        : null;
+    return witnessSink == null ? null : witnessSink.getDigestColumnIndexes();
+  }
+
+  /** Returns where a reducer stores its witnesses, or null if none are needed. */
+  public WitnessPage.@Nullable Target findWitnessTarget() {
+    return witnessSink == null ? null : witnessSink.getTarget();
+  }
+
+  public boolean isUnrefuted(Item item) {
+    return cover.findUnrefuted(item.lhs()).containsAll(item.rhs());
   }
 
   /** Records the rows behind some agree sets, without adding those to the cover. Thread-safe. */

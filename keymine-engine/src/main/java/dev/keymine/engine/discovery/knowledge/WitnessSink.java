@@ -1,19 +1,20 @@
 package dev.keymine.engine.discovery.knowledge;
 
 import dev.keymine.engine.driver.ClusterSession;
-import dev.keymine.engine.incremental.driver.Baseline;
-import dev.keymine.engine.incremental.driver.ColumnMapping;
-import dev.keymine.engine.incremental.driver.WitnessLog;
+import dev.keymine.engine.incremental.driver.BaselineClient;
+import dev.keymine.engine.incremental.protocol.ColumnMapping;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
+import java.util.Arrays;
 
 /**
  * Records the rows behind the agree sets of one search space, for the job's baseline. Thread-safe.
  */
 public final class WitnessSink {
   private final ColumnMapping mapping;
-  private final WitnessLog log;
+  private final BaselineClient baselines;
   private final ClusterSession session;
   private final SearchSpace space;
 
@@ -21,11 +22,11 @@ public final class WitnessSink {
   private final ColumnSet digestColumns;
 
   public WitnessSink(
-      ClusterSession session, SearchSpace space, ColumnMapping mapping, WitnessLog log) {
+      ClusterSession session, SearchSpace space, ColumnMapping mapping, BaselineClient baselines) {
     this.session = session;
     this.space = space;
     this.mapping = mapping;
-    this.log = log;
+    this.baselines = baselines;
     ColumnSet repeated =
         space.getUniverse().without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
     ColumnSet roots = repeated;
@@ -35,25 +36,23 @@ public final class WitnessSink {
     digestColumns = roots;
   }
 
-  /** Returns whether further witnesses are worth their digests. */
-  boolean acceptsWitnesses() {
-    return !log.isFull();
-  }
-
   /** Returns the table indexes of the columns that a row's digest covers. */
   public int[] getDigestColumnIndexes() {
-    return space.getRepresentatives(digestColumns, session.table.getEncoding());
+    return Arrays.stream(space.getRepresentatives(digestColumns, session.table.getEncoding()))
+        .sorted()
+        .toArray();
   }
 
-  public void addWitnesses(Witnesses witnesses) {
+  WitnessPage.Target getTarget() {
+    return new WitnessPage.Target(
+        baselines.getKey(), session.table.getEncoding().id(), getDigestColumnIndexes(), mapping);
+  }
+
+  /** Stores witnesses that the driver has found on its own worker. */
+  void addWitnesses(Witnesses witnesses) {
     if (witnesses.size() > 0) {
-      log.addWitnesses(
-          new Baseline.WitnessGroup(
-              getDigestColumnIndexes(),
-              new Witnesses(
-                  mapping.expandSets(witnesses.agreeSets()),
-                  witnesses.firstDigests(),
-                  witnesses.secondDigests())));
+      baselines.writePages(
+          session.context.config().workerId(), getTarget().createRequest(witnesses));
     }
   }
 }

@@ -1,25 +1,31 @@
 package dev.keymine.engine.discovery.regions;
 
 import dev.keymine.engine.discovery.checks.FingerprintValidator;
-import dev.keymine.engine.discovery.checks.NewPairValidator;
+import dev.keymine.engine.discovery.knowledge.PairScope;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.knowledge.StreamFactory;
 import dev.keymine.engine.discovery.rounds.RegionPart;
 import dev.keymine.engine.discovery.rounds.WaveSearch;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.protocol.NewRows;
+import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
+import dev.keymine.rpc.Request;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches a part on whole rows that are shuffled by its route, except for heavy values. */
@@ -39,18 +45,12 @@ final class PartShuffler {
   private final RowSample sample;
   private final StreamFactory streams;
   private final FingerprintValidator narrow;
-  private final @Nullable NewPairValidator newPairs;
 
   /** A shuffle, and the buckets of it that are too large for one reducer, if any. */
   private record Plan(ShufflePlan shuffle, @Nullable BucketFilter heavyBuckets) {}
 
   PartShuffler(
-      ClusterSession session,
-      SearchState state,
-      RowSample sample,
-      FingerprintValidator narrow,
-      @Nullable NewPairValidator newPairs) {
-    this.newPairs = newPairs;
+      ClusterSession session, SearchState state, RowSample sample, FingerprintValidator narrow) {
     this.session = session;
     this.state = state;
     this.sample = sample;
@@ -64,12 +64,14 @@ final class PartShuffler {
    */
   @Nullable RegionSplit searchPart(RegionPart part, boolean balanced, Shuffler lane) {
 
-    if (newPairs != null
-        && newPairs.canSearch(part, lane)
-        && lane.callWithWaveMemory(() -> newPairs.searchPart(part, lane))) {
+    PairScope scope =
+        state.pairScope != null && state.pairScope.coversRegion(part.region())
+            ? state.pairScope
+            : null;
+    if (scope != null && !scope.hasNewRows()) {
       return null;
     }
-    Plan plan = planShuffle(part, balanced, lane);
+    Plan plan = planShuffle(part, scope, balanced, lane);
     BucketFilter heavy = plan.heavyBuckets;
     if (heavy == null) {
       shuffleRows(part, plan.shuffle, lane);
@@ -99,15 +101,48 @@ final class PartShuffler {
     return new RegionSplit(state, new RegionPart(rest, part.route(), heavyPart.scope()), order);
   }
 
-  private Plan planShuffle(RegionPart part, boolean balanced, Shuffler lane) {
+  /** With a {@code scope}, the part needs only the pairs with a new row. */
+  private Plan planShuffle(
+      RegionPart part, @Nullable PairScope scope, boolean balanced, Shuffler lane) {
     StreamPlan stream =
         streams.createWideStream(
             part.route(), streams.createRouteKey(part.route()), part.scope(), null);
+    Function<SendRows, Request<SendRows.Receipt>> wrapRequest = request -> request;
+    double rowShare = 1;
+    LongPredicate selectsKey = _ -> true;
+    if (scope != null) {
+      session.statistics.addCount("new_pair_shuffles", 1);
+      PairScope.Selection rows =
+          scope
+              .selectRows(
+                  List.of(
+                      new PairScope.ShuffleCost(
+                          stream.key(),
+                          (double) session.rowCount * stream.layout().getByteCount())),
+                  sample)
+              .getFirst();
+      stream =
+          new StreamPlan(
+              stream.key(),
+              stream.layout().appendField(NewRows.FLAG_COLUMN, 1),
+              stream.scope(),
+              stream.nullsDistinct(),
+              null);
+      wrapRequest =
+          request ->
+              new RowRequests.SendScopedRows(
+                  session.tag, request, rows.scope().selectParts(request.shardIndexes()));
+      rowShare = rows.rowShare();
+      selectsKey =
+          rows.scope().keyFilter() == null ? selectsKey : rows.scope().keyFilter()::mayContain;
+    }
     double recordBytes = stream.layout().getPlannedBytes();
-    double tableBytes = (double) session.rowCount * recordBytes;
+    double tableBytes = rowShare * session.rowCount * recordBytes;
     int reducerCount = lane.chooseReducerCount((double) session.rowCount, tableBytes);
     int bucketCount = Math.max(MIN_BUCKET_COUNT, lane.chooseBucketCount(tableBytes, reducerCount));
-    double[] bucketBytes = sample.estimateBucketRowCounts(stream.key(), part.scope(), bucketCount);
+    double[] bucketBytes =
+        sample.estimateBucketRowCounts(
+            stream.key(), part.scope(), bucketCount, selectsKey, rowShare);
     SkewPolicy skew =
         new SkewPolicy(session.rowCount, bucketCount, session.config.minHeavyRowCount());
     double heavyBytes =
@@ -123,7 +158,7 @@ final class PartShuffler {
       anyHeavy |= heavy[bucket];
     }
     return new Plan(
-        new ShufflePlan(List.of(stream), bucketBytes, reducerCount),
+        new ShufflePlan(List.of(stream), bucketBytes, reducerCount, wrapRequest),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null);
   }
 

@@ -2,7 +2,6 @@ package dev.keymine.engine.discovery.regions;
 
 import dev.keymine.engine.discovery.checks.BasisSearch;
 import dev.keymine.engine.discovery.checks.FingerprintValidator;
-import dev.keymine.engine.discovery.checks.NewPairValidator;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.knowledge.StreamFactory;
 import dev.keymine.engine.discovery.rounds.RegionPart;
@@ -18,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Completes the negative cover for regions of the lattice, on whole rows. */
 public final class RegionSearch {
@@ -34,21 +32,15 @@ public final class RegionSearch {
   private final StreamFactory streams;
   private final FingerprintValidator narrow;
   private final PartShuffler wide;
-  private final boolean hasBaseline;
 
   public RegionSearch(
-      ClusterSession session,
-      SearchState state,
-      RowSample sample,
-      Shuffler shuffler,
-      @Nullable NewPairValidator newPairs) {
-    hasBaseline = newPairs != null;
+      ClusterSession session, SearchState state, RowSample sample, Shuffler shuffler) {
     this.session = session;
     this.state = state;
     this.shuffler = shuffler;
     streams = new StreamFactory(session, state.space);
-    narrow = new FingerprintValidator(session, state, sample, shuffler, streams, newPairs);
-    wide = new PartShuffler(session, state, sample, narrow, newPairs);
+    narrow = new FingerprintValidator(session, state, sample, shuffler, streams);
+    wide = new PartShuffler(session, state, sample, narrow);
   }
 
   public FingerprintValidator getFingerprintValidator() {
@@ -75,7 +67,7 @@ public final class RegionSearch {
     double tableBytes = session.rowCount * stream.layout().getPlannedBytes();
     if (shuffler.chooseReducerCount((double) session.rowCount, tableBytes) > 1
         || tableBytes > shuffler.getWaveCapacityBytes()
-        || hasBaseline) {
+        || state.pairScope != null) {
       PairRegion region = root.get();
       RegionSplit split = createSplit(region);
       // Without a limit, a pivot relies on all pairs of the earlier ones, which single checks do

@@ -2,6 +2,7 @@ package dev.keymine.engine.discovery.rounds;
 
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.validation.protocol.StoreTask;
@@ -26,9 +27,14 @@ public final class TaskSender {
 
   /** A task to send with each request, or the id under which the workers have it. */
   public record SentTask(
-      JobTag tag, ValidateRows.@Nullable Task inlineTask, int laneIndex, long taskId) {
+      JobTag tag,
+      ValidateRows.@Nullable Task inlineTask,
+      int laneIndex,
+      long taskId,
+      WitnessPage.@Nullable Target witnessTarget) {
     public ValidateRows createRequest(StreamInput input, long recordCount, boolean[] finished) {
-      return new ValidateRows(tag, inlineTask, laneIndex, taskId, input, recordCount, finished);
+      return new ValidateRows(
+          tag, inlineTask, laneIndex, taskId, input, recordCount, finished, witnessTarget);
     }
   }
 
@@ -57,7 +63,7 @@ public final class TaskSender {
             state.findDigestColumnIndexes());
     if ((workerIds.size() - 1L) * task.agreeSets()[0].length
         <= session.config.maxInlineSetCount()) {
-      return new SentTask(session.tag, task, laneIndex, 0);
+      return new SentTask(session.tag, task, laneIndex, 0, state.findWitnessTarget());
     }
     // The root is the driver's own worker, which saves a hop.
     Set<String> treeIds = new LinkedHashSet<>(List.of(session.context.config().workerId()));
@@ -71,7 +77,7 @@ public final class TaskSender {
     if (reply.failedWorkerId() != null) {
       throw session.workers.excludeReducer(reply.failedWorkerId());
     }
-    return new SentTask(session.tag, null, laneIndex, request.taskId());
+    return new SentTask(session.tag, null, laneIndex, request.taskId(), state.findWitnessTarget());
   }
 
   /** Adds what the reducers have found for {@code part} to the state. */
@@ -79,7 +85,6 @@ public final class TaskSender {
     SetList agreeSets = new SetList(sentColumns.words().length);
     long workCount = 0;
     for (ValidateRows.Reply reply : replies) {
-      state.recordWitnesses(reply.witnesses());
       agreeSets.addAll(reply.agreeSets(), reply.agreeSets()[0].length);
       workCount += reply.workCount();
     }

@@ -57,8 +57,12 @@ public final class EncodingProtocol {
   /** Asks which encoded columns of a snapshot a worker has. */
   public record ListColumns(String snapshotId) implements Request<CachedColumns>, Relayable {}
 
-  /** The columns, and whether a failed run has left staged shards. */
-  public record CachedColumns(List<CachedColumn> columns, boolean hasStagedShards)
+  /**
+   * The columns, the versions of the snapshots that it adopted from, and whether a failed run has
+   * left staged shards.
+   */
+  public record CachedColumns(
+      List<CachedColumn> columns, List<ColumnHeader> donorHeaders, boolean hasStagedShards)
       implements RelayableReply {}
 
   /** Releases the staged shards of a run that failed after it had stored all columns. */

@@ -21,6 +21,7 @@ import dev.keymine.storage.spi.Snapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,6 +53,7 @@ final class EncodingInventory {
   // Written under this lock while the replies arrive, and used by one thread afterwards.
   private final Map<String, WorkerCapacity> liveWorkers = new TreeMap<>();
   private final Map<Integer, ColumnHoldings> holdingsByColumn = new HashMap<>();
+  private final Map<ColumnVersion, ColumnHeader> donorHeaders = new HashMap<>();
   private final BitSet excludedCopies = new BitSet();
   private final List<String> stagingWorkerIds = new ArrayList<>();
 
@@ -96,6 +98,7 @@ final class EncodingInventory {
     if (reply.hasStagedShards()) {
       stagingWorkerIds.add(workerId);
     }
+    reply.donorHeaders().forEach(header -> donorHeaders.put(header.version(), header));
     for (CachedColumn cached : reply.columns()) {
       // A cache that was copied from another worker has shards that the manifest places elsewhere.
       BitSet copies = new BitSet();
@@ -259,11 +262,27 @@ final class EncodingInventory {
             missingCounts.computeIfAbsent(copies, _ -> countMissingShards(copies, candidates));
         if (missingCount <= minMissingCount && (missingCount == 0 || isExtensible.test(header))) {
           minMissingCount = missingCount;
-          selected.put(columnIndex, new Holdings(header, copies));
+          selected.put(
+              columnIndex,
+              new Holdings(
+                  missingCount == 0 ? header : selectParent(header, isExtensible), copies));
         }
       }
     });
     return selected.values();
+  }
+
+  /**
+   * Returns the last descendant that an adopted version has in the donors, or else {@code header}.
+   */
+  private ColumnHeader selectParent(ColumnHeader header, Predicate<ColumnHeader> isExtensible) {
+    return donorHeaders.values().stream()
+        .filter(donor ->
+            !header.snapshotId().equals(snapshot.id())
+                && donor.version().includes(header.version())
+                && isExtensible.test(donor))
+        .max(Comparator.comparingInt(donor -> donor.version().lineage().length()))
+        .orElse(header);
   }
 
   private int countMissingShards(BitSet copies, List<List<ShardLocation>> candidates) {

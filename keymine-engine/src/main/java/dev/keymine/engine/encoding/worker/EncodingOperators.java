@@ -143,6 +143,7 @@ public final class EncodingOperators implements AutoCloseable {
   private CachedColumns listColumns(ListColumns request) {
     return new CachedColumns(
         caches.shards().listColumns(request.snapshotId()),
+        adopter.listDonorHeaders(request.snapshotId()),
         caches.staging().hasShardsForNextRun(request.snapshotId()));
   }
 
@@ -153,6 +154,7 @@ public final class EncodingOperators implements AutoCloseable {
 
   public Acknowledgement dropSnapshot(DropSnapshot request) {
     caches.staging().discardSnapshot(request.snapshotId());
+    adopter.dropSnapshot(request.snapshotId());
     caches.shards().dropSnapshot(request.snapshotId());
     caches.segments().dropSnapshot(request.snapshotId());
     caches.dictionaries().dropSnapshot(request.snapshotId());

@@ -1,10 +1,12 @@
 package dev.keymine.engine.encoding.worker;
 
+import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptShards;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Contents;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Donors;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.ListContents;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.store.ShardKey;
@@ -15,6 +17,7 @@ import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,8 @@ final class ShardAdopter {
   private final WorkerContext context;
   private final WorkerCaches caches;
   private final Map<String, Long> adoptionNanosBySnapshot = new ConcurrentHashMap<>();
+
+  private final Map<String, Set<String>> donorIdsBySnapshot = new ConcurrentHashMap<>();
 
   ShardAdopter(WorkerContext context, WorkerCaches caches) {
     this.context = context;
@@ -52,6 +57,26 @@ final class ShardAdopter {
     long nowNanos = System.nanoTime();
     adoptionNanosBySnapshot.values().removeIf(nanos -> nowNanos - nanos > REGISTRATION_NANOS);
     return adoptionNanosBySnapshot.containsKey(snapshotId);
+  }
+
+  /**
+   * Returns the newest version of each column in the snapshots from which {@code snapshotId} has
+   * adopted. Its codes must grow from those even if it has none of their files, or its rows could
+   * not be compared with those of rewritten files.
+   */
+  List<ColumnHeader> listDonorHeaders(String snapshotId) {
+    List<ColumnHeader> headers = new ArrayList<>();
+    for (String donorId : donorIdsBySnapshot.getOrDefault(snapshotId, Set.of())) {
+      caches.shards().listColumns(donorId).stream()
+          .map(EncodingProtocol.CachedColumn::header)
+          .filter(header -> header.snapshotId().equals(donorId))
+          .forEach(headers::add);
+    }
+    return headers;
+  }
+
+  void dropSnapshot(String snapshotId) {
+    donorIdsBySnapshot.remove(snapshotId);
   }
 
   private ScanShard.Result scanShard(ScanShard request) {
@@ -118,6 +143,7 @@ final class ShardAdopter {
   private Acknowledgement adoptDictionaries(AdoptDictionaries request) {
     markCreated(request.snapshotId());
     caches.dictionaries().adoptDictionaries(request);
+    donorIdsBySnapshot.put(request.snapshotId(), request.donorIds());
     return Acknowledgement.INSTANCE;
   }
 

@@ -1,28 +1,39 @@
 package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
+import dev.keymine.engine.incremental.protocol.Page;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Saves a job's baseline on a few workers, and loads an earlier job's. Neither can fail the job.
+ * Spreads a job's baseline over the workers, and reads an earlier job's. No fault fails the job.
  */
 public final class BaselineClient {
-  private static final int COPY_COUNT = 3;
+  /** The transfers of pages that the driver has in flight. */
+  static final int PAGE_CONCURRENCY = 8;
+
+  private static final String MANIFEST_NAME = "manifest";
+  private static final int MANIFEST_COPY_COUNT = 3;
+  private static final int COVER_COPY_COUNT = 2;
 
   /**
-   * A paused worker delays the result by at most this, and the time that its copy takes to send.
+   * A paused worker delays the result by at most this, and the time that the copies take to send.
    */
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -30,6 +41,9 @@ public final class BaselineClient {
 
   private final ClusterSession session;
   private final String signature;
+
+  /** An earlier baseline, and the workers that have some of its witnesses. */
+  record Loaded(BaselineRequests.Key key, Baseline baseline, List<String> witnessHolderIds) {}
 
   /** {@code maxLhs} is the deepest level of the search. */
   public BaselineClient(ClusterSession session, int[] selectedColumns, int maxLhs) {
@@ -44,62 +58,156 @@ public final class BaselineClient {
                 session.options.nullsDistinct());
   }
 
-  /** Saves a baseline of the job's snapshot; see {@link Baseline} for the parameters. */
-  public void saveBaseline(
-      long[][] agreeSets, List<Baseline.WitnessGroup> witnesses, long[] distinctCounts) {
-    byte[] content =
-        new Baseline(
-                session.tag.jobId(),
-                signature,
-                session.snapshot.shards().stream().map(ShardContent::computeRowsId).toList(),
-                agreeSets,
-                witnesses,
-                distinctCounts)
-            .encode();
-    List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
-    Collections.rotate(workerIds, -workerIds.indexOf(session.context.config().workerId()));
-    List<String> holderIds = workerIds.subList(0, Math.min(COPY_COUNT, workerIds.size()));
-    BaselineRequests.Save request =
-        new BaselineRequests.Save(createKey(session.snapshot.id()), content);
-    var _ =
-        Deadlines.runWithin(
-            SAVE_TIMEOUT.plusSeconds(COPY_COUNT * (long) content.length / MIN_BYTES_PER_SECOND),
-            () -> queryWorkers(holderIds, request));
+  /** Returns the key of the baseline that this job leaves. */
+  public BaselineRequests.Key getKey() {
+    return new BaselineRequests.Key(session.snapshot.id(), signature);
   }
 
-  /** Returns the first intact baseline of {@code snapshotIds} that has this job's signature. */
-  public @Nullable Baseline loadBaseline(List<String> snapshotIds) {
-    if (snapshotIds.isEmpty()) {
-      return null;
+  public void saveBaseline(Baseline baseline) {
+    long[][] sets = baseline.agreeSets();
+    int pageSetCount = Math.ceilDiv(session.config.baselinePageWordCount(), sets.length);
+    // A replaced driver, or another job on the snapshot, writes the same files.
+    String coverId = session.tag.jobId() + "/" + session.tag.epoch() + "/" + session.createTaskId();
+    List<Runnable> writes = new ArrayList<>();
+    writes.add(
+        () -> writeCopies(MANIFEST_NAME, baseline.createManifest(coverId), 0, MANIFEST_COPY_COUNT));
+    for (int i = 0; i < Math.ceilDiv(sets[0].length, pageSetCount); i++) {
+      int pageIndex = i;
+      int start = i * pageSetCount;
+      int end = start + Math.min(pageSetCount, sets[0].length - start);
+      writes.add(() -> {
+        List<long[]> words =
+            Arrays.stream(sets).map(all -> Arrays.copyOfRange(all, start, end)).toList();
+        String name = formatCoverName(start);
+        writeCopies(
+            name,
+            new Page(List.of(coverId, name), words),
+            pageIndex * COVER_COPY_COUNT,
+            COVER_COPY_COUNT);
+      });
     }
-    List<BaselineRequests.Key> keys = snapshotIds.stream().map(this::createKey).toList();
-    Map<String, BaselineRequests.Found> foundByWorker =
-        queryWorkers(session.workers.listReachableIds(), new BaselineRequests.Find(keys));
+    long sentBytes = (long) COVER_COPY_COUNT * Long.BYTES * sets.length * sets[0].length;
+    Duration timeout = SAVE_TIMEOUT.plusMillis(1000 * sentBytes / MIN_BYTES_PER_SECOND);
+    if (!Deadlines.runWithin(
+        timeout, () -> Futures.runForEach(writes, PAGE_CONCURRENCY, Runnable::run))) {
+      session.log.logMessage("has not stored all copies of its baseline within timeout=" + timeout);
+    }
+  }
+
+  /** Sends {@code request}, whose loss costs only a later job's time. */
+  public void writePages(String workerId, BaselineRequests.WritePages request) {
+    var _ = queryWorkers(List.of(workerId), request);
+  }
+
+  /**
+   * Returns the first intact baseline of {@code snapshotIds} that has this job's signature, and at
+   * most {@code maxCoverBytes} of agree sets.
+   *
+   * @throws ReuseException if there is none
+   */
+  Loaded loadBaseline(List<String> snapshotIds, long maxCoverBytes) {
+    List<BaselineRequests.Key> keys =
+        snapshotIds.stream().map(id -> new BaselineRequests.Key(id, signature)).toList();
+    Map<String, BaselineRequests.FileNames> namesByWorker =
+        queryWorkers(session.workers.listReachableIds(), new BaselineRequests.ListFiles(keys));
+    List<ReuseException> failures = new ArrayList<>();
     for (BaselineRequests.Key key : keys) {
-      for (Map.Entry<String, BaselineRequests.Found> found : foundByWorker.entrySet()) {
+      Map<String, List<String>> holderIdsByName = new HashMap<>();
+      namesByWorker.forEach((workerId, files) ->
+          files
+              .names()
+              .get(keys.indexOf(key))
+              .forEach(name ->
+                  holderIdsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(workerId)));
+      try {
+        Page manifest = readPage(key, MANIFEST_NAME, holderIdsByName, _ -> true);
         Baseline baseline =
-            found.getValue().keys().contains(key) ? loadCopy(found.getKey(), key) : null;
-        if (baseline != null && baseline.signature().equals(signature)) {
-          return baseline;
-        }
+            Baseline.fromManifest(
+                manifest,
+                (coverId, wordCount, setCount) -> {
+                  if ((long) wordCount * setCount * Long.BYTES > maxCoverBytes) {
+                    throw new ReuseException(
+                        "the %d agree sets of the earlier job do not fit the driver's memory"
+                            .formatted(setCount));
+                  }
+                  return readCover(key, coverId, holderIdsByName, new long[wordCount][setCount]);
+                });
+        return new Loaded(
+            key, baseline, holderIdsByName.getOrDefault(WitnessPage.FILE_NAME, List.of()));
+      } catch (ReuseException e) {
+        failures.add(e);
       }
     }
-    return null;
+    throw failures.getFirst();
   }
 
-  private @Nullable Baseline loadCopy(String workerId, BaselineRequests.Key key) {
-    BaselineRequests.Loaded loaded =
-        queryWorkers(List.of(workerId), new BaselineRequests.Load(key)).get(workerId);
-    Baseline baseline = loaded == null ? null : Baseline.decode(loaded.content());
-    if (baseline == null) {
-      session.log.logMessage(
-          "cannot read the baseline of snapshotId=%s on %s".formatted(key.snapshotId(), workerId));
+  /** Passes the intact pages of one worker's file to {@code accept}, some at a time. */
+  void readPages(
+      String workerId, BaselineRequests.Key key, String name, Consumer<List<Page>> accept) {
+    for (long offset = 0; offset >= 0; ) {
+      BaselineRequests.Pages reply =
+          queryWorkers(List.of(workerId), new BaselineRequests.ReadPages(key, name, offset))
+              .get(workerId);
+      if (reply == null) {
+        return;
+      }
+      accept.accept(
+          reply.pages().stream()
+              .flatMap(bytes -> Stream.ofNullable(Page.decode(bytes, key)))
+              .toList());
+      offset = reply.nextOffset();
     }
-    return baseline;
   }
 
-  private BaselineRequests.Key createKey(String snapshotId) {
-    return new BaselineRequests.Key(snapshotId, signature.hashCode());
+  /** Fills and returns {@code sets}. */
+  private long[][] readCover(
+      BaselineRequests.Key key,
+      String coverId,
+      Map<String, List<String>> holderIdsByName,
+      long[][] sets) {
+    for (int start = 0; start < sets[0].length; ) {
+      List<String> texts = List.of(coverId, formatCoverName(start));
+      List<long[]> words =
+          readPage(key, texts.getLast(), holderIdsByName, page -> page.texts().equals(texts))
+              .arrays();
+      for (int w = 0; w < sets.length; w++) {
+        System.arraycopy(words.get(w), 0, sets[w], start, words.get(w).length);
+      }
+      start += words.getFirst().length;
+    }
+    return sets;
+  }
+
+  private Page readPage(
+      BaselineRequests.Key key,
+      String name,
+      Map<String, List<String>> holderIdsByName,
+      Predicate<Page> isExpected) {
+    List<Page> pages = new ArrayList<>();
+    for (String workerId : holderIdsByName.getOrDefault(name, List.of())) {
+      readPages(workerId, key, name, pages::addAll);
+      pages.removeIf(isExpected.negate());
+      if (!pages.isEmpty()) {
+        return pages.getFirst();
+      }
+    }
+    throw new ReuseException(
+        "no reachable worker has an intact baseline of the earlier job under the same options");
+  }
+
+  /** Stores a page on {@code copyCount} workers, from the {@code offset}-th after the driver's. */
+  private void writeCopies(String name, Page page, int offset, int copyCount) {
+    List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
+    Collections.rotate(workerIds, -workerIds.indexOf(session.context.config().workerId()) - offset);
+    var _ =
+        queryWorkers(
+            workerIds.subList(0, Math.min(copyCount, workerIds.size())),
+            new BaselineRequests.WritePages(
+                getKey(), name, List.of(page.encode(getKey())), /* appends= */ false));
+  }
+
+  private static String formatCoverName(int firstSetIndex) {
+    return "cover-" + firstSetIndex;
   }
 
   private <R> Map<String, R> queryWorkers(List<String> workerIds, Request<R> request) {
@@ -110,7 +218,7 @@ public final class BaselineClient {
         throw e;
       }
       session.log.logMessage(
-          "continues without a baseline after " + e.getCode() + ": " + e.getMessage());
+          "continues without a part of a baseline after " + e.getCode() + ": " + e.getMessage());
       return Map.of();
     }
   }

@@ -1,5 +1,5 @@
 /**
- * Saves a job's baseline, decides what of an earlier one is still true, and directs the checks of
- * new rows.
+ * Saves a job's baseline, and decides which rows are new and what of an earlier one is still true.
+ * Runs on the driver.
  */
 package dev.keymine.engine.incremental.driver;

@@ -1,32 +1,35 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.BulkRequest;
 import dev.keymine.rpc.Request;
 import java.util.List;
 
-/** The requests to a worker's store of baselines, whose content only drivers interpret. */
+/** The requests to a worker's store of baselines. A file is a sequence of encoded {@link Page}s. */
 public final class BaselineRequests {
   private BaselineRequests() {}
 
   /**
    * Names a baseline.
    *
-   * @param signatureHash distinguishes the baselines of one snapshot under different job options
+   * @param signature the schema and the job options under which the search ran
    */
-  public record Key(String snapshotId, int signatureHash) {}
+  public record Key(String snapshotId, String signature) {}
 
-  /** Stores {@code content}, unless the disk has no room for it. */
-  public record Save(Key key, byte[] content) implements Request<Acknowledgement> {}
+  /** Replaces a file with {@code pages} or appends them, unless the disk has no room. */
+  public record WritePages(Key key, String fileName, List<byte[]> pages, boolean appends)
+      implements Request<Acknowledgement>, BulkRequest {}
 
-  /** Asks which of {@code keys} the worker has. */
-  public record Find(List<Key> keys) implements Request<Found> {}
+  /** Asks which files of {@code keys} the worker has. */
+  public record ListFiles(List<Key> keys) implements Request<FileNames> {}
 
-  /** The reply to {@link Find}. */
-  public record Found(List<Key> keys) {}
+  /** The reply to {@link ListFiles}, by key. */
+  public record FileNames(List<List<String>> names) {}
 
-  /** Reads a baseline. */
-  public record Load(Key key) implements Request<Loaded> {}
+  /** Reads some pages of a file, from the byte {@code offset} on. */
+  public record ReadPages(Key key, String fileName, long offset)
+      implements Request<Pages>, BulkRequest {}
 
-  /** The reply to {@link Load}; {@code content} is empty if the file cannot be read. */
-  public record Loaded(byte[] content) {}
+  /** The reply to {@link ReadPages}; {@code nextOffset} is -1 if no further page can be read. */
+  public record Pages(List<byte[]> pages, long nextOffset) {}
 }

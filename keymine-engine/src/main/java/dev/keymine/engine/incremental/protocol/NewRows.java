@@ -1,16 +1,72 @@
 package dev.keymine.engine.incremental.protocol;
 
-import java.util.List;
+import dev.keymine.engine.encoding.PartIds;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 
 /**
- * The rows that the baseline's snapshot lacked. A worker copies them once from their holders, and
- * numbers them in the order of {@code sources}.
+ * The rows of a snapshot that its baseline lacked. A row's id is its shard's index, followed by
+ * {@link #ROW_INDEX_BITS} bits of its index in the shard. It depends on no encoding and no worker.
  *
- * @param columnIndexes the table indexes of the columns to copy
- * @param sources in the order of their shards and rows
+ * @param bounds the first id and the end of each run of new rows, in ascending order. No run spans
+ *     two shards.
  */
-public record NewRows(
-    String encodingId, int[] columnIndexes, int[] codeBits, List<Source> sources) {
-  /** A shard or segment of new rows, and a worker that holds it. */
-  public record Source(String workerId, int partId, int firstRow, int rowCount) {}
+public record NewRows(long[] bounds) {
+  public static final NewRows NONE = new NewRows(new long[0]);
+  public static final int ROW_INDEX_BITS = 36;
+
+  /** As the last field of a record: 1 for a new row, and 0 for an old one. */
+  public static final int FLAG_COLUMN = -2;
+
+  /** As a field of a record: the row's id. */
+  public static final int ID_COLUMN = -3;
+
+  public static long createRowId(int shardIndex, long rowIndex) {
+    return ((long) shardIndex << ROW_INDEX_BITS)
+        + Objects.checkIndex(rowIndex, 1L << ROW_INDEX_BITS);
+  }
+
+  public long countRows() {
+    long rowCount = 0;
+    for (int i = 0; i < bounds.length; i += 2) {
+      rowCount += bounds[i + 1] - bounds[i];
+    }
+    return rowCount;
+  }
+
+  /** Returns the runs of the shards of {@code partIds}, which are all that their sender needs. */
+  public NewRows selectParts(int[] partIds) {
+    return new NewRows(
+        Arrays.stream(partIds)
+            .map(PartIds::getShardIndex)
+            .distinct()
+            .sorted()
+            .boxed()
+            .flatMapToLong(shardIndex ->
+                Arrays.stream(
+                    bounds,
+                    findRun(createRowId(shardIndex, 0)),
+                    findRun(createRowId(shardIndex + 1, 0))))
+            .toArray());
+  }
+
+  /**
+   * Returns the offsets of the new rows among the {@code rowCount} rows from {@code firstId} on.
+   */
+  public BitSet selectRange(long firstId, int rowCount) {
+    BitSet offsets = new BitSet();
+    for (int i = findRun(firstId); i < bounds.length && bounds[i] < firstId + rowCount; i += 2) {
+      offsets.set(
+          Math.clamp(bounds[i] - firstId, 0, rowCount),
+          Math.clamp(bounds[i + 1] - firstId, 0, rowCount));
+    }
+    return offsets;
+  }
+
+  /** Returns the index in {@link #bounds} of the first run that ends after {@code rowId}. */
+  private int findRun(long rowId) {
+    int index = Arrays.binarySearch(bounds, rowId);
+    return (index >= 0 ? index + 1 : -index - 1) & ~1;
+  }
 }

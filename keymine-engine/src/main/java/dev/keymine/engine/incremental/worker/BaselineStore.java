@@ -1,11 +1,17 @@
 package dev.keymine.engine.incremental.worker;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
+import java.io.DataOutputStream;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +25,7 @@ import java.util.stream.Collectors;
 
 /**
  * A worker's baseline files. They can be recomputed, so a failure to write or read is only logged.
+ * Thread-safe.
  */
 public final class BaselineStore {
   private static final System.Logger LOGGER = System.getLogger(BaselineStore.class.getName());
@@ -26,26 +33,45 @@ public final class BaselineStore {
   /** The files may take this share of the cache size. The oldest are deleted first. */
   private static final int CAPACITY_DIVISOR = 16;
 
-  /** The hexadecimal snapshot id and signature hash. */
+  /**
+   * A reply ends with the page that reaches this share of the memory pool, or {@link
+   * #MAX_REPLY_BYTES}.
+   */
+  private static final int REPLY_POOL_DIVISOR = 256;
+
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  /** The hexadecimal snapshot id and signature hash, and the name, which older releases omit. */
   private static final Pattern FILE_NAME =
-      Pattern.compile("((?:\\p{XDigit}{2})+)\\.\\p{XDigit}{8}");
+      Pattern.compile("(?:\\p{XDigit}{2})+\\.\\p{XDigit}{8}(?:\\.[a-z0-9-]+)?");
 
   private final Path directory;
   private final long capacityBytes;
+  private final long replyBytes;
+
+  /** A lower bound of the unused capacity, so that few writes list the directory. */
+  @GuardedBy("this")
+  private long freeBytes;
 
   public BaselineStore(EngineConfig config) {
     directory = config.cacheDirectory().resolve("baselines");
     capacityBytes = config.cacheBytes() / CAPACITY_DIVISOR;
+    replyBytes = Math.clamp(config.memoryBytes() / REPLY_POOL_DIVISOR, 1, MAX_REPLY_BYTES);
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(BaselineRequests.Save.class, this::saveBaseline);
     router.register(
-        BaselineRequests.Find.class,
+        BaselineRequests.WritePages.class,
+        request -> {
+          writePages(request);
+          return Acknowledgement.INSTANCE;
+        });
+    router.register(
+        BaselineRequests.ListFiles.class,
         request ->
-            new BaselineRequests.Found(
-                request.keys().stream().filter(key -> Files.exists(getPath(key))).toList()));
-    router.register(BaselineRequests.Load.class, this::loadBaseline);
+            new BaselineRequests.FileNames(
+                request.keys().stream().map(this::listFileNames).toList()));
+    router.register(BaselineRequests.ReadPages.class, this::readPages);
   }
 
   public Set<String> listSnapshotIds() {
@@ -60,46 +86,94 @@ public final class BaselineStore {
     }
   }
 
-  /** Writes in place and without fsync, because the content has a checksum. */
-  private synchronized Acknowledgement saveBaseline(BaselineRequests.Save request) {
-    long freeBytes = capacityBytes - request.content().length;
-    if (freeBytes >= 0) {
-      List<File> files = new ArrayList<>(listFiles());
-      files.sort(Comparator.comparingLong(File::lastModified).reversed());
-      for (File file : files) {
-        freeBytes -= file.length();
-        if (freeBytes < 0) {
-          deleteFile(file);
+  /** Writes each page after its length, in place and without fsync, because it has a checksum. */
+  public synchronized void writePages(BaselineRequests.WritePages request) {
+    long sizeBytes = request.pages().stream().mapToLong(page -> Integer.BYTES + page.length).sum();
+    if (sizeBytes > capacityBytes) {
+      return;
+    }
+    reserveBytes(sizeBytes);
+    File file = getFile(request.key(), request.fileName());
+    try {
+      Files.createDirectories(directory);
+      try (DataOutputStream output =
+          new DataOutputStream(new FileOutputStream(file, request.appends()))) {
+        for (byte[] page : request.pages()) {
+          output.writeInt(page.length);
+          output.write(page);
         }
       }
-      Path path = getPath(request.key());
-      try {
-        Files.createDirectories(directory);
-        Files.write(path, request.content());
-      } catch (IOException e) {
-        LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + path + ": " + e);
-        deleteFile(path.toFile());
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.WARNING, "Cannot write " + file + ": " + e);
+      deleteFile(file);
+    }
+  }
+
+  @GuardedBy("this")
+  private void reserveBytes(long sizeBytes) {
+    freeBytes -= sizeBytes;
+    if (freeBytes >= 0) {
+      return;
+    }
+    freeBytes = capacityBytes - sizeBytes;
+    List<File> files = new ArrayList<>(listFiles());
+    files.sort(Comparator.comparingLong(File::lastModified).reversed());
+    for (File file : files) {
+      if (file.length() > freeBytes) {
+        deleteFile(file);
+      } else {
+        freeBytes -= file.length();
       }
     }
-    return Acknowledgement.INSTANCE;
   }
 
-  private BaselineRequests.Loaded loadBaseline(BaselineRequests.Load request) {
-    Path path = getPath(request.key());
-    try {
-      return new BaselineRequests.Loaded(Files.readAllBytes(path));
+  private BaselineRequests.Pages readPages(BaselineRequests.ReadPages request) {
+    File file = getFile(request.key(), request.fileName());
+    List<byte[]> pages = new ArrayList<>();
+    try (RandomAccessFile input = new RandomAccessFile(file, "r")) {
+      input.seek(request.offset());
+      while (input.getFilePointer() < input.length()) {
+        if (input.getFilePointer() - request.offset() >= replyBytes) {
+          return new BaselineRequests.Pages(pages, input.getFilePointer());
+        }
+        int length = input.readInt();
+        if (length <= 0 || length > input.length() - input.getFilePointer()) {
+          throw new IOException("A page has the invalid length=" + length);
+        }
+        byte[] page = new byte[length];
+        input.readFully(page);
+        pages.add(page);
+      }
     } catch (IOException e) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot read " + path + ": " + e);
-      return new BaselineRequests.Loaded(new byte[0]);
+      LOGGER.log(System.Logger.Level.WARNING, "Cannot read " + file + ": " + e);
     }
+    return new BaselineRequests.Pages(pages, -1);
   }
 
-  private Path getPath(BaselineRequests.Key key) {
+  private List<String> listFileNames(BaselineRequests.Key key) {
+    String prefix = formatPrefix(key);
+    return listFiles().stream()
+        .map(File::getName)
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
+  private File getFile(BaselineRequests.Key key, String fileName) {
+    String name = formatPrefix(key) + fileName;
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "A baseline has the invalid fileName=" + fileName);
+    }
+    return directory.resolve(name).toFile();
+  }
+
+  private static String formatPrefix(BaselineRequests.Key key) {
     HexFormat hex = HexFormat.of();
-    return directory.resolve(
-        hex.formatHex(key.snapshotId().getBytes(StandardCharsets.UTF_8))
-            + "."
-            + hex.toHexDigits(key.signatureHash()));
+    return hex.formatHex(key.snapshotId().getBytes(StandardCharsets.UTF_8))
+        + "."
+        + hex.toHexDigits(key.signature().hashCode())
+        + ".";
   }
 
   private List<File> listFiles() {

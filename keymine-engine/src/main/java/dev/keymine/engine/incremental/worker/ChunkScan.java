@@ -2,12 +2,12 @@ package dev.keymine.engine.incremental.worker;
 
 import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.shuffle.worker.RowSelection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
 
 /** Visits chunks in parallel, with one set of buffers for each thread. */
 final class ChunkScan {
@@ -17,17 +17,17 @@ final class ChunkScan {
   private ChunkScan() {}
 
   /** Calls {@code visit} with a thread's buffers and each index of {@code chunks}. */
-  static <B> void scanChunks(
-      Compute compute, List<Chunk> chunks, Supplier<B> createBuffers, ObjIntConsumer<B> visit) {
+  static void scanChunks(Compute compute, List<Chunk> chunks, ObjIntConsumer<RowSelection> visit) {
     int taskCount =
         (int)
             Math.min(
                 chunks.size(), Chunk.countRows(chunks) / TASK_ROW_COUNT + compute.getThreadCount());
-    Queue<B> idleBuffers = new ConcurrentLinkedQueue<>();
+    Queue<RowSelection> idleBuffers = new ConcurrentLinkedQueue<>();
     compute.runAll(
         taskCount,
         task -> {
-          B buffers = Objects.requireNonNullElseGet(idleBuffers.poll(), createBuffers);
+          RowSelection buffers =
+              Objects.requireNonNullElseGet(idleBuffers.poll(), () -> new RowSelection(chunks));
           int end = (int) ((task + 1L) * chunks.size() / taskCount);
           for (int i = (int) ((long) task * chunks.size() / taskCount); i < end; i++) {
             visit.accept(buffers, i);

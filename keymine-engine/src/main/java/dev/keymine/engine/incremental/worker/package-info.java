@@ -1,4 +1,5 @@
 /**
- * Stores baselines, replicates the new rows, and compares a worker's own rows with them in place.
+ * Stores baselines, matches the rows of changed shards, and flags and filters rows. Runs on
+ * workers.
  */
 package dev.keymine.engine.incremental.worker;

@@ -1,5 +1,6 @@
 package dev.keymine.engine.shuffle.driver;
 
+import dev.keymine.common.Futures;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.driver.SendQueue;
@@ -10,6 +11,7 @@ import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.RelayGrid;
 import dev.keymine.rpc.Request;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,7 @@ record ExchangeClient(ClusterSession session) {
                   lease.openIds));
       Function<String, SendRows.@Nullable Relays> relaysBySender = planRelays(reducerIds);
       ReceiptTotals totals = new ReceiptTotals(streams.size(), reducerIds.size());
-      session.stages.scanTable(
-          session.table.holders.getShardIndexesByWorker(),
-          ticket,
+      BiFunction<String, int[], SendRows.Receipt> send =
           (senderId, partIds) ->
               callSender(
                   senderId,
@@ -48,8 +48,16 @@ record ExchangeClient(ClusterSession session) {
                               streams,
                               assignment.reducerByBucket(),
                               reducerIds,
-                              relaysBySender.apply(senderId)))),
-          totals::addReceipt);
+                              relaysBySender.apply(senderId))));
+      if (plan.locateParts() == null) {
+        session.stages.scanTable(
+            session.table.holders.getShardIndexesByWorker(), ticket, send, totals::addReceipt);
+      } else {
+        Futures.runForEach(
+            List.copyOf(plan.locateParts().get().entrySet()),
+            session.context.config().getCallConcurrency(),
+            parts -> totals.addReceipt(send.apply(parts.getKey(), parts.getValue())));
+      }
       Delivery delivery = totals.createDelivery(lease, reducerIds);
       for (int stream = 0; stream < streams.size(); stream++) {
         long[] recordCounts = delivery.receipts().get(stream).recordCounts();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -159,6 +160,19 @@ public final class RowSample implements CodeSource {
    */
   public double[] estimateBucketRowCounts(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
+    return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1);
+  }
+
+  /**
+   * The same, if only {@code otherRowShare} of the rows are sent whose key {@code selectsKey}
+   * rejects.
+   */
+  public double[] estimateBucketRowCounts(
+      ShuffleKey key,
+      List<BucketFilter> scope,
+      int bucketCount,
+      LongPredicate selectsKey,
+      double otherRowShare) {
     long[] keys = new long[rowCount];
     boolean[] excluded = findExcludedRows(key, scope, keys);
     int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
@@ -175,10 +189,12 @@ public final class RowSample implements CodeSource {
     // Every bucket may have rows that the sample missed, so none is estimated to be empty.
     double uniformRowCount = Math.min(scale, 1 + session.rowCount / 1024.0);
     for (int row = 0; row < rowCount; row++) {
+      double sentRowCount =
+          valueRowCounts[row] * scale * (selectsKey.test(keys[row]) ? 1 : otherRowShare);
       if (valueRowCounts[row] >= Math.min(MIN_SIGNIFICANT_ROW_COUNT, scale)) {
-        rowCounts[key.getBucket(keys[row], bucketCount)] += valueRowCounts[row] * scale;
+        rowCounts[key.getBucket(keys[row], bucketCount)] += sentRowCount;
       } else {
-        uniformRowCount += valueRowCounts[row] * scale;
+        uniformRowCount += sentRowCount;
       }
     }
     for (int bucket = 0; bucket < bucketCount; bucket++) {

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -244,11 +243,6 @@ public final class Shuffler {
     new WaveScheduler<>(
             session, plan, starter, getWaveCapacityBytes(), canOverlapWaves() ? maxOpenCount : 1)
         .runWaves(isFinished, saveProgress);
-  }
-
-  /** Runs {@code task}, which may use the memory of one large wave and must not shuffle. */
-  public <T> T callWithWaveMemory(Supplier<T> task) {
-    return Futures.callWithPermits(largeWavePermits, 1, task);
   }
 
   /** Returns whether the first wave of {@code plan} is large. */

@@ -1,5 +1,7 @@
 package dev.keymine.engine.shuffle.protocol;
 
+import java.util.Arrays;
+
 /**
  * The bits of a shuffled row: a fingerprint if it is narrow, and then codes, with no gaps. On the
  * wire a record is padded to whole bytes, and in a reducer to whole words.
@@ -29,6 +31,17 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
       offsets[i + 1] = offsets[i] + codeBits[i];
     }
     return new RecordLayout(columnIndexes, offsets);
+  }
+
+  /** Returns this layout with one more field at its end. */
+  public RecordLayout appendField(int columnIndex, int codeBits) {
+    int fieldCount = columnIndexes.length;
+    RecordLayout extended =
+        new RecordLayout(
+            Arrays.copyOf(columnIndexes, fieldCount + 1), Arrays.copyOf(offsets, fieldCount + 2));
+    extended.columnIndexes[fieldCount] = columnIndex;
+    extended.offsets[fieldCount + 1] = offsets[fieldCount] + codeBits;
+    return extended;
   }
 
   public boolean hasRowCount() {

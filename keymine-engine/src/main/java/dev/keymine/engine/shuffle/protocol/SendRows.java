@@ -40,6 +40,22 @@ public record SendRows(
       long[] receiveNanos,
       @Nullable String failedReducerId)
       implements ScanReceipt {
+    /** Returns this receipt with {@code rowCount} more rows that no stream has sent. */
+    public Receipt addSkippedRows(long rowCount) {
+      return new Receipt(
+          attemptId,
+          streams.stream()
+              .map(stream ->
+                  new StreamReceipt(
+                      stream.recordCounts,
+                      stream.skippedRowCount + rowCount,
+                      stream.nullRowCount,
+                      stream.truncated))
+              .toList(),
+          receiveNanos,
+          failedReducerId);
+    }
+
     /** Throws {@code STATE_LOST} unless all streams account for the same number of rows. */
     @Override
     public long rowCount() {

@@ -74,11 +74,13 @@ public final class ShuffleOperators {
   }
 
   private SendRows.Receipt sendRows(SendRows request) {
-    return new RowSender(
-            context,
-            request,
-            listChunks(request.tag(), request.encodingId(), request.shardIndexes()))
-        .sendRows();
+    return sendChunks(
+        request, listChunks(request.tag(), request.encodingId(), request.shardIndexes()));
+  }
+
+  /** Executes {@code request} on {@code chunks} in place of its shards. */
+  public SendRows.Receipt sendChunks(SendRows request, List<Chunk> chunks) {
+    return new RowSender(context, request, chunks).sendRows();
   }
 
   private Acknowledgement receiveBlock(PushBlock block) {

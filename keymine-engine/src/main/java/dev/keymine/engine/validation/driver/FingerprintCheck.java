@@ -1,11 +1,13 @@
 package dev.keymine.engine.validation.driver;
 
+import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.validation.protocol.FingerprintOutcome;
 import dev.keymine.engine.validation.protocol.FingerprintPlan;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** One plan over all rows, and what its finished waves have found. Not thread-safe. */
+/** One plan, and what its finished waves have found. Not thread-safe. */
 public final class FingerprintCheck {
   final FingerprintPlan plan;
   final int reducerCount;
@@ -17,6 +19,9 @@ public final class FingerprintCheck {
   final boolean needsPilot;
 
   int pendingPartitionCount;
+
+  /** Null for all rows. */
+  @Nullable NewRowScope scope;
 
   private final int conflictLimit;
   private final SortedSet<Long> conflictingKeys = new TreeSet<>();
@@ -35,6 +40,15 @@ public final class FingerprintCheck {
     this.needsPilot = needsPilot;
     this.conflictLimit = conflictLimit;
     pendingPartitionCount = plan.getPartitionCount();
+  }
+
+  /** Limits the check, before it runs, and so all that it reports, to the rows of {@code scope}. */
+  public void setScope(NewRowScope scope) {
+    this.scope = scope;
+  }
+
+  public boolean hasScope() {
+    return scope != null;
   }
 
   public FingerprintPlan getPlan() {

@@ -6,6 +6,7 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobLeases;
 import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.driver.StageRunner;
+import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.engine.runtime.RenewLease;
 import dev.keymine.engine.shuffle.driver.ReducerSpeeds;
@@ -16,6 +17,7 @@ import dev.keymine.engine.validation.protocol.FingerprintPlan;
 import dev.keymine.engine.validation.protocol.ReleaseFingerprints;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -128,6 +130,7 @@ final class FingerprintWave {
                   session.table.getEncoding().id(),
                   shardIndexes,
                   plans,
+                  selectScopes(shardIndexes),
                   keepsRecords,
                   shareConflictLimit(partIdsByWorker.size()));
           return new SenderReceipt(workerId, session.client.getTransport().call(workerId, request));
@@ -144,6 +147,17 @@ final class FingerprintWave {
       }
     }
     return senders;
+  }
+
+  private Map<Integer, NewRowScope> selectScopes(int[] partIds) {
+    Map<Integer, NewRowScope> scopes = new HashMap<>();
+    for (int i = 0; i < parts.size(); i++) {
+      NewRowScope scope = parts.get(i).check.scope;
+      if (scope != null) {
+        scopes.put(i, scope.selectParts(partIds));
+      }
+    }
+    return scopes;
   }
 
   private void compareRecords(

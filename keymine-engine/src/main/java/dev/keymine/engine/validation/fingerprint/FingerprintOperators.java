@@ -4,6 +4,8 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.Chunk;
+import dev.keymine.engine.incremental.protocol.NewRowScope;
+import dev.keymine.engine.incremental.worker.ScopedRows;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.MemoryAccount;
@@ -13,6 +15,7 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.engine.validation.protocol.FetchFingerprints;
 import dev.keymine.engine.validation.protocol.FingerprintOutcome;
+import dev.keymine.engine.validation.protocol.FingerprintPlan;
 import dev.keymine.engine.validation.protocol.ReleaseFingerprints;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.rpc.Acknowledgement;
@@ -21,6 +24,7 @@ import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of fingerprint checks, as a sender and as a reducer. */
@@ -93,11 +97,18 @@ public final class FingerprintOperators {
       int threadCount = compute.getThreadCount();
       List<SortedFingerprints> plans =
           Futures.mapConcurrently(
-              request.plans(),
+              IntStream.range(0, request.plans().size()).boxed().toList(),
               Math.clamp(MIN_ROWS_PER_THREAD * threadCount / (rowCount + 1), 1, threadCount),
-              plan ->
-                  new FingerprintSorter(request, plan, compute, memory, keptMemory)
-                      .sortRows(chunks, rowCount));
+              planIndex -> {
+                FingerprintPlan plan = request.plans().get(planIndex);
+                NewRowScope scope = request.scopes().get(planIndex);
+                List<Chunk> rows =
+                    scope == null
+                        ? chunks
+                        : ScopedRows.selectRows(chunks, plan.key(), scope, compute);
+                return new FingerprintSorter(request, plan, compute, memory, keptMemory)
+                    .sortRows(rows, Chunk.countRows(rows));
+              });
       AttemptKey key = new AttemptKey(request.waveId(), ThreadLocalRandom.current().nextLong());
       if (request.keepsRecords()) {
         var _ =

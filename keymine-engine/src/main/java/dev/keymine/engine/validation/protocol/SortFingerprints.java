@@ -1,14 +1,17 @@
 package dev.keymine.engine.validation.protocol;
 
+import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ScanReceipt;
 import dev.keymine.rpc.Request;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Makes a worker sort the records of its shards for each plan, and report their conflicts.
  *
  * @param openWaveIds the driver's other waves; the records of all earlier ones are released
+ * @param scopes by the index of a plan that needs only some rows
  * @param keepsRecords false if the worker has all rows, so that no reducer will fetch a record
  * @param conflictLimit the most conflicting keys to report for one plan
  */
@@ -19,6 +22,7 @@ public record SortFingerprints(
     String encodingId,
     int[] shardIndexes,
     List<FingerprintPlan> plans,
+    Map<Integer, NewRowScope> scopes,
     boolean keepsRecords,
     int conflictLimit)
     implements Request<SortFingerprints.Receipt> {

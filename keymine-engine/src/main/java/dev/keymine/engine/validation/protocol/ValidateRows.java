@@ -1,5 +1,6 @@
 package dev.keymine.engine.validation.protocol;
 
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param task null if {@link StoreTask} has delivered it as {@code taskId}
  * @param finished by partition, whether to skip it; its length is the partition count
+ * @param witnessTarget the baseline to which the reducer adds its witnesses, or null
  */
 public record ValidateRows(
     JobTag tag,
@@ -22,7 +24,8 @@ public record ValidateRows(
     long taskId,
     StreamInput input,
     long recordCount,
-    boolean[] finished)
+    boolean[] finished,
+    WitnessPage.@Nullable Target witnessTarget)
     implements Request<ValidateRows.Reply> {
 
   /**
@@ -58,6 +61,11 @@ public record ValidateRows(
    * @param workCount the rows that were split and the pairs that were compared
    */
   public record Reply(long[][] agreeSets, boolean[] finished, Witnesses witnesses, long workCount) {
+    public Reply removeWitnesses() {
+      return new Reply(
+          agreeSets, finished, new Witnesses.Builder(agreeSets.length).build(), workCount);
+    }
+
     public boolean isFinished() {
       for (boolean partitionFinished : finished) {
         if (!partitionFinished) {

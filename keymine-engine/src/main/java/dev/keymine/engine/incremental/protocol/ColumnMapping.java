@@ -1,11 +1,11 @@
-package dev.keymine.engine.incremental.driver;
+package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Translates agree sets between the bits of a search and those of a {@link Baseline}.
+ * Translates agree sets between the bits of a search and those of a baseline.
  *
  * @param classes by bit of the search, the table indexes of columns that agree on the same pairs
  * @param constantColumns table indexes of the columns on which all pairs agree

@@ -1,0 +1,239 @@
+package dev.keymine.engine.incremental.driver;
+
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.PartIds;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol;
+import dev.keymine.engine.encoding.protocol.ShardContent;
+import dev.keymine.engine.incremental.protocol.NewRows;
+import dev.keymine.engine.incremental.protocol.RowRequests;
+import dev.keymine.engine.shuffle.driver.ShufflePlan;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the {@link RowChanges} since a baseline. Shards with equal checksums match as a whole. The
+ * rows of the other, <em>added</em> and <em>removed</em> shards are shuffled by all their codes and
+ * compared. The codes of removed shards come from the earlier snapshot's cache.
+ */
+final class RowMatcher {
+  /** A baseline is not worth waiting for, so its shuffle is not retried for as long as others. */
+  private static final int MAX_UNFINISHED_DELIVERY_COUNT = 12;
+
+  /**
+   * The driver's memory for a digest or a bound of a run, with the copies that collecting makes.
+   */
+  private static final int BYTES_PER_WORD = 3 * Long.BYTES;
+
+  private final ClusterSession session;
+  private final int[] selectedColumns;
+  private final Baseline baseline;
+  private final List<Integer> removedShards = new ArrayList<>();
+
+  /** By the index of each added shard, its unmatched rows so far. */
+  private final SortedMap<Integer, BitSet> newRowsByShard = new TreeMap<>();
+
+  private final List<LongStream.Builder> deletedDigests = new ArrayList<>();
+  private final AtomicInteger unfinishedDeliveryCount = new AtomicInteger();
+  private long addedRowCount;
+  private long removedRowCount;
+  private long comparedRowCount;
+  private long freeBytes;
+
+  RowMatcher(ClusterSession session, int[] selectedColumns, Baseline baseline, long memoryBytes) {
+    this.session = session;
+    this.selectedColumns = selectedColumns;
+    this.baseline = baseline;
+    freeBytes = memoryBytes;
+    baseline.digestColumnIndexes().forEach(_ -> deletedDigests.add(LongStream.builder()));
+  }
+
+  /** Throws {@link ReuseException} if shards were removed and their rows cannot be compared. */
+  RowChanges findChanges() {
+    matchShards();
+    if (!removedShards.isEmpty()) {
+      matchRows();
+    }
+    LongStream.Builder bounds = LongStream.builder();
+    newRowsByShard.forEach((shardIndex, rows) -> {
+      if (removedShards.isEmpty()) {
+        bounds
+            .add(NewRows.createRowId(shardIndex, 0))
+            .add(NewRows.createRowId(shardIndex, getRowCount(shardIndex)));
+      }
+      for (int start = rows.nextSetBit(0); start >= 0; ) {
+        int end = rows.nextClearBit(start);
+        reserveBytes(2 * BYTES_PER_WORD);
+        bounds
+            .add(NewRows.createRowId(shardIndex, start))
+            .add(NewRows.createRowId(shardIndex, end));
+        start = rows.nextSetBit(end);
+      }
+    });
+    NewRows newRows = new NewRows(bounds.build().toArray());
+    return new RowChanges(
+        newRows,
+        removedRowCount - (addedRowCount - newRows.countRows()),
+        deletedDigests.stream().map(digests -> digests.build().toArray()).toList());
+  }
+
+  /** A second copy of a file has new rows, so each shard of the baseline matches at most once. */
+  private void matchShards() {
+    Map<String, Deque<Integer>> unmatchedByRowsId = new HashMap<>();
+    for (int i = 0; i < baseline.shardRowsIds().size(); i++) {
+      if (baseline.shardRowCounts()[i] > 0) {
+        unmatchedByRowsId
+            .computeIfAbsent(baseline.shardRowsIds().get(i), _ -> new ArrayDeque<>())
+            .add(i);
+      }
+    }
+    for (int i = 0; i < session.snapshot.shards().size(); i++) {
+      Deque<Integer> unmatched =
+          unmatchedByRowsId.get(ShardContent.computeRowsId(session.snapshot.shards().get(i)));
+      if (getRowCount(i) > 0 && (unmatched == null || unmatched.poll() == null)) {
+        newRowsByShard.put(i, new BitSet());
+        addedRowCount += getRowCount(i);
+      }
+    }
+    unmatchedByRowsId.values().forEach(removedShards::addAll);
+    removedRowCount = removedShards.stream().mapToLong(i -> baseline.shardRowCounts()[i]).sum();
+  }
+
+  private void matchRows() {
+    if (!EncodingId.parse(session.table.getEncoding().id())
+        .sharesCodes(EncodingId.parse(baseline.encodingId()), selectedColumns)) {
+      throw new ReuseException(
+          "files were rewritten or removed, and a column was encoded afresh, so their rows cannot be compared");
+    }
+    if (newRowsByShard.keySet().stream().anyMatch(i -> getRowCount(i) >= Integer.MAX_VALUE)) {
+      throw new ReuseException(
+          "files were rewritten or removed, and a new one has 2^31 rows or more");
+    }
+    reserveBytes(addedRowCount / Byte.SIZE);
+    Shuffler shuffler = new Shuffler(session, () -> {});
+    try {
+      shuffler.shuffleRows(planShuffle(shuffler), this::matchWave);
+    } catch (KeymineException e) {
+      throw e.getCause() instanceof ReuseException cause ? cause : e;
+    }
+    if (comparedRowCount != addedRowCount + removedRowCount) {
+      throw new ReuseException(
+          "the cache has %d rows of the changed files, expected %d"
+              .formatted(comparedRowCount, addedRowCount + removedRowCount));
+    }
+    session.statistics.addCount("compared_changed_rows", comparedRowCount);
+  }
+
+  private ShufflePlan planShuffle(Shuffler shuffler) {
+    int[] codeBits = session.table.getCodeBits(selectedColumns);
+    Arrays.setAll(codeBits, i -> Math.max(codeBits[i], baseline.codeBits()[selectedColumns[i]]));
+    int idBits =
+        Long.SIZE
+            - Long.numberOfLeadingZeros(NewRows.createRowId(session.snapshot.shards().size(), 0));
+    RecordLayout layout =
+        RecordLayout.create(0, selectedColumns, codeBits)
+            .appendField(NewRows.ID_COLUMN, idBits)
+            .appendField(NewRows.FLAG_COLUMN, 1);
+    ShuffleKey key =
+        new ShuffleKey(selectedColumns, codeBits, session.context.config().hashBits(), 1);
+    double rowCount = (double) (addedRowCount + removedRowCount);
+    double totalBytes = rowCount * layout.getPlannedBytes();
+    int reducerCount = shuffler.chooseReducerCount(rowCount, totalBytes);
+    double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
+    Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
+    return new ShufflePlan(
+        List.of(new StreamPlan(key, layout, List.of(), /* nullsDistinct= */ false, null)),
+        bucketBytes,
+        reducerCount,
+        request -> new RowRequests.SendChangedShards(session.tag, request, baseline.encodingId()),
+        this::locateParts);
+  }
+
+  /** Returns the part ids of {@link RowRequests.SendChangedShards} by sender. Thread-safe. */
+  private Map<String, int[]> locateParts() {
+    if (unfinishedDeliveryCount.incrementAndGet() > MAX_UNFINISHED_DELIVERY_COUNT) {
+      throw new ReuseException("the comparison of the changed files failed repeatedly");
+    }
+    Map<String, int[]> partIdsByWorker =
+        new HashMap<>(session.table.holders.getShardIndexesByWorker());
+    partIdsByWorker.replaceAll((_, partIds) ->
+        Arrays.stream(partIds)
+            .filter(id -> newRowsByShard.containsKey(PartIds.getShardIndex(id)))
+            .toArray());
+    Set<Integer> missingShards = new HashSet<>(removedShards);
+    session
+        .client
+        .queryAvailableWorkers(
+            session.workers.listReachableIds(),
+            new SegmentProtocol.ListParts(baseline.encodingId()))
+        .forEach((workerId, stored) -> {
+          IntStream removedIds =
+              stored.partIds().stream().filter(missingShards::remove).mapToInt(index -> ~index);
+          partIdsByWorker.put(
+              workerId,
+              IntStream.concat(
+                      Arrays.stream(partIdsByWorker.getOrDefault(workerId, new int[0])), removedIds)
+                  .toArray());
+        });
+    if (!missingShards.isEmpty()) {
+      throw new ReuseException(
+          "no reachable worker has the codes of %d of the %d rewritten or removed shards"
+              .formatted(missingShards.size(), removedShards.size()));
+    }
+    partIdsByWorker.values().removeIf(partIds -> partIds.length == 0);
+    return partIdsByWorker;
+  }
+
+  private void matchWave(Wave wave) {
+    List<RowRequests.UnmatchedRows> replies =
+        wave.callAllReducers(part ->
+            new RowRequests.MatchRows(
+                session.tag,
+                part.getInput(0),
+                part.getRecordCount(0),
+                baseline.digestColumnIndexes()));
+    unfinishedDeliveryCount.set(0);
+    comparedRowCount += Arrays.stream(wave.awaitReceipts().getFirst().recordCounts()).sum();
+    for (RowRequests.UnmatchedRows reply : replies) {
+      for (long rowId : reply.newRowIds()) {
+        Objects.requireNonNull(newRowsByShard.get((int) (rowId >>> NewRows.ROW_INDEX_BITS)))
+            .set((int) rowId);
+      }
+      for (int kind = 0; kind < deletedDigests.size(); kind++) {
+        reserveBytes((long) BYTES_PER_WORD * reply.deletedDigests()[kind].length);
+        Arrays.stream(reply.deletedDigests()[kind]).forEach(deletedDigests.get(kind));
+      }
+    }
+  }
+
+  private void reserveBytes(long sizeBytes) {
+    freeBytes -= sizeBytes;
+    if (freeBytes < 0) {
+      throw new ReuseException("the changed rows are too many for the driver's memory");
+    }
+  }
+
+  private long getRowCount(int shardIndex) {
+    return session.snapshot.shards().get(shardIndex).rowCount();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keymine.engine.incremental.protocol;
+
+import dev.keymine.engine.encoding.values.BitPacking;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.rpc.Request;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests by which a driver learns which keys new rows share with old ones. */
+public final class KeyRequests {
+  private KeyRequests() {}
+
+  /** Parts of one worker, and their new rows. */
+  public record Source(String encodingId, int[] partIds, NewRows newRows) {}
+
+  /** Asks for the highest code of each column among the old rows, or -1 if there are none. */
+  public record FindMaxOldCodes(JobTag tag, Source source, int[] columnIndexes)
+      implements Request<MaxCodes> {}
+
+  /** The reply to {@link FindMaxOldCodes}. */
+  public record MaxCodes(long rowCount, long[] codes) implements ScanReceipt {}
+
+  /** Asks for distinct keys. With {@code nullsDistinct}, a row with a NULL in the key has none. */
+  public record ListKeys(JobTag tag, Source source, boolean nullsDistinct, List<Query> queries)
+      implements Request<KeyLists> {}
+
+  /**
+   * The keys of the new rows or, if {@code oldKeyFilter} is present, of the old rows that pass it.
+   *
+   * @param maxOldCodes by column of {@code key}. A key with a higher code is <em>exclusive</em> to
+   *     the new rows.
+   * @param listsExclusiveKeys whether to return those keys too
+   * @param keyLimit the most keys to return
+   */
+  public record Query(
+      ShuffleKey key,
+      long[] maxOldCodes,
+      @Nullable KeyFilter oldKeyFilter,
+      boolean listsExclusiveKeys,
+      int keyLimit) {}
+
+  /** The reply to {@link ListKeys}, by query. */
+  public record KeyLists(long rowCount, List<KeyList> lists) implements ScanReceipt {}
+
+  /**
+   * The answer to one query.
+   *
+   * @param keys those that are not exclusive
+   * @param nullRowCount the rows without a key
+   * @param overflowed whether the keys exceed the limit, which voids the other components
+   */
+  public record KeyList(
+      PackedKeys keys, PackedKeys exclusiveKeys, long nullRowCount, boolean overflowed) {}
+
+  /** A block of {@link BitPacking}. */
+  public record PackedKeys(int count, byte[] block) {
+    public static PackedKeys packKeys(Collection<Long> keys) {
+      long[] values = keys.stream().mapToLong(Long::longValue).toArray();
+      return new PackedKeys(
+          values.length, values.length == 0 ? new byte[0] : BitPacking.pack(values, values.length));
+    }
+
+    public LongStream unpackKeys() {
+      return count == 0 ? LongStream.empty() : Arrays.stream(BitPacking.unpack(block, count));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keymine.engine.incremental.protocol;
+
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.rpc.Request;
+import java.util.List;
+
+/** The shuffles whose single stream can have the fields that {@link NewRows} defines. */
+public final class RowRequests {
+  private RowRequests() {}
+
+  /**
+   * Executes {@code request} on the rows of {@code scope}. The receipt counts the others as
+   * skipped.
+   */
+  public record SendScopedRows(JobTag tag, SendRows request, NewRowScope scope)
+      implements Request<SendRows.Receipt> {}
+
+  /**
+   * Executes {@code request} on shards of two snapshots. A negative part id is the complement of a
+   * shard index under {@code baselineEncodingId}. The rows of the other parts are flagged as new.
+   */
+  public record SendChangedShards(JobTag tag, SendRows request, String baselineEncodingId)
+      implements Request<SendRows.Receipt> {}
+
+  /**
+   * Makes a reducer of {@link SendChangedShards} pair flagged and unflagged records with equal
+   * codes, using each at most once. The last two fields of a record are its id and its flag.
+   *
+   * @param digestColumnIndexes the table columns of each kind of digest
+   */
+  public record MatchRows(
+      JobTag tag, StreamInput input, long recordCount, List<int[]> digestColumnIndexes)
+      implements Request<UnmatchedRows> {}
+
+  /**
+   * The reply to {@link MatchRows}.
+   *
+   * @param deletedDigests for each kind of digest, those of the unflagged records
+   */
+  public record UnmatchedRows(long[] newRowIds, long[][] deletedDigests) {}
+}

@@ -1,0 +1,63 @@
+package dev.keymine.engine.incremental.protocol;
+
+import dev.keymine.engine.shuffle.protocol.Witnesses;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Witnesses in the bits of a baseline. They are facts about one snapshot, whichever job or driver
+ * found them.
+ *
+ * @param encodingId the encoding whose codes the digests cover
+ * @param digestColumnIndexes the table columns that they cover
+ */
+public record WitnessPage(String encodingId, int[] digestColumnIndexes, Witnesses witnesses) {
+  public static final String FILE_NAME = "witnesses";
+
+  /** What a node needs to know to store the witnesses of a search space. */
+  public record Target(
+      BaselineRequests.Key key,
+      String encodingId,
+      int[] digestColumnIndexes,
+      ColumnMapping mapping) {
+    /** Returns the request that appends {@code witnesses}, which are in the bits of the search. */
+    public BaselineRequests.WritePages createRequest(Witnesses witnesses) {
+      Witnesses expanded =
+          new Witnesses(
+              mapping.expandSets(witnesses.agreeSets()),
+              witnesses.firstDigests(),
+              witnesses.secondDigests());
+      return createAppendRequest(
+          key, List.of(new WitnessPage(encodingId, digestColumnIndexes, expanded)));
+    }
+  }
+
+  public static BaselineRequests.WritePages createAppendRequest(
+      BaselineRequests.Key key, List<WitnessPage> pages) {
+    return new BaselineRequests.WritePages(
+        key,
+        FILE_NAME,
+        pages.stream().map(page -> page.toPage().encode(key)).toList(),
+        /* appends= */ true);
+  }
+
+  public static WitnessPage fromPage(Page page) {
+    List<long[]> arrays = page.arrays();
+    return new WitnessPage(
+        page.texts().getFirst(),
+        Page.narrowValues(arrays.get(0)),
+        new Witnesses(
+            arrays.subList(3, arrays.size()).toArray(long[][]::new), arrays.get(1), arrays.get(2)));
+  }
+
+  private Page toPage() {
+    List<long[]> arrays =
+        new ArrayList<>(
+            List.of(
+                Page.widenValues(digestColumnIndexes),
+                witnesses.firstDigests(),
+                witnesses.secondDigests()));
+    arrays.addAll(List.of(witnesses.agreeSets()));
+    return new Page(List.of(encodingId), arrays);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.keymine.engine.incremental.worker;
+
+import dev.keymine.common.Hashes;
+import dev.keymine.engine.incremental.protocol.RowRequests;
+import dev.keymine.engine.shuffle.protocol.CodeSource;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Executes {@link RowRequests.MatchRows} on one partition. A hash only selects a slot. */
+final class RecordMatcher {
+  private final RecordLayout layout;
+  private final long[] records;
+  private final int wordCount;
+  private final int idField;
+
+  /** By word of a record, the bits of its codes. */
+  private final long[] codeMasks;
+
+  /** One more than the offset of the first record with some codes, or 0 for an empty slot. */
+  private final int[] slots;
+
+  /** By slot, its flagged records less its unflagged ones. */
+  private final int[] surpluses;
+
+  /** {@code records} end in one word of padding. */
+  RecordMatcher(RecordLayout layout, long[] records) {
+    this.layout = layout;
+    this.records = records;
+    wordCount = layout.getWordCount();
+    idField = layout.columnIndexes().length - 2;
+    codeMasks = new long[wordCount];
+    Arrays.setAll(
+        codeMasks,
+        w ->
+            RecordLayout.createMask(
+                Math.clamp(layout.offsets()[idField] - (long) w * Long.SIZE, 0, Long.SIZE)));
+    slots = new int[4 * Integer.highestOneBit(records.length / wordCount + 1)];
+    surpluses = new int[slots.length];
+  }
+
+  /** Records with equal codes are interchangeable, so the surplus of either kind is unmatched. */
+  RowRequests.UnmatchedRows findUnmatchedRows(List<int[]> digestColumnIndexes) {
+    int[] slotsByRecord = new int[(records.length - 1) / wordCount];
+    for (int i = 0; i < slotsByRecord.length; i++) {
+      slotsByRecord[i] = assignSlot(i * wordCount);
+      surpluses[slotsByRecord[i]] += getSign(i * wordCount);
+    }
+    LongStream.Builder newRowIds = LongStream.builder();
+    IntStream.Builder deleted = IntStream.builder();
+    for (int i = 0; i < slotsByRecord.length; i++) {
+      int sign = getSign(i * wordCount);
+      if (Integer.signum(surpluses[slotsByRecord[i]]) == sign) {
+        surpluses[slotsByRecord[i]] -= sign;
+        if (sign > 0) {
+          newRowIds.add(layout.readField(records, i * wordCount, idField));
+        } else {
+          deleted.add(i * wordCount);
+        }
+      }
+    }
+    int[] deletedOffsets = deleted.build().toArray();
+    return new RowRequests.UnmatchedRows(
+        newRowIds.build().toArray(),
+        digestColumnIndexes.stream()
+            .map(columnIndexes -> computeDigests(deletedOffsets, columnIndexes))
+            .toArray(long[][]::new));
+  }
+
+  private long[] computeDigests(int[] offsets, int[] columnIndexes) {
+    long[] codes = new long[offsets.length];
+    long[] digests = new long[offsets.length];
+    CodeSource rows =
+        CodeSource.of(
+            offsets.length,
+            columnIndex -> {
+              int field = layout.findField(columnIndex);
+              Arrays.setAll(codes, i -> layout.readField(records, offsets[i], field));
+              return codes;
+            });
+    Witnesses.computeDigests(rows, columnIndexes, digests);
+    return digests;
+  }
+
+  private int getSign(int offset) {
+    return layout.readField(records, offset, idField + 1) == 0 ? -1 : 1;
+  }
+
+  private int assignSlot(int offset) {
+    long hash = 0;
+    for (int w = 0; w < wordCount; w++) {
+      hash = Hashes.addWord(hash, records[offset + w] & codeMasks[w]);
+    }
+    int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1));
+    while (slots[slot] != 0 && !haveEqualCodes(offset, slots[slot] - 1)) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    if (slots[slot] == 0) {
+      slots[slot] = offset + 1;
+    }
+    return slot;
+  }
+
+  private boolean haveEqualCodes(int firstOffset, int secondOffset) {
+    long difference = 0;
+    for (int w = 0; w < wordCount; w++) {
+      difference |= (records[firstOffset + w] ^ records[secondOffset + w]) & codeMasks[w];
+    }
+    return difference == 0;
+  }
+}
