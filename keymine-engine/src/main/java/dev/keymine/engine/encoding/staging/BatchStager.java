@@ -103,11 +103,8 @@ final class BatchStager {
       batch.readBlocks(columnIndex, blockRowCount, writer);
       return;
     }
-    boolean[] nulls = new boolean[blockRowCount];
-    Arrays.fill(nulls, true);
-    ColumnValues values = new ColumnValues.Longs(new long[blockRowCount], nulls);
     for (int from = 0; from < batch.getRowCount(); from += blockRowCount) {
-      writer.acceptValues(values, Math.min(blockRowCount, batch.getRowCount() - from));
+      writer.acceptNulls(Math.min(blockRowCount, batch.getRowCount() - from));
     }
   }
 
@@ -122,6 +119,10 @@ final class BatchStager {
       this.column = column;
       this.columnIndex = columnIndex;
       this.ranges = ranges;
+    }
+
+    void acceptNulls(int rowCount) {
+      column.stageNulls(rowCount, buffers, ranges[rangeIndex++][columnIndex]);
     }
 
     @Override

@@ -56,6 +56,15 @@ final class ColumnStager {
         output);
   }
 
+  /** As {@link #stageBlock} for NULLs, in a time that does not depend on {@code count}. */
+  void stageNulls(int count, StagingBuffers buffers, SectionWriter output) {
+    buffers.setIndexRange(0, 0);
+    buffers.minNumber = 0;
+    buffers.maxNumber = 0;
+    addToSummary(Form.NUMBERS, count, new LengthStatistics(count, 0, Long.BYTES));
+    output.appendIndexes(Form.NUMBERS, decimalExponent, count, 0, buffers);
+  }
+
   void publishStatistics() {
     column.addStatistics(
         new ColumnSummary(

@@ -57,6 +57,11 @@ final class ColumnWriter {
     return BitPacking.pack(codes, rowCount, minimum, maximum);
   }
 
+  /** Packs a chunk that has only NULLs. */
+  byte[] packNulls(int chunkIndex) {
+    return BitPacking.pack(new long[0], chunks.get(chunkIndex).rowCount(), 0, 0);
+  }
+
   void writeChunk(int chunkIndex, byte[] packed) {
     blocks[chunkIndex] = store.append(packed);
   }

@@ -65,7 +65,7 @@ final class ShardEncoder {
   private record PartialColumn(@Nullable StoredShard codes, boolean hasSavedCodes) {}
 
   /** A column whose codes follow from its staged indexes. */
-  private record MappedColumn(ColumnWriter writer, ColumnMapping mapping) {}
+  private record MappedColumn(ColumnWriter writer, ColumnMapping mapping, boolean hasOnlyNulls) {}
 
   ShardEncoder(RunState run, int shardIndex, String lookupKey, StagedShard shard) {
     content = new ShardContent(lookupKey, shard.file());
@@ -168,10 +168,12 @@ final class ShardEncoder {
     for (ColumnPlan plan : plans) {
       ColumnMapping mapping = mappings.get(plan.getColumnIndex());
       if (mapping != null) {
-        // Fails unless the column is staged.
-        var _ = staged.getColumn(plan.getColumnIndex());
+        long nullCount = staged.getColumn(plan.getColumnIndex()).getSummary().nullCount();
         columns.add(
-            new MappedColumn(new ColumnWriter(plan.header(), staged.chunks(), output), mapping));
+            new MappedColumn(
+                new ColumnWriter(plan.header(), staged.chunks(), output),
+                mapping,
+                nullCount == Arrays.stream(chunkRowCounts).asLongStream().sum()));
       }
     }
     return columns;
@@ -204,6 +206,10 @@ final class ShardEncoder {
     byte[][] packed = new byte[columns.size()][];
     for (int i = 0; i < packed.length; i++) {
       MappedColumn column = columns.get(i);
+      if (column.hasOnlyNulls()) {
+        packed[i] = column.writer().packNulls(chunkIndex);
+        continue;
+      }
       int offset = 0;
       for (StagedRows rows : chunk.rowRanges()) {
         for (StagedBlock block :
