@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How the values of one {@link ValueType} are written to Parquet.
  *
- * @param converter maps a raw value to one that {@link ParquetRows} accepts
+ * @param converter maps a raw value to one that {@link ParquetChunk} accepts
  */
 record ParquetColumn(
     Types.PrimitiveBuilder<PrimitiveType> type, Function<byte[], Object> converter) {

@@ -33,17 +33,7 @@ public final class ParquetRows {
         .build();
   }
 
-  /** The same with Zstandard, which costs less time than dictionaries do. */
-  static ParquetWriter<@Nullable Object[]> openListingWriter(
-      OutputStream output, MessageType schema, long rowGroupBytes) throws IOException {
-    return new Builder(output, schema)
-        .withCompressionCodec(CompressionCodecName.ZSTD)
-        .withDictionaryEncoding(false)
-        .withRowGroupSize(rowGroupBytes)
-        .build();
-  }
-
-  private record StreamFile(OutputStream output) implements OutputFile {
+  record StreamFile(OutputStream output) implements OutputFile {
     @Override
     public PositionOutputStream create(long blockSizeHint) {
       CountingOutputStream counted = new CountingOutputStream(CloseShieldOutputStream.wrap(output));

@@ -1,14 +1,15 @@
 package dev.keymine.client.format;
 
 import dev.keymine.api.result.ViolationFile;
-import dev.keymine.storage.parquet.ValueType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import org.apache.parquet.hadoop.ParquetWriter;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -19,40 +20,121 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link ViolationFile} as Parquet, in the types of the table. */
 public final class ViolationParquet {
-  private ViolationParquet() {}
+  /** Rows of this heap size are collected, and then written with one task for each column. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  private static final int VALUE_OVERHEAD_BYTES = 32;
+
+  private final List<Field> fields;
+  private final long rowGroupBytes;
+  private final ParquetFileWriter writer;
+  private final List<ViolationFile.Row> batch = new ArrayList<>();
+  private long batchBytes;
+  private List<ParquetChunk> chunks = List.of();
+  private long groupRowCount;
+
+  private record Field(Type type, Function<ViolationFile.Row, @Nullable Object> getValue) {}
+
+  private ViolationParquet(List<Field> fields, long rowGroupBytes, OutputStream output)
+      throws IOException {
+    this.fields = fields;
+    this.rowGroupBytes = rowGroupBytes;
+    writer =
+        new ParquetFileWriter(
+            new ParquetRows.StreamFile(output),
+            new MessageType("row", fields.stream().map(Field::type).toList()),
+            ParquetFileWriter.Mode.CREATE,
+            rowGroupBytes,
+            /* maxPaddingSize= */ 0,
+            null,
+            ParquetChunk.PROPERTIES);
+    writer.start();
+  }
 
   /** Writes {@code rows}, and leaves {@code output} open. */
   public static void writeRows(
       ViolationFile file, RowSubset rows, long rowGroupBytes, OutputStream output)
       throws IOException {
-    List<ParquetColumn> columns = new ArrayList<>();
-    for (ValueType type : file.getTypes()) {
-      columns.add(ParquetColumn.ofType(type, file.getHeader().traits().get(columns.size())));
-    }
+    ViolationParquet parquet = new ViolationParquet(listFields(file), rowGroupBytes, output);
+    rows.copyRows(file, parquet::addRow);
+    parquet.writeBatch();
+    parquet.writeRowGroup();
+    parquet.writer.end(Map.of());
+  }
+
+  private static List<Field> listFields(ViolationFile file) {
     Iterator<String> names = ViolationCsv.listColumns(file.getHeader().columns()).iterator();
-    List<Type> fields = new ArrayList<>();
-    fields.add(Types.required(PrimitiveTypeName.INT64).named(names.next()));
+    List<Field> fields = new ArrayList<>();
     fields.add(
-        Types.required(PrimitiveTypeName.BINARY)
-            .as(LogicalTypeAnnotation.stringType())
-            .named(names.next()));
-    fields.add(Types.required(PrimitiveTypeName.INT64).named(names.next()));
-    fields.add(Types.required(PrimitiveTypeName.BOOLEAN).named(names.next()));
-    columns.forEach(column -> fields.add(column.type().named(names.next())));
-    try (ParquetWriter<@Nullable Object[]> writer =
-        ParquetRows.openListingWriter(output, new MessageType("row", fields), rowGroupBytes)) {
-      rows.copyRows(
-          file,
-          row -> {
-            List<@Nullable Object> values = new ArrayList<>(fields.size());
-            Collections.addAll(
-                values, row.group(), Binary.fromString(row.shard()), row.row(), row.keep());
-            for (int i = 0; i < columns.size(); i++) {
-              byte[] value = row.values().get(i);
-              values.add(value == null ? null : columns.get(i).converter().apply(value));
-            }
-            writer.write(values.toArray());
-          });
+        new Field(
+            Types.required(PrimitiveTypeName.INT64).named(names.next()), ViolationFile.Row::group));
+    fields.add(
+        new Field(
+            Types.required(PrimitiveTypeName.BINARY)
+                .as(LogicalTypeAnnotation.stringType())
+                .named(names.next()),
+            row -> Binary.fromString(row.shard())));
+    fields.add(
+        new Field(
+            Types.required(PrimitiveTypeName.INT64).named(names.next()), ViolationFile.Row::row));
+    fields.add(
+        new Field(
+            Types.required(PrimitiveTypeName.BOOLEAN).named(names.next()),
+            ViolationFile.Row::keep));
+    for (int i = 0; names.hasNext(); i++) {
+      int index = i;
+      ParquetColumn column =
+          ParquetColumn.ofType(file.getTypes().get(i), file.getHeader().traits().get(i));
+      fields.add(
+          new Field(
+              column.type().named(names.next()),
+              row -> {
+                byte[] value = row.values().get(index);
+                return value == null ? null : column.converter().apply(value);
+              }));
+    }
+    return fields;
+  }
+
+  private void addRow(ViolationFile.Row row) throws IOException {
+    batch.add(row);
+    batchBytes += VALUE_OVERHEAD_BYTES + row.shard().length();
+    for (byte[] value : row.values()) {
+      batchBytes += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+    }
+    if (batchBytes >= Math.min(MAX_BATCH_BYTES, rowGroupBytes)) {
+      writeBatch();
+      if (chunks.stream().mapToLong(ParquetChunk::getBufferedBytes).sum() >= rowGroupBytes) {
+        writeRowGroup();
+      }
+    }
+  }
+
+  private void writeBatch() {
+    if (groupRowCount == 0) {
+      chunks = fields.stream().map(field -> new ParquetChunk(field.type)).toList();
+    }
+    IntStream.range(0, fields.size())
+        .parallel()
+        .forEach(i -> {
+          for (ViolationFile.Row row : batch) {
+            chunks.get(i).writeValue(fields.get(i).getValue.apply(row));
+          }
+        });
+    groupRowCount += batch.size();
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  private void writeRowGroup() throws IOException {
+    if (groupRowCount > 0) {
+      chunks.parallelStream().forEach(ParquetChunk::finishPages);
+      writer.startBlock(groupRowCount);
+      for (ParquetChunk chunk : chunks) {
+        chunk.copyPages(writer);
+      }
+      writer.endBlock();
+      groupRowCount = 0;
     }
   }
 }
