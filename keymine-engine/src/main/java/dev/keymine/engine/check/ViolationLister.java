@@ -151,11 +151,12 @@ final class ViolationLister {
     long groupCapacity =
         Math.max(
             1, shareBytes / (GROUP_OVERHEAD_BYTES + 2L * Long.BYTES * item.listColumns().length));
-    Tally tally =
-        counter
-            .countViolations(List.of(item), (int) Math.min(groupCapacity, FIRST_GROUP_LIMIT))
-            .getFirst()
-            .getFirst();
+    // A violating group has at least two rows.
+    int groupLimit =
+        session.rowCount / 2 <= groupCapacity
+            ? Integer.MAX_VALUE
+            : (int) Math.min(groupCapacity, FIRST_GROUP_LIMIT);
+    Tally tally = counter.countViolations(List.of(item), groupLimit).getFirst().getFirst();
     if (tally.groups().size() == tally.violatingGroupCount()) {
       return selectGroupRows(item, tally, 1, _ -> tally.groups(), consumer);
     }
@@ -261,7 +262,7 @@ final class ViolationLister {
     if (sizeBytes > output.maxBytes()) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The %d rows would exceed the limit of %d MiB for a stored listing; list fewer rows or columns with --minority-only, --limit or --columns"
+          "The %d rows would exceed the limit of %d MiB for a stored listing, which follows the worker's free disk space; list fewer rows or columns with --minority-only, --limit or --columns"
               .formatted(listing.applyLimit(countListableRows(tally)), output.maxBytes() >> 20));
     }
   }

@@ -16,6 +16,7 @@ import dev.keymine.server.protocol.ResultSummary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -26,8 +27,8 @@ import java.util.List;
  */
 public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeable storage)
     implements Closeable {
-  /** The largest listing of violations, of which every coordinator stores a copy. */
-  private static final long MAX_LISTING_BYTES = 2L << 30;
+  /** A listing is on the disk twice while it is sorted, and must leave space for other jobs. */
+  private static final int LISTING_DISK_DIVISOR = 3;
 
   /** Runs the job of {@code specification}, with {@code runner} if it is an exact profile. */
   public static ComputedResult runJob(
@@ -72,17 +73,16 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
   }
 
   private static ResultSummary runRuleJob(
-      WorkerContext context,
-      JobSpecification specification,
-      JobListener listener,
-      ScratchFile file) {
+      WorkerContext context, JobSpecification specification, JobListener listener, ScratchFile file)
+      throws IOException {
+    long freeBytes = Files.getFileStore(context.config().cacheDirectory()).getUsableSpace();
     RuleOutcome outcome =
         RuleJob.runJob(
             context,
             specification,
             listener,
             SearchConfig.DEFAULT,
-            new RuleJob.RowOutput(file, MAX_LISTING_BYTES),
+            new RuleJob.RowOutput(file, freeBytes / LISTING_DISK_DIVISOR),
             /* waitsForShards= */ true);
     return ResultSummary.writeReport(outcome, file);
   }
