@@ -171,7 +171,7 @@ final class ApiHandler extends Handler.Abstract {
 
   private void openSession(Exchange exchange) throws IOException {
     exchange.sendJson(
-        new JsonObject().set("session", sessions.openSession(getToken(exchange.request()))));
+        new JsonObject().set("session", sessions.openSession(getCredential(exchange.request()))));
   }
 
   private void closeSession(Exchange exchange) {

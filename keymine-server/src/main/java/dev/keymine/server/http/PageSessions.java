@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageSessions {
   static final Duration IDLE_TIMEOUT = Duration.ofHours(8);
+  static final Duration MAX_LIFETIME = Duration.ofHours(24);
   static final int MAX_SESSION_COUNT_PER_USER = 32;
 
   private static final String CREDENTIAL_PREFIX = "session.";
 
-  private record Session(String token, long term, long lastUseNanos) {}
+  private record Session(String token, long term, long signInNanos, long lastUseNanos) {}
 
   private final LongSupplier getLeaderTerm;
   private final LongSupplier getTimeNanos;
@@ -34,14 +35,23 @@ final class PageSessions {
     this.getTimeNanos = getTimeNanos;
   }
 
-  /** Returns a new credential with the rights of {@code token}. */
-  String openSession(String token) {
-    Session session = new Session(token, getLeaderTerm.getAsLong(), getTimeNanos.getAsLong());
+  /**
+   * Returns a new credential with the rights of {@code callerCredential}. If that is a session, the
+   * new one does not outlive it.
+   */
+  String openSession(String callerCredential) {
+    long nowNanos = getTimeNanos.getAsLong();
+    Session session =
+        callerCredential.startsWith(CREDENTIAL_PREFIX)
+            ? getSession(callerCredential)
+            : new Session(callerCredential, getLeaderTerm.getAsLong(), nowNanos, nowNanos);
     String credential = CREDENTIAL_PREFIX + Identifiers.generateToken();
     synchronized (this) {
       sessionsByHash.values().removeIf(this::isExpired);
       List<Session> ownSessions =
-          sessionsByHash.values().stream().filter(other -> other.token.equals(token)).toList();
+          sessionsByHash.values().stream()
+              .filter(other -> other.token.equals(session.token))
+              .toList();
       if (ownSessions.size() >= MAX_SESSION_COUNT_PER_USER) {
         sessionsByHash.values().remove(ownSessions.getFirst());
       }
@@ -59,14 +69,15 @@ final class PageSessions {
    * session that it does not know, since no other coordinator knows it either.
    */
   String resolveToken(String credential) {
-    if (!credential.startsWith(CREDENTIAL_PREFIX)) {
-      return credential;
-    }
+    return credential.startsWith(CREDENTIAL_PREFIX) ? getSession(credential).token : credential;
+  }
+
+  private Session getSession(String credential) {
     Session session = renewSession(Identifiers.hashToken(credential));
     if (session == null || session.term != getLeaderTerm.getAsLong()) {
       throw new KeymineException(ErrorCode.UNAUTHENTICATED, "The session has ended; sign in again");
     }
-    return session.token;
+    return session;
   }
 
   private synchronized @Nullable Session renewSession(String hash) {
@@ -74,11 +85,15 @@ final class PageSessions {
     if (session == null || isExpired(session)) {
       return null;
     }
-    sessionsByHash.put(hash, new Session(session.token, session.term, getTimeNanos.getAsLong()));
+    sessionsByHash.put(
+        hash,
+        new Session(session.token, session.term, session.signInNanos, getTimeNanos.getAsLong()));
     return session;
   }
 
   private boolean isExpired(Session session) {
-    return getTimeNanos.getAsLong() - session.lastUseNanos > IDLE_TIMEOUT.toNanos();
+    long nowNanos = getTimeNanos.getAsLong();
+    return nowNanos - session.lastUseNanos > IDLE_TIMEOUT.toNanos()
+        || nowNanos - session.signInNanos > MAX_LIFETIME.toNanos();
   }
 }

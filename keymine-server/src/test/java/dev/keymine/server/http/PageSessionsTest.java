@@ -25,13 +25,23 @@ class PageSessionsTest {
   }
 
   @Test
-  void endsOnlyAnIdleSession() {
-    for (int i = 0; i < 3; i++) {
+  void endsAnIdleSession() {
+    timeNanos += PageSessions.IDLE_TIMEOUT.toNanos() + 1;
+    assertEnded();
+  }
+
+  @Test
+  void endsABusySessionAndThoseItOpenedAtItsLifetime() {
+    while (timeNanos < PageSessions.MAX_LIFETIME.toNanos()) {
       timeNanos += PageSessions.IDLE_TIMEOUT.toNanos();
       assertThat(sessions.resolveToken(credential)).isEqualTo("ana");
     }
-    timeNanos += PageSessions.IDLE_TIMEOUT.toNanos() + 1;
+    String derivedCredential = sessions.openSession(credential);
+    assertThat(sessions.resolveToken(derivedCredential)).isEqualTo("ana");
+    timeNanos++;
     assertEnded();
+    assertThatThrownBy(() -> sessions.resolveToken(derivedCredential))
+        .hasMessageContaining("has ended");
   }
 
   @Test
