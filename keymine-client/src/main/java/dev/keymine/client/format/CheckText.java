@@ -123,13 +123,25 @@ public final class CheckText {
       xml.writeStartElement(status == RuleVerdict.Status.FAILED ? "failure" : "skipped");
       xml.writeAttribute("message", formatCounts(check, report));
     }
-    Stream<String> positions =
-        check.getObjects("witness").stream()
-            .map(row -> formatPosition(row, row.getString("shard").replaceFirst("(?s).*/", "")));
+    Stream<String> positions = formatPublicPositions(check.getObjects("witness"));
     xml.writeCharacters(
         Stream.concat(positions, formatCommand(check, listSnapshotArguments(report)))
             .collect(Collectors.joining("\n")));
     xml.writeEndElement();
+  }
+
+  /** Numbers the directories, in place of their names, if files of one name are in several. */
+  private static Stream<String> formatPublicPositions(List<JsonObject> rows) {
+    List<String> shards = rows.stream().map(row -> row.getString("shard")).distinct().toList();
+    List<String> fileNames =
+        shards.stream().map(shard -> shard.replaceFirst("(?s).*/", "")).toList();
+    boolean isAmbiguous = fileNames.stream().distinct().count() < shards.size();
+    return rows.stream()
+        .map(row -> {
+          int index = shards.indexOf(row.getString("shard"));
+          return formatPosition(row, fileNames.get(index))
+              + (isAmbiguous ? " in directory " + (index + 1) + " of " + shards.size() : "");
+        });
   }
 
   static String formatItem(JsonObject item) {
