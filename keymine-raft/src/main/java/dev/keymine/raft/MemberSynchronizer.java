@@ -111,14 +111,8 @@ final class MemberSynchronizer implements Runnable {
   private long synchronizeFiles() throws IOException {
     // Listed before the leader is asked, so that each of these files was pinned before its answer.
     Set<String> localIds = parts.localFiles().listIds();
-    String leaderId = parts.member().getLeadership().leaderId();
-    if (leaderId == null) {
-      throw new KeymineException(ErrorCode.UNAVAILABLE, "No leader is known");
-    }
-    LiveFiles live =
-        leaderId.equals(memberId)
-            ? parts.files().getLiveFiles()
-            : Futures.await(parts.peers().send(leaderId, new GetLiveFiles()));
+    String leaderId = getLeaderId();
+    LiveFiles live = fetchLiveFiles(leaderId);
     Set<String> liveIds = getIds(live.files());
     for (String id : localIds) {
       if (!liveIds.contains(id)) {
@@ -143,6 +137,20 @@ final class MemberSynchronizer implements Runnable {
     return live.commitIndex();
   }
 
+  private String getLeaderId() {
+    String leaderId = parts.member().getLeadership().leaderId();
+    if (leaderId == null) {
+      throw new KeymineException(ErrorCode.UNAVAILABLE, "No leader is known");
+    }
+    return leaderId;
+  }
+
+  private LiveFiles fetchLiveFiles(String leaderId) {
+    return leaderId.equals(memberId)
+        ? parts.files().getLiveFiles()
+        : Futures.await(parts.peers().send(leaderId, new GetLiveFiles()));
+  }
+
   private void verifyFile(FileReference file, @Nullable String preferredSourceId) {
     nextVerifyTimesById.put(file.id(), Instant.now().plus(LOST_FILE_RETRY_INTERVAL));
     try {
@@ -153,8 +161,12 @@ final class MemberSynchronizer implements Runnable {
       if (e.getCode() != ErrorCode.STATE_LOST) {
         throw e;
       }
-      // Waiting cannot bring back a file that no member has. An uncommitted one is not a loss.
-      if (parts.stateMachine().getReferencedFiles().contains(file) && lostIds.add(file.id())) {
+      // Waiting cannot bring back a file that no member has. An uncommitted one is not a loss, nor
+      // is
+      // one that a command has released which this member has not applied yet.
+      if (parts.stateMachine().getReferencedFiles().contains(file)
+          && fetchLiveFiles(getLeaderId()).files().contains(file)
+          && lostIds.add(file.id())) {
         LOGGER.severe(e.getMessage());
       }
     }

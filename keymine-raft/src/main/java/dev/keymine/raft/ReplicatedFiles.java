@@ -92,12 +92,22 @@ public final class ReplicatedFiles {
    * Returns the local path of {@code file} after verifying its checksum. A missing or corrupt copy
    * is first replaced from another member.
    *
-   * @throws KeymineException {@code UNAVAILABLE} if no reachable member has an intact copy, or
-   *     {@code STATE_LOST} if no member has one
+   * @throws KeymineException {@code UNAVAILABLE} if no reachable member has an intact copy or the
+   *     state no longer references the file, or {@code STATE_LOST} if no member has one
    */
   public Path getVerifiedPath(FileReference file) {
     if (!localFiles.isIntact(file)) {
-      downloader.ensureIntact(file, null);
+      try {
+        downloader.ensureIntact(file, null);
+      } catch (KeymineException e) {
+        throw e.getCode() != ErrorCode.STATE_LOST
+                || stateMachine.getReferencedFiles().contains(file)
+            ? e
+            : new KeymineException(
+                ErrorCode.UNAVAILABLE,
+                "File " + file.id() + " was replaced or deleted during the request",
+                e);
+      }
     }
     return localFiles.getPath(file);
   }

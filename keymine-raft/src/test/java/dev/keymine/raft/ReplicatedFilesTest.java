@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.LocalFiles;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.peer.MemberMessages.CopyFile;
+import dev.keymine.raft.peer.MemberMessages.LiveFiles;
 import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -53,6 +59,8 @@ class ReplicatedFilesTest {
               cluster.getMemberIds().stream()
                   .noneMatch(id -> Files.exists(getPath(cluster, id, file))));
       waitForCopies(cluster, emptyFile);
+      assertFailsWith(
+          ErrorCode.UNAVAILABLE, () -> cluster.getStore(leaderId).getFiles().getVerifiedPath(file));
     }
   }
 
@@ -75,6 +83,39 @@ class ReplicatedFilesTest {
       assertFailsWith(ErrorCode.UNAVAILABLE, () -> files.getVerifiedPath(file));
       cluster.deliverAllCalls();
       assertFailsWith(ErrorCode.STATE_LOST, () -> files.getVerifiedPath(file));
+    }
+  }
+
+  @Test
+  void logsNoLossOfFilesThatTheLeaderHasReleased() throws IOException {
+    List<String> messages = new CopyOnWriteArrayList<>();
+    Logger logger = Logger.getLogger(MemberSynchronizer.class.getName());
+    logger.setFilter(entry -> messages.add(entry.getMessage()));
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String laggingId = cluster.getOtherIds(leaderId).getFirst();
+      // A member verifies one file a second, so some are still due once all are deleted.
+      List<FileReference> files =
+          Stream.generate(() -> commitFile(cluster, leaderId, new byte[1])).limit(40).toList();
+      AtomicInteger readCount = new AtomicInteger();
+      waitForCopies(cluster, files.getLast());
+      // The member sees what it would if the others had applied a release of all files.
+      cluster.mapReplies((call, reply) -> {
+        if (call.sourceId().equals(laggingId) && call.request() instanceof ReadFileChunk) {
+          readCount.incrementAndGet();
+          throw new KeymineException(ErrorCode.STATE_LOST, "deleted");
+        }
+        return call.sourceId().equals(laggingId) && reply instanceof LiveFiles live
+            ? new LiveFiles(List.of(), live.commitIndex())
+            : reply;
+      });
+      Files.deleteIfExists(getPath(cluster, laggingId, files.getLast()));
+
+      waitUntil("both peers were asked for three files", () -> readCount.get() >= 6);
+      assertThat(String.join("\n", messages))
+          .doesNotContain(files.stream().map(FileReference::id).toList());
+    } finally {
+      logger.setFilter(null);
     }
   }
 
