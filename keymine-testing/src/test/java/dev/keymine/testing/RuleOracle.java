@@ -17,19 +17,18 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceCsv;
+import dev.keymine.testing.reference.ReferenceRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,7 +104,8 @@ final class RuleOracle {
       RuleReport.RuleCheck check = report.rules().get(i);
       long removalCount = countRemovals(rows, rule);
       assertThat(check.explanation().removalRowCount()).as("%s", rule).isEqualTo(removalCount);
-      assertThat(check.explanation().rowCount()).isEqualTo(selectRows(rows, rule).size());
+      assertThat(check.explanation().rowCount())
+          .isEqualTo(createReference(rows, rule.settings()).rows().size());
       assertThat(check.explanation().violatingGroupCount())
           .isEqualTo(listViolatingGroups(rule).size());
       assertThat(check.hasPassed())
@@ -207,26 +207,15 @@ final class RuleOracle {
     int limit = EngineScenario.chooseElement(random, 0, 1, 1, 2, 5, 20);
     int maxLhs = random.nextInt(4);
     boolean keysOnly = random.nextInt(6) == 0;
-    List<Item> minimal = new ArrayList<>();
     List<RuleReport.ApproximateItem> expected = new ArrayList<>();
-    // A subset has a smaller mask than its supersets.
-    for (int mask = 0; mask < 1 << columnCount; mask++) {
-      List<Integer> lhs = BitSet.valueOf(new long[] {mask}).stream().boxed().toList();
-      for (int rhs = Item.ROW_IDENTITY;
-          rhs < (keysOnly ? 0 : columnCount) && lhs.size() <= maxLhs;
-          rhs++) {
-        Item item = new Item(lhs, rhs);
-        if (!lhs.contains(rhs)
-            && minimal.stream()
-                .noneMatch(other -> other.rhs() == item.rhs() && lhs.containsAll(other.lhs()))
-            && countRemovals(rows, toRule(item)) <= limit) {
-          minimal.add(item);
-          Rule rule = toRule(item);
-          expected.add(
-              new RuleReport.ApproximateItem(rule.lhs(), rule.rhs(), countRemovals(rows, rule)));
-        }
-      }
-    }
+    createReference(rows, RuleSettings.DEFAULT)
+        .findApproximateItems(columnCount, maxLhs, limit)
+        .forEach((item, count) -> {
+          if (item.isKey() || !keysOnly) {
+            expected.add(
+                new RuleReport.ApproximateItem(toRule(item).lhs(), toRule(item).rhs(), count));
+          }
+        });
     RuleReport.Approximate report =
         (RuleReport.Approximate)
             runJob(maxLhs, keysOnly, RuleTask.ofMaxError(new ErrorLimit("" + limit)));
@@ -307,67 +296,46 @@ final class RuleOracle {
     return where;
   }
 
-  private List<TableRow> selectRows(List<TableRow> someRows, Rule rule) {
-    String where = rule.settings().where();
-    return where == null ? someRows : someRows.stream().filter(conditions.get(where)).toList();
+  /** Returns the reference on those of {@code someRows} that the settings select. */
+  private ReferenceRules<TableRow> createReference(List<TableRow> someRows, RuleSettings settings) {
+    return new ReferenceRules<>(
+        settings.where() == null
+            ? someRows
+            : someRows.stream().filter(conditions.get(settings.where())).toList(),
+        TableRow::values,
+        Objects.requireNonNullElse(
+            settings.nulls(),
+            nullsDistinct ? RuleSettings.NullMode.DISTINCT : RuleSettings.NullMode.EQUAL));
+  }
+
+  private Item toItem(Rule rule) {
+    return new Item(
+        rule.lhs().stream().map(columnNames::indexOf).toList(),
+        rule.rhs() == null ? Item.ROW_IDENTITY : columnNames.indexOf(rule.rhs()));
   }
 
   private List<TableRow> listNullRows(Rule rule) {
-    return selectRows(rows, rule).stream()
-        .filter(row -> getValues(row, rule.lhs()).contains(null))
+    List<Integer> columns = toItem(rule).lhs();
+    return createReference(rows, rule.settings()).rows().stream()
+        .filter(row -> columns.stream().anyMatch(column -> row.values.get(column) == null))
         .toList();
   }
 
   private List<List<TableRow>> listViolatingGroups(Rule rule) {
-    return groupByLhs(rows, rule).stream().filter(group -> countRemovals(group, rule) > 0).toList();
+    return createReference(rows, rule.settings()).listViolatingGroups(toItem(rule));
   }
 
   private long countRemovals(List<TableRow> someRows, Rule rule) {
-    return groupByLhs(someRows, rule).stream()
-        .mapToLong(group -> group.size() - selectKeptRows(group, rule, null).size())
-        .sum();
+    return createReference(someRows, rule.settings()).countRemovals(toItem(rule));
   }
 
   /** {@code keepOrder} is null to keep the most rows. */
   private List<TableRow> selectKeptRows(
       List<TableRow> group, Rule rule, Comparator<TableRow> keepOrder) {
-    TableRow first = keepOrder == null ? group.getFirst() : Collections.min(group, keepOrder);
-    if (rule.rhs() == null) {
-      return List.of(first);
-    }
-    return Collections.max(
-        groupRows(group, List.of(rule.rhs()), getNullMode(rule) == RuleSettings.NullMode.DISTINCT),
-        keepOrder == null
-            ? Comparator.comparingInt(List::size)
-            : Comparator.comparing(equalRows -> equalRows.contains(first)));
-  }
-
-  private RuleSettings.NullMode getNullMode(Rule rule) {
-    return Objects.requireNonNullElse(
-        rule.settings().nulls(),
-        nullsDistinct ? RuleSettings.NullMode.DISTINCT : RuleSettings.NullMode.EQUAL);
-  }
-
-  private Collection<List<TableRow>> groupByLhs(List<TableRow> someRows, Rule rule) {
-    return groupRows(
-        selectRows(someRows, rule), rule.lhs(), getNullMode(rule) != RuleSettings.NullMode.EQUAL);
-  }
-
-  /** Returns the groups in the order of their first rows. */
-  private Collection<List<TableRow>> groupRows(
-      List<TableRow> someRows, List<String> columns, boolean isolatesNulls) {
-    Map<Object, List<TableRow>> groups = new LinkedHashMap<>();
-    for (TableRow row : someRows) {
-      List<String> key = getValues(row, columns);
-      groups
-          .computeIfAbsent(isolatesNulls && key.contains(null) ? row : key, _ -> new ArrayList<>())
-          .add(row);
-    }
-    return groups.values();
-  }
-
-  private List<String> getValues(TableRow row, List<String> columns) {
-    return columns.stream().map(name -> row.values.get(columnNames.indexOf(name))).toList();
+    ReferenceRules<TableRow> reference = createReference(group, rule.settings());
+    return keepOrder == null
+        ? reference.selectKeptRows(group, toItem(rule))
+        : reference.selectKeptRows(group, toItem(rule), Collections.min(group, keepOrder));
   }
 
   private static TableRow toTableRow(Explanation.Row row) {

@@ -1,5 +1,6 @@
 package dev.keymine.testing.reference;
 
+import dev.keymine.api.RuleSettings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -17,24 +18,34 @@ import org.jspecify.annotations.Nullable;
  * @param getValues returns the values of a row, with null for NULL
  */
 public record ReferenceRules<R>(
-    List<R> rows, Function<R, List<@Nullable String>> getValues, boolean nullsDistinct) {
+    List<R> rows, Function<R, List<@Nullable String>> getValues, RuleSettings.NullMode nulls) {
   /** Returns the groups in the order of their first rows. */
   public List<List<R>> listViolatingGroups(Item item) {
-    return groupRows(rows, item.lhs()).stream()
+    return groupByLhs(item.lhs()).stream()
         .filter(group -> selectKeptRows(group, item).size() < group.size())
         .toList();
   }
 
   /** Returns the fewest rows whose removal makes {@code item} hold. */
   public long countRemovals(Item item) {
-    return sumRemovals(groupRows(rows, item.lhs()), item);
+    return sumRemovals(groupByLhs(item.lhs()), item);
   }
 
+  /** Returns the most rows of {@code group} that satisfy {@code item}; on a tie, the first. */
   public List<R> selectKeptRows(List<R> group, Item item) {
     return (item.isKey() || group.size() == 1)
         ? group.subList(0, 1)
-        : Collections.max(
-            groupRows(group, List.of(item.rhs())), Comparator.comparingInt(List::size));
+        : Collections.max(groupByRhs(group, item), Comparator.comparingInt(List::size));
+  }
+
+  /** Returns the rows of {@code group} that can stay together with {@code keptRow}. */
+  public List<R> selectKeptRows(List<R> group, Item item, R keptRow) {
+    return item.isKey()
+        ? List.of(keptRow)
+        : groupByRhs(group, item).stream()
+            .filter(equalRows -> equalRows.contains(keptRow))
+            .findFirst()
+            .orElseThrow();
   }
 
   /** Returns the removal count of each minimal item whose count is at most {@code limit}. */
@@ -46,7 +57,7 @@ public record ReferenceRules<R>(
         continue;
       }
       List<Integer> lhs = BitSet.valueOf(new long[] {mask}).stream().boxed().toList();
-      Collection<List<R>> groups = groupRows(rows, lhs);
+      Collection<List<R>> groups = groupByLhs(lhs);
       for (int rhs = Item.ROW_IDENTITY; rhs < columnCount; rhs++) {
         Item item = new Item(lhs, rhs);
         if (!lhs.contains(rhs)
@@ -68,7 +79,16 @@ public record ReferenceRules<R>(
         .sum();
   }
 
-  private Collection<List<R>> groupRows(List<R> someRows, List<Integer> columns) {
+  private Collection<List<R>> groupByLhs(List<Integer> lhs) {
+    return groupRows(rows, lhs, nulls != RuleSettings.NullMode.EQUAL);
+  }
+
+  private Collection<List<R>> groupByRhs(List<R> group, Item item) {
+    return groupRows(group, List.of(item.rhs()), nulls == RuleSettings.NullMode.DISTINCT);
+  }
+
+  private Collection<List<R>> groupRows(
+      List<R> someRows, List<Integer> columns, boolean nullsDistinct) {
     Map<Object, List<R>> groups = new LinkedHashMap<>();
     for (R row : someRows) {
       List<@Nullable String> key = columns.stream().map(getValues.apply(row)::get).toList();

@@ -1,5 +1,6 @@
 package dev.keymine.testing.history.check;
 
+import dev.keymine.api.RuleSettings;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.table.HistoryTable;
@@ -34,7 +35,7 @@ final class ReportChecker {
         new ReferenceRules<>(
             table.streamAllRows().toList(),
             row -> row,
-            "distinct".equals(options.findString("nulls")));
+            options.getEnum("nulls", RuleSettings.NullMode.EQUAL));
   }
 
   void checkReport(Event status) {
@@ -109,7 +110,7 @@ final class ReportChecker {
         "the number of rows without _keep");
     requireEqual(
         0L,
-        new ReferenceRules<>(keptRows, reference.getValues(), reference.nullsDistinct())
+        new ReferenceRules<>(keptRows, reference.getValues(), reference.nulls())
             .countRemovals(item),
         "the violation count of the rows with _keep");
   }
