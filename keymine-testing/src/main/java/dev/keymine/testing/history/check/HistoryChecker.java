@@ -83,7 +83,7 @@ public final class HistoryChecker {
             eventsBySnapshot
                 .computeIfAbsent(event.request().getString("snapshot"), _ -> new ArrayList<>())
                 .add(event));
-    SnapshotChecker snapshotChecker = new SnapshotChecker(catalog, violations);
+    SnapshotChecker snapshotChecker = new SnapshotChecker(catalog, faults, violations);
     eventsBySnapshot.forEach((name, snapshotEvents) ->
         snapshotChecker.checkSnapshot(SnapshotName.parse(name), snapshotEvents));
     new RecreationChecker(catalog, violations)

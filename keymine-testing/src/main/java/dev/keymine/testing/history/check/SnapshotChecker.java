@@ -8,12 +8,21 @@ import dev.keymine.testing.history.table.SnapshotName;
 import dev.keymine.testing.history.table.TableCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks the events of one snapshot name. */
-record SnapshotChecker(TableCatalog catalog, Violations violations) {
+record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations violations) {
+  /** A fault's interval starts once it is in effect. */
+  private static final long FAULT_ONSET_MICROS = 3_000_000;
+
+  /** It ends before a process has restarted, and before a broken connection has timed out. */
+  private static final long FAULT_RECOVERY_MICROS = 20_000_000;
+
   /** {@code events} also has the submits that did not find the snapshot. */
   void checkSnapshot(SnapshotName name, List<Event> events) {
     List<Event> responses = events.stream().filter(event -> event.status() == Event.OK).toList();
@@ -30,8 +39,21 @@ record SnapshotChecker(TableCatalog catalog, Violations violations) {
             ? Lifetime.findFirstPossibleEffect(deletes.stream())
             : Long.MAX_VALUE;
     List<Event> presences = new ArrayList<>();
+    long firstRequestMicros = events.stream().mapToLong(Event::startMicros).min().orElseThrow();
+    Map<String, Long> creationMicrosById =
+        responses.stream()
+            .collect(
+                Collectors.toMap(
+                    event -> event.response().getString("id"), Event::endMicros, Math::min));
+    boolean hasExpectedCount = events.getFirst().request().hasValue("expect_shards");
     for (Event event : responses) {
-      checkManifest(name, event, events.getFirst().request().hasValue("expect_shards"));
+      long creationMicros =
+          Objects.requireNonNull(creationMicrosById.get(event.response().getString("id")));
+      checkManifest(
+          name,
+          event,
+          workerId ->
+              hasExpectedCount && mayBeUnreachable(workerId, firstRequestMicros, creationMicros));
       if (event.response().getString("id").equals(id)) {
         presences.add(event);
       } else {
@@ -49,8 +71,30 @@ record SnapshotChecker(TableCatalog catalog, Violations violations) {
         .checkOrder(violations);
   }
 
-  /** A snapshot with {@code expect_shards} may omit all copies of a worker, but never a shard. */
-  private void checkManifest(SnapshotName name, Event event, boolean hasExpectedCount) {
+  /**
+   * Returns whether a fault may have separated the worker from the leader between the two times. A
+   * history without faults does not say.
+   */
+  private boolean mayBeUnreachable(String workerId, long startMicros, long endMicros) {
+    return faults.isEmpty()
+        || faults.stream()
+            .filter(fault ->
+                fault.startMicros() - FAULT_ONSET_MICROS < endMicros
+                    && fault.endMicros() + FAULT_RECOVERY_MICROS > startMicros)
+            .anyMatch(fault ->
+                fault.request().getStrings("stopped_nodes").contains(workerId)
+                    // The calls of a leader that resumes have timed out.
+                    || fault.subject().equals("pause of a coordinator")
+                    || fault.request().getStrings("cut_nodes").stream()
+                        .anyMatch(
+                            id -> id.equals(workerId) || !catalog.getWorkerIds().contains(id)));
+  }
+
+  /**
+   * A snapshot may omit all copies of a worker that {@code mayOmitWorker} accepts, but never a
+   * shard.
+   */
+  private void checkManifest(SnapshotName name, Event event, Predicate<String> mayOmitWorker) {
     HistoryTable table = catalog.getTable(name.tableIndex());
     violations.requireEqual(
         table.getRowCount(),
@@ -80,8 +124,9 @@ record SnapshotChecker(TableCatalog catalog, Violations violations) {
         IntStream.range(0, table.getShardCount())
             .mapToObj(index ->
                 catalog.listLocations(name.tableIndex(), index, name.isReplicated()).stream()
-                    .filter(
-                        location -> !hasExpectedCount || workerIds.contains(location.workerId()))
+                    .filter(location ->
+                        workerIds.contains(location.workerId())
+                            || !mayOmitWorker.test(location.workerId()))
                     .collect(Collectors.toSet()))
             .collect(Collectors.toSet()),
         shards,

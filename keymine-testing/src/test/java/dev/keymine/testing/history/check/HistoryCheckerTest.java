@@ -12,8 +12,10 @@ import dev.keymine.testing.reference.Item;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test changes a valid history of one job so that it breaks a promise. */
@@ -236,6 +238,42 @@ class HistoryCheckerTest {
     options.set("max_error", 1).set("max_lhs", 2);
     assertThat(auditJob(createStatus("complete"), new JsonObject().set("checked_level", 2)))
         .containsExactly(Promise.EXACT_REPORT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, 0, true", "a, 0, false", "b, -60, false", "b, 60, false"})
+  void acceptsAnOmittedWorkerOnlyIfItWasDown(String stoppedId, long faultSeconds, boolean isValid) {
+    long faultMicros = faultSeconds * 1_000_000;
+    events.add(
+        new Event(
+            Operation.INJECT_FAULT,
+            "test",
+            "kill of a worker",
+            faultMicros,
+            faultMicros + 1,
+            Event.OK,
+            new JsonObject().set("stopped_nodes", List.of(stoppedId)),
+            EMPTY));
+    List<JsonObject> shards =
+        IntStream.range(0, TABLE.getShardCount())
+            .boxed()
+            .flatMap(index -> CATALOG.listLocations(0, index, true).stream())
+            .filter(location -> location.workerId().equals("a"))
+            .map(location -> new JsonObject().set("worker", "a").set("path", location.path()))
+            .map(location -> new JsonObject().set("locations", List.of(location)))
+            .toList();
+    addEvent(
+        Operation.CREATE_SNAPSHOT,
+        new SnapshotName("run", 1, 0, true).toString(),
+        Event.OK,
+        new JsonObject().set("expect_shards", shards.size()),
+        new JsonObject()
+            .set("id", "1")
+            .set("row_count", TABLE.getRowCount())
+            .set("shard_count", shards.size())
+            .set("shards", shards));
+    assertThat(auditJob(createStatus("complete")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.WHOLE_SNAPSHOT));
   }
 
   private void addRecreation(String snapshotId, String jobSnapshotId) {
