@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The outcome of a command line that ran in this process. */
-record CommandResult(int exitStatus, String output, String error) {
-  static CommandResult runCommand(Map<String, String> variables, Object... arguments) {
+public record CommandResult(int exitStatus, String output, String error) {
+  public static CommandResult runCommand(Map<String, String> variables, Object... arguments) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     StringWriter error = new StringWriter();
     int exitStatus =

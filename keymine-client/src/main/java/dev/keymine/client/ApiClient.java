@@ -113,11 +113,7 @@ public final class ApiClient {
         return;
       }
       possiblyExecuted |= failure.possiblyExecuted();
-      if (possiblyExecuted && !request.idempotent()) {
-        throw new KeymineException(
-            ErrorCode.UNAVAILABLE,
-            failure.message() + "; the change may or may not have been made");
-      }
+
       if (progress.getAsLong() > lastProgress) {
         lastProgress = progress.getAsLong();
         retryIndex = 0;

@@ -10,19 +10,14 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request under {@code /api/v1}.
+ * A request under {@code /api/v1}. It is repeated after an attempt with an unknown outcome.
  *
  * @param target the encoded path and query
  * @param file is streamed as the body, in place of {@code body}
- * @param idempotent whether it may be repeated after an attempt with an unknown outcome
  */
 public record ApiRequest(
-    String method,
-    String target,
-    @Nullable JsonObject body,
-    @Nullable Path file,
-    boolean idempotent) {
-  /** Creates an idempotent request without a body. */
+    String method, String target, @Nullable JsonObject body, @Nullable Path file) {
+  /** Creates a request without a body. */
   public static ApiRequest create(String method, String... pathSegments) {
     StringBuilder target = new StringBuilder("/api/v1");
     for (String segment : pathSegments) {
@@ -35,7 +30,7 @@ public record ApiRequest(
       }
       target.append('/').append(encode(segment));
     }
-    return new ApiRequest(method, target.toString(), null, null, true);
+    return new ApiRequest(method, target.toString(), null, null);
   }
 
   /** Appends a query parameter, unless {@code value} is null. */
@@ -46,26 +41,21 @@ public record ApiRequest(
     String text =
         value instanceof Enum<?> constant ? JsonObject.formatEnum(constant) : value.toString();
     String separator = target.contains("?") ? "&" : "?";
-    return new ApiRequest(
-        method, target + separator + name + "=" + encode(text), body, file, idempotent);
+    return new ApiRequest(method, target + separator + name + "=" + encode(text), body, file);
   }
 
   public ApiRequest withBody(JsonObject newBody) {
-    return new ApiRequest(method, target, newBody, null, idempotent);
+    return new ApiRequest(method, target, newBody, null);
   }
 
   public ApiRequest withFile(Path newFile) {
-    return new ApiRequest(method, target, null, newFile, idempotent);
+    return new ApiRequest(method, target, null, newFile);
   }
 
   /** Sets a body that is idempotent by its {@code request_id}, which is generated if null. */
   public ApiRequest withBody(JsonObject newBody, @Nullable String requestId) {
     return withBody(
         newBody.set("request_id", requestId == null ? UUID.randomUUID().toString() : requestId));
-  }
-
-  public ApiRequest withoutRetry() {
-    return new ApiRequest(method, target, body, file, false);
   }
 
   private static String encode(String text) {

@@ -180,6 +180,11 @@ public final class ReplicatedStore implements AutoCloseable {
     return member.getLeadership();
   }
 
+  /** See {@link RaftMember#isLeaderSilent}. */
+  public boolean isLeaderSilent() {
+    return member.isLeaderSilent();
+  }
+
   /** Returns whether this member has all commands and files that were committed when it started. */
   public boolean isJoined() {
     return guard.getPhase() == RejoinPhase.JOINED;

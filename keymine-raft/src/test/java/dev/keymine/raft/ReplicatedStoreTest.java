@@ -13,6 +13,7 @@ import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages;
+import dev.keymine.raft.peer.MemberMessages.GetStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -136,6 +137,26 @@ class ReplicatedStoreTest {
       });
       assertThat(cluster.submit(leaderId, "slow-entry")).isEqualTo("1");
       assertThat(cluster.getStore(leaderId).awaitReadBarrier()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void noticesASilentLeaderBeforeALongElectionTimeout() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      // Slow replies during the start double every member's election timeout.
+      cluster.dropCalls(call -> {
+        if (call.request() instanceof GetStatus) {
+          Futures.sleep(Duration.ofMillis(1100));
+        }
+        return false;
+      });
+      String leaderId = cluster.startAll();
+      ReplicatedStore follower = cluster.getStore(cluster.getOtherIds(leaderId).getFirst());
+      waitUntil("the follower hears the leader", () -> !follower.isLeaderSilent());
+      cluster.dropCalls(_ -> true);
+      waitUntil(
+          "the known leader is silent",
+          () -> follower.isLeaderSilent() && leaderId.equals(follower.getLeadership().leaderId()));
     }
   }
 

@@ -160,6 +160,23 @@ class UserIsolationTest {
         .doesNotContain("asthma", "gout");
   }
 
+  @Test
+  void repeatsTheAdditionOfAUserOnlyWithItsOwnToken() throws Exception {
+    String token = "0123456789abcdef".repeat(4);
+    String body = "{'name': '%s', 'token': '%s'}";
+    assertThat(addUser(body.formatted("dora", token))).isEqualTo(token);
+    assertThat(addUser(body.formatted("dora", token))).isEqualTo(token);
+    String adminToken = api.getCluster().getAdminToken();
+    for (String refused :
+        List.of(
+            body.formatted("dora", "f".repeat(64)),
+            body.formatted("erik", token),
+            body.formatted("erik", adminToken),
+            body.formatted("erik", "secret"))) {
+      assertThat(api.sendJson("POST", "/users", refused, adminToken).statusCode()).isIn(400, 409);
+    }
+  }
+
   private static long countReusedShardsOfUpload(String name, String content) throws Exception {
     String path =
         "/uploads?snapshot=%s&file_name=0.csv&size_bytes=%d".formatted(name, content.length());

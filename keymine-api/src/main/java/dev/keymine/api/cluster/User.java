@@ -13,6 +13,9 @@ import java.util.List;
  */
 public record User(
     String name, boolean admin, boolean highPriority, List<String> paths, boolean monitor) {
+  /** The random bytes of a token, which is written in hexadecimal. */
+  public static final int TOKEN_BYTES = 32;
+
   /** The built-in user, whose token is part of the coordinators' credentials. */
   public static final User ADMIN = new User("admin", true, true, List.of());
 

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -92,9 +94,11 @@ public final class UserCommand {
     private String addUser(ApiClient client) {
       JsonObject user =
           ClusterJson.encodeUser(new User(userName, admin, highPriority, paths, monitor));
-      return client
-          .send(ApiRequest.create("POST", "users").withBody(user).withoutRetry())
-          .getString("token");
+      // With a token of the client's choice, the request can be repeated.
+      byte[] token = new byte[User.TOKEN_BYTES];
+      new SecureRandom().nextBytes(token);
+      user.set("token", HexFormat.of().formatHex(token));
+      return client.send(ApiRequest.create("POST", "users").withBody(user)).getString("token");
     }
   }
 

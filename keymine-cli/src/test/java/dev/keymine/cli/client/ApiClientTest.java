@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.cluster.User;
+import dev.keymine.cli.CommandResult;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -82,12 +84,20 @@ class ApiClientTest {
   }
 
   @Test
-  void doesNotRepeatANonIdempotentRequest() throws IOException {
-    ApiClient client = createClient(startServer(HttpExchange::close));
-    ApiRequest request =
-        ApiRequest.create("POST", "users").withBody(new JsonObject()).withoutRetry();
-    assertThatThrownBy(() -> client.send(request)).hasMessageContaining("may or may not");
-    assertThat(requestBodies).hasSize(1);
+  void addsAUserWithTheSameTokenAfterALostResponse(@TempDir Path directory) throws IOException {
+    List<String> urls =
+        List.of(
+            startServer(HttpExchange::close),
+            startServer(exchange -> sendJson(exchange, 200, "{\"token\":\"1\"}")));
+    Path config =
+        Files.writeString(
+            directory.resolve("client.properties"), new ClientConfig(urls, "token", null).format());
+    assertThat(
+            CommandResult.runCommand(Map.of(), "user", "add", "ana", "--config", config)
+                .exitStatus())
+        .isZero();
+    assertThat(requestBodies).hasSize(2).containsOnly(requestBodies.getFirst());
+    assertThat(requestBodies.getFirst()).containsPattern("\"token\":\"[0-9a-f]{64}\"");
   }
 
   @Test

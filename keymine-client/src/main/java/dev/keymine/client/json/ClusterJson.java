@@ -45,7 +45,7 @@ public final class ClusterJson {
   }
 
   public static User decodeUser(JsonObject user) {
-    user.allowOnly("name", "admin", "high_priority", "paths", "monitor");
+    user.allowOnly("name", "admin", "high_priority", "paths", "monitor", "token");
     return new User(
         user.getString("name"),
         user.getBoolean("admin"),

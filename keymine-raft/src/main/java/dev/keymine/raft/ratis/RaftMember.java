@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.raft.model.StoreConfig;
+import dev.keymine.raft.peer.ElectionTimeout;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
 import dev.keymine.raft.peer.PeerClient;
@@ -57,6 +58,21 @@ public final class RaftMember implements AutoCloseable {
           leaderId == null ? null : leaderId.toString(),
           info.isAlive() && info.isLeaderReady());
     }
+  }
+
+  /**
+   * Returns whether this member follows a leader that has missed three heartbeats. After stalls,
+   * the election timeout can be several times as long.
+   */
+  public boolean isLeaderSilent() {
+    return division.getInfo().isFollower()
+        && division
+                .getInfo()
+                .getRoleInfoProto()
+                .getFollowerInfo()
+                .getLeaderInfo()
+                .getLastRpcElapsedTimeMs()
+            > ElectionTimeout.BASE_TIMEOUT.toMillis() * 3 / 2;
   }
 
   /** Returns the term that this member leads. */

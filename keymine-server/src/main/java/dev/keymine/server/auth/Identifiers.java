@@ -1,5 +1,6 @@
 package dev.keymine.server.auth;
 
+import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,15 @@ public final class Identifiers {
   }
 
   public static String generateToken() {
-    return generateHex(32);
+    return generateHex(User.TOKEN_BYTES);
+  }
+
+  public static void checkToken(String token) {
+    if (token.length() != 2 * User.TOKEN_BYTES || !token.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'token' must be " + 2 * User.TOKEN_BYTES + " random hexadecimal digits");
+    }
   }
 
   /** Tokens are 256 random bits, so a fast hash without a salt protects them. */

@@ -1,11 +1,11 @@
 package dev.keymine.server.http;
 
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.ClusterJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.util.List;
@@ -122,8 +122,11 @@ record AdministrationRoutes(ClusterService service) {
   }
 
   private void addUser(Exchange exchange) throws IOException {
-    User user = ClusterJson.decodeUser(exchange.readBody());
-    exchange.sendJson(new JsonObject().set("token", service.addUser(exchange.getCaller(), user)));
+    JsonObject body = exchange.readBody();
+    String token =
+        Objects.requireNonNullElseGet(body.findString("token"), Identifiers::generateToken);
+    service.addUser(exchange.getCaller(), ClusterJson.decodeUser(body), token);
+    exchange.sendJson(new JsonObject().set("token", token));
   }
 
   private void revokeUser(Exchange exchange) {

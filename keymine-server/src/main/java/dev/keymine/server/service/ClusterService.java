@@ -41,8 +41,8 @@ public interface ClusterService {
   /** Like {@link #authenticate}, on this coordinator's own replica, which may be out of date. */
   User authenticateLocally(String token);
 
-  /** Adds {@code user} and returns the new token, of which only a hash is stored. Admins only. */
-  String addUser(User caller, User user);
+  /** Adds {@code user}, unless it exists with this token. Only a hash is stored. Admins only. */
+  void addUser(User caller, User user, String token);
 
   /** Invalidates the token of {@code userName}, whose jobs and snapshots stay. Admins only. */
   void revokeUser(User caller, String userName);

@@ -107,13 +107,18 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public String addUser(User caller, User user) {
+  public void addUser(User caller, User user, String token) {
     Identifiers.checkName("user", user.name());
     PathGrants.checkGrants(user.paths());
-    String token = Identifiers.generateToken();
-    submitAsAdmin(caller, new Command.AddUser(new UserRecord(user, Identifiers.hashToken(token))));
+    Identifiers.checkToken(token);
+    Permissions.checkAdmin(caller);
+    if (isAdminToken(token)) {
+      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
+    }
+    getTerm()
+        .log()
+        .submitCommand(new Command.AddUser(new UserRecord(user, Identifiers.hashToken(token))));
     LOGGER.log(Level.INFO, "%s added by %s".formatted(user, caller.name()));
-    return token;
   }
 
   @Override
@@ -426,7 +431,8 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public NodeStatus getNodeStatus() {
     boolean leader = leaderLoop.findTerm() != null;
-    String leaderId = store.getLeadership().leaderId();
+    // A browser that is redirected to a paused leader waits for minutes.
+    String leaderId = store.isLeaderSilent() ? null : store.getLeadership().leaderId();
     // A leader that has not started its term yet is not named, or clients would loop on it.
     String leaderUrl =
         config

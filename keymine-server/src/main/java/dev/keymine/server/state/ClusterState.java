@@ -385,11 +385,18 @@ public final class ClusterState implements ReplicatedState {
 
   @GuardedBy("this")
   private void addUser(UserRecord added) {
+    UserRecord tokenOwner = usersByTokenHash.get(added.tokenHash());
+    if (added.equals(tokenOwner)) {
+      return;
+    }
     String name = added.user().name();
     if (name.equals(User.ADMIN.name())
         || usersByTokenHash.values().stream().anyMatch(other -> other.user().name().equals(name))) {
       throw new KeymineException(
           ErrorCode.CONFLICT, "User '" + name + "' already exists; revoke it to replace its token");
+    }
+    if (tokenOwner != null) {
+      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
     }
     usersByTokenHash.put(added.tokenHash(), added);
   }

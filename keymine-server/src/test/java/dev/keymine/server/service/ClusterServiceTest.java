@@ -32,6 +32,7 @@ import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.TestCluster;
+import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.scheduler.JobViews;
@@ -110,16 +111,18 @@ class ClusterServiceTest {
   void enforcesTokensAndPermissions() throws IOException {
     ClusterService service = startCluster(1, 2);
     assertThat(service.authenticate(cluster.getAdminToken())).isEqualTo(ADMIN);
-    String token = service.addUser(ADMIN, ANA);
+    String token = Identifiers.generateToken();
+    service.addUser(ADMIN, ANA, token);
+
     assertThat(service.authenticate(token)).isEqualTo(ANA);
     JobOptions high = Fixtures.createOptions(-1, 0, Priority.HIGH);
     assertCode(() -> service.submitJob(ANA, "addresses", high, null), ErrorCode.PERMISSION_DENIED);
     assertCode(
-        () -> service.addUser(ANA, new User("ben", true, true, List.of("."))),
+        () -> service.addUser(ANA, new User("ben", true, true, List.of(".")), token),
         ErrorCode.PERMISSION_DENIED);
     assertCode(() -> service.setWorkerDraining(ANA, "worker-0", true), ErrorCode.PERMISSION_DENIED);
     assertCode(
-        () -> service.addUser(ADMIN, new User("a\nb", false, false, List.of("."))),
+        () -> service.addUser(ADMIN, new User("a\nb", false, false, List.of(".")), token),
         ErrorCode.INVALID_ARGUMENT);
 
     service.createSnapshot(ADMIN, defineSnapshot("shared", 2), List.of("ana"), null);
