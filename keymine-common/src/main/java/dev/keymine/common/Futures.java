@@ -42,6 +42,13 @@ public final class Futures {
     }
   }
 
+  /** Lets an interrupt stop a computation that does not block. */
+  public static void throwIfInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new KeymineException(ErrorCode.CANCELLED, "The job was interrupted");
+    }
+  }
+
   public static void sleep(Duration duration) {
     try {
       Thread.sleep(duration);

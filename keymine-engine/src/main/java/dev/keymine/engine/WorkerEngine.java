@@ -1,6 +1,7 @@
 package dev.keymine.engine;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.engine.cover.CompactSets;
 import dev.keymine.engine.discovery.CheckpointStore;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
@@ -79,6 +80,7 @@ public final class WorkerEngine implements AutoCloseable {
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
+    CompactSets.registerHandler(router, context);
     router.register(DropSnapshot.class, this::dropSnapshot);
     checkpoints.registerHandlers(router);
     router.register(ReadUsage.class, this::readUsage);

@@ -87,6 +87,15 @@ public record ColumnSet(long[] words) {
     return minus(minus(other));
   }
 
+  /** Returns the highest member, or -1 for the empty set. */
+  public int findHighestBit() {
+    int w = words.length - 1;
+    while (w > 0 && words[w] == 0) {
+      w--;
+    }
+    return (w + 1) * Long.SIZE - 1 - Long.numberOfLeadingZeros(words[w]);
+  }
+
   /** Returns the members in ascending order. */
   public int[] toArray() {
     int[] bits = new int[size()];

@@ -1,6 +1,7 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.SequentialCompute;
 import java.util.Arrays;
 
 /**
@@ -11,6 +12,9 @@ import java.util.Arrays;
  * journal/cover-compaction.md has the measurements.
  */
 public final class MaximalSetFilter {
+  /** A sequential pass checks for an interrupt after this many sets. */
+  private static final int SLICE_SIZE = 1 << 18;
+
   private MaximalSetFilter() {}
 
   /**
@@ -38,15 +42,21 @@ public final class MaximalSetFilter {
   /** Returns the distinct members of {@code sorted} by size, with null for an absent size. */
   private static SetList[] groupDistinctSets(long[][] sorted) {
     SetList[] setsBySize = new SetList[sorted.length * Long.SIZE + 1];
-    for (int i = 0; i < sorted[0].length; i++) {
-      if (i == 0 || !SetList.areEqual(sorted, i - 1, i)) {
-        int size = SetList.countMembers(sorted, i);
-        if (setsBySize[size] == null) {
-          setsBySize[size] = new SetList(sorted.length);
-        }
-        setsBySize[size].add(sorted, i);
-      }
-    }
+    new SequentialCompute()
+        .runSlices(
+            sorted[0].length,
+            SLICE_SIZE,
+            (start, end) -> {
+              for (int i = start; i < end; i++) {
+                if (i == 0 || !SetList.areEqual(sorted, i - 1, i)) {
+                  int size = SetList.countMembers(sorted, i);
+                  if (setsBySize[size] == null) {
+                    setsBySize[size] = new SetList(sorted.length);
+                  }
+                  setsBySize[size].add(sorted, i);
+                }
+              }
+            });
     return setsBySize;
   }
 
@@ -58,7 +68,7 @@ public final class MaximalSetFilter {
       long rhsWord = rhs.words()[w];
       Arrays.setAll(refuted[w], i -> rhsWord & ~words[i]);
     }
-    SupersetJoin.retainRefuted(new ItemBlock(queries, refuted), largerSets, compute);
+    SupersetJoin.retainRefuted(new ItemBlock(queries, refuted), largerSets.getAllSets(), compute);
     SetList maximal = new SetList(queries.length);
     for (int i = 0; i < queries[0].length; i++) {
       if (SetList.countMembers(refuted, i) < SetList.countMissing(queries, i, rhs.words())) {

@@ -1,88 +1,289 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
+import dev.keymine.common.SequentialCompute;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The known agree sets. A set refutes {@code X -> A} if it contains X and not A. Not thread-safe.
+ * The known agree sets. A set refutes {@code X -> A} if it contains X and not A.
+ *
+ * <p>The newest sets are in a list, which is compacted each time that it has doubled. When it is
+ * full, they move to packed <em>runs</em>, which the owner compacts through {@link #replaceRuns}.
+ * Thread-safe; a reader never waits for a writer.
  */
 public final class NegativeCover {
   private static final int MIN_COMPACTION_SIZE = 64;
 
   private final ColumnSet rhs;
-  private SetList sets;
+  private final int maxListSize;
+  private final AtomicReference<Contents> contents;
+
+  /** Held by the thread that changes {@link #list} and {@link #compactedSize}. */
+  private final Semaphore listPermit = new Semaphore(1);
+
+  private SetList list;
   private int compactedSize;
-  private long version;
-  private @Nullable SetMatrix matrix;
-
-  /** Creates an empty cover that keeps what refutes the right-hand sides {@code rhs}. */
-  public NegativeCover(ColumnSet rhs) {
-    this(rhs, new long[rhs.words().length][0]);
-  }
-
-  /** Creates a cover that takes over the word-major {@code compactedSets} of another. */
-  public NegativeCover(ColumnSet rhs, long[][] compactedSets) {
-    this.rhs = rhs;
-    sets = new SetList(compactedSets);
-    compactedSize = sets.size();
-  }
 
   /**
-   * Adds word-major {@code agreeSets}. Redundant sets are removed each time the cover has doubled.
+   * Sets that have the same highest member.
+   *
+   * @param runId random, so that it also differs between covers
+   * @param compacted whether the run has no redundant sets, apart from what other runs contain
    */
-  public void addAll(long[][] agreeSets, Compute compute) {
-    if (agreeSets[0].length == 0) {
-      return;
-    }
-    version++;
-    matrix = null;
-    sets.addAll(agreeSets, agreeSets[0].length);
-    if (sets.size() >= Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize)) {
-      compactSets(compute);
+  public record Run(long runId, PackedSets sets, boolean compacted) {
+    public int findHighestBit() {
+      return sets.blocks().getFirst().first().findHighestBit();
     }
   }
 
   /**
-   * Removes the sets that refute nothing that the others do not, and sorts the rest as unsigned
-   * numbers.
+   * An immutable state of a cover.
+   *
+   * @param version changes whenever sets are added
+   * @param matrix refutes the same as the sets, if it has been built
+   */
+  public record Contents(SetList list, List<Run> runs, long version, @Nullable SetMatrix matrix) {
+    /** Returns the sets of all runs. */
+    public PackedSets getPackedSets() {
+      return concatenateRuns(list.getWords().length, runs);
+    }
+
+    /** Returns the runs by their highest member, ascending. */
+    public List<List<Run>> groupRuns() {
+      Map<Integer, List<Run>> groups = new TreeMap<>();
+      for (Run run : runs) {
+        groups.computeIfAbsent(run.findHighestBit(), _ -> new ArrayList<>()).add(run);
+      }
+      return List.copyOf(groups.values());
+    }
+
+    private Contents replaceRuns(List<Run> removed, List<Run> added) {
+      Set<Long> removedIds = new HashSet<>();
+      removed.forEach(run -> removedIds.add(run.runId));
+      List<Run> all = new ArrayList<>(runs);
+      all.removeIf(run -> removedIds.contains(run.runId));
+      all.addAll(added);
+      return new Contents(list, all, version, null);
+    }
+
+    private Contents withList(SetList sets, int versionIncrement) {
+      return new Contents(sets, runs, version + versionIncrement, null);
+    }
+  }
+
+  /** Creates an empty cover that keeps what refutes the right-hand sides {@code rhs}, unpacked. */
+  public NegativeCover(ColumnSet rhs) {
+    this(rhs, Integer.MAX_VALUE);
+  }
+
+  /** Creates an empty cover that packs its sets when it has more than {@code maxListSize}. */
+  public NegativeCover(ColumnSet rhs, int maxListSize) {
+    this(rhs, maxListSize, new SetList(rhs.words().length), null);
+  }
+
+  /** Creates a cover of the compacted sets of {@code matrix}, without copying them. */
+  public NegativeCover(ColumnSet rhs, SetMatrix matrix) {
+    this(rhs, Integer.MAX_VALUE, new SetList(matrix.sets), matrix);
+  }
+
+  private NegativeCover(ColumnSet rhs, int maxListSize, SetList list, @Nullable SetMatrix matrix) {
+    this.rhs = rhs;
+    this.maxListSize = maxListSize;
+    this.list = list;
+    compactedSize = list.size();
+    contents = new AtomicReference<>(new Contents(list.createView(), List.of(), 0, matrix));
+  }
+
+  /** Adds word-major {@code agreeSets}. More than the list can hold are taken as compacted. */
+  public void addAll(long[][] agreeSets, Compute compute) {
+    if (agreeSets[0].length > maxListSize) {
+      addPacked(PackedSets.packSets(agreeSets, compute), /* compacted= */ true);
+    } else if (agreeSets[0].length > 0) {
+      Futures.runWithPermits(listPermit, 1, () -> extendList(agreeSets, compute));
+    }
+  }
+
+  /** Adds {@code sets} as runs; see {@link Run#compacted}. */
+  public void addPacked(PackedSets sets, boolean compacted) {
+    List<Run> runs = createRuns(sets, compacted);
+    contents.updateAndGet(old -> old.replaceRuns(List.of(), runs).withList(old.list, 1));
+  }
+
+  /** Replaces {@code runs} by {@code compactedParts}, which must refute all that they refute. */
+  public void replaceRuns(List<Run> runs, List<PackedSets> compactedParts) {
+    List<Run> added = new ArrayList<>();
+    compactedParts.forEach(part -> added.addAll(createRuns(part, /* compacted= */ true)));
+    contents.updateAndGet(old -> old.replaceRuns(runs, added));
+  }
+
+  /**
+   * Removes the sets of the list that refute nothing that its others do not, and sorts the rest as
+   * unsigned numbers.
    */
   public void compactSets(Compute compute) {
-    if (sets.size() > compactedSize) {
-      matrix = null;
-      sets = new SetList(MaximalSetFilter.retainMaximal(sets, rhs, compute));
-      compactedSize = sets.size();
-    }
+    Futures.runWithPermits(listPermit, 1, () -> compactList(compute));
+  }
+
+  /** Moves the sets of the list to runs. */
+  public void packList(Compute compute) {
+    Futures.runWithPermits(listPermit, 1, () -> moveListToRuns(compute));
   }
 
   /** Returns the right-hand sides that no known pair of rows refutes for {@code lhs}. */
   public ColumnSet findUnrefuted(ColumnSet lhs) {
-    long[] unrefuted = rhs.words().clone();
-    for (int i = 0; i < sets.size(); i++) {
-      if (SetList.countMissing(sets.getWords(), i, lhs.words()) == 0
-          && !SetList.retainMembers(sets.getWords(), i, unrefuted)) {
-        break;
+    Contents current = getContents();
+    long[] unrefuted = rhs.minus(lhs).words();
+    boolean open = removeRefuted(current.list, lhs, unrefuted);
+    for (Run run : current.runs) {
+      for (PackedSets.Block block : run.sets.blocks()) {
+        if (open && block.union().containsAll(lhs)) {
+          Futures.throwIfInterrupted();
+          long[][] sets =
+              new PackedSets(unrefuted.length, List.of(block)).unpackSets(new SequentialCompute());
+          open = removeRefuted(new SetList(sets), lhs, unrefuted);
+        }
       }
     }
-    return new ColumnSet(unrefuted).minus(lhs);
+    return new ColumnSet(unrefuted);
   }
 
   public ColumnSet getRhs() {
     return rhs;
   }
 
-  public SetList getSets() {
-    return sets;
+  public Contents getContents() {
+    return Objects.requireNonNull(contents.get());
   }
 
+  public long countSets() {
+    Contents current = getContents();
+    return current.list.size() + current.getPackedSets().countSets();
+  }
+
+  /** Returns all sets, which the caller must not change. It unpacks the runs on each call. */
+  public SetList getSets() {
+    Contents current = getContents();
+    if (current.runs.isEmpty()) {
+      return current.list;
+    }
+    Compute compute = new SequentialCompute();
+    return new SetList(packAll(current, compute).getPackedSets().unpackSets(compute));
+  }
+
+  /** Returns an index of all sets, which takes 16 bytes for each word of a set. */
   public synchronized SetMatrix getMatrix(Compute compute) {
+    Contents current = getContents();
+    SetMatrix matrix = current.matrix;
     if (matrix == null) {
-      matrix = new SetMatrix(SetSorter.sortByHighBits(sets, compute), compute);
+      matrix =
+          new SetMatrix(
+              current.runs.isEmpty()
+                  ? SetSorter.sortByHighBits(current.list, compute)
+                  : sortRuns(packAll(current, compute), compute),
+              compute);
+      contents.compareAndSet(
+          current, new Contents(current.list, current.runs, current.version, matrix));
     }
     return matrix;
   }
 
   /** Returns a number that changes whenever sets are added. */
   public long getVersion() {
-    return version;
+    return getContents().version;
+  }
+
+  /** Returns the sets of all {@code runs}. */
+  public static PackedSets concatenateRuns(int wordCount, List<Run> runs) {
+    List<PackedSets> parts = new ArrayList<>();
+    for (Run run : runs) {
+      parts.add(run.sets);
+    }
+    return PackedSets.concatenate(wordCount, parts);
+  }
+
+  private void extendList(long[][] agreeSets, Compute compute) {
+    list.addAll(agreeSets, agreeSets[0].length);
+    contents.updateAndGet(old -> old.withList(list.createView(), 1));
+    if (list.size() >= Math.min(maxListSize, Math.max(MIN_COMPACTION_SIZE, 2 * compactedSize))) {
+      compactList(compute);
+    }
+    if (compactedSize > maxListSize / 2) {
+      moveListToRuns(compute);
+    }
+  }
+
+  private void compactList(Compute compute) {
+    if (list.size() > compactedSize) {
+      list = new SetList(MaximalSetFilter.retainMaximal(list, rhs, compute));
+      compactedSize = list.size();
+      contents.updateAndGet(old -> old.withList(list.createView(), 0));
+    }
+  }
+
+  private void moveListToRuns(Compute compute) {
+    List<Run> runs = createRuns(PackedSets.packSets(list, compute), list.size() == compactedSize);
+    list = new SetList(rhs.words().length);
+    compactedSize = 0;
+    contents.updateAndGet(old -> old.replaceRuns(List.of(), runs).withList(list.createView(), 0));
+  }
+
+  private static Contents packAll(Contents source, Compute compute) {
+    List<Run> runs = createRuns(PackedSets.packSets(source.list, compute), /* compacted= */ false);
+    return source
+        .replaceRuns(List.of(), runs)
+        .withList(new SetList(source.list.getWords().length), 0);
+  }
+
+  /** Sorts one highest member at a time, so that the sort's copies stay small. */
+  private long[][] sortRuns(Contents packed, Compute compute) {
+    long[][] all = new long[rhs.words().length][];
+    Arrays.setAll(
+        all, _ -> SetList.allocateWords(Math.toIntExact(packed.getPackedSets().countSets())));
+    int offset = 0;
+    for (List<Run> group : packed.groupRuns()) {
+      SetList unsorted = new SetList(concatenateRuns(all.length, group).unpackSets(compute));
+      long[][] sorted = SetSorter.sortByHighBits(unsorted, compute);
+      for (int w = 0; w < all.length; w++) {
+        System.arraycopy(sorted[w], 0, all[w], offset, unsorted.size());
+      }
+      offset += unsorted.size();
+    }
+    return all;
+  }
+
+  private static List<Run> createRuns(PackedSets sets, boolean compacted) {
+    Map<Integer, List<PackedSets.Block>> groups = new TreeMap<>();
+    for (PackedSets.Block block : sets.blocks()) {
+      groups.computeIfAbsent(block.first().findHighestBit(), _ -> new ArrayList<>()).add(block);
+    }
+    List<Run> runs = new ArrayList<>();
+    for (List<PackedSets.Block> blocks : groups.values()) {
+      long runId = ThreadLocalRandom.current().nextLong();
+      runs.add(new Run(runId, new PackedSets(sets.wordCount(), blocks), compacted));
+    }
+    return runs;
+  }
+
+  /** Returns whether anything is left of {@code unrefuted}. */
+  private static boolean removeRefuted(SetList sets, ColumnSet lhs, long[] unrefuted) {
+    for (int i = 0; i < sets.size(); i++) {
+      if (SetList.countMissing(sets.getWords(), i, lhs.words()) == 0
+          && !SetList.retainMembers(sets.getWords(), i, unrefuted)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,13 +1,17 @@
 package dev.keymine.lattice;
 
+import dev.keymine.common.Futures;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A growable list of bit sets in word-major layout: word {@code w} of set {@code i} is {@code
  * words[w][i]}. Loops run over the sets of one word, so a single word costs no inner loop.
  */
 public final class SetList {
+  private static final int MIN_ABANDONED_LENGTH = 1 << 24;
+
   private final long[][] words;
   private int size;
 
@@ -19,6 +23,23 @@ public final class SetList {
   public SetList(long[][] sets) {
     words = sets.clone();
     size = sets[0].length;
+  }
+
+  /** Returns a read-only list of the present sets, which later additions do not change. */
+  SetList createView() {
+    SetList view = new SetList(words);
+    view.size = size;
+    return view;
+  }
+
+  /** Allocates an array. Clearing a large one takes so long that an interrupt abandons it. */
+  static long[] allocateWords(int length) {
+    if (length < MIN_ABANDONED_LENGTH) {
+      return new long[length];
+    }
+    CompletableFuture<long[]> words = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> Futures.completeWith(words, () -> new long[length]));
+    return Futures.await(words);
   }
 
   public int size() {

@@ -22,7 +22,7 @@ public final class SetMatrix {
   public SetMatrix(long[][] sortedSets, Compute compute) {
     sets = sortedSets;
     blockCount = Math.ceilDiv(sets[0].length, Long.SIZE);
-    setsByBit = new long[Math.multiplyExact(sets.length * Long.SIZE, blockCount)];
+    setsByBit = SetList.allocateWords(Math.multiplyExact(sets.length * Long.SIZE, blockCount));
     // SetSelection's initializer builds an empty matrix, and must not fail on an interrupt.
     if (blockCount > 0) {
       compute.runSlices(blockCount, SLICE_BLOCK_COUNT, this::transposeBlocks);
@@ -30,8 +30,13 @@ public final class SetMatrix {
     allSets.selectAll(this);
   }
 
+  /** Returns the ascending word-major sets, which the caller must not change. */
+  public long[][] getSets() {
+    return sets;
+  }
+
   /** Returns a selection that the caller must not change. */
-  SetSelection getAllSets() {
+  public SetSelection getAllSets() {
     return allSets;
   }
 

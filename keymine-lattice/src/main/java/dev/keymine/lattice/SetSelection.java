@@ -50,6 +50,36 @@ public final class SetSelection {
     length = end;
   }
 
+  /** Selects the sets of {@code source} that lack at most one of {@code columns}. */
+  public void selectNearSupersets(SetMatrix source, int[] columns) {
+    matrix = source;
+    length = 0;
+    for (int block = 0; block < matrix.blockCount; block++) {
+      long lackingNone = ColumnSet.maskBelow(matrix.sets[0].length, block);
+      long selected = lackingNone;
+      for (int i = columns.length - 1; i >= 0 && selected != 0; i--) {
+        long containing = matrix.setsByBit[columns[i] * matrix.blockCount + block];
+        selected = (selected & containing) | lackingNone;
+        lackingNone &= containing;
+      }
+      if (selected != 0) {
+        if (length + 2 > blocks.length) {
+          blocks = Arrays.copyOf(blocks, Math.min(2 * matrix.blockCount, 2 * length + 16));
+        }
+        blocks[length++] = block;
+        blocks[length++] = selected;
+      }
+    }
+  }
+
+  /** Appends the sets of the selected block number {@code blockIndex} to {@code target}. */
+  public void copyBlock(int blockIndex, SetList target) {
+    for (long rest = blocks[2 * blockIndex + 1]; rest != 0; rest &= rest - 1) {
+      target.add(
+          matrix.sets, (int) blocks[2 * blockIndex] * Long.SIZE + Long.numberOfTrailingZeros(rest));
+    }
+  }
+
   public SetSelection copy() {
     SetSelection copy = new SetSelection();
     copy.matrix = matrix;

@@ -1,6 +1,7 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 
 /** Parallel radix sorts and merges of word-major sets. The inputs stay unchanged. */
@@ -22,7 +23,7 @@ public final class SetSorter {
 
   /** Sorts as unsigned numbers. The result may share the arrays of a full, sorted list. */
   public static long[][] sortByHighBits(SetList list, Compute compute) {
-    if (list.getWords()[0].length == list.size() && isSorted(list.getWords())) {
+    if (list.getWords()[0].length == list.size() && isSorted(list.getWords(), compute)) {
       return list.getWords().clone();
     }
     SetSorter sorter = new SetSorter(list, compute);
@@ -33,10 +34,12 @@ public final class SetSorter {
     return sorter.sets;
   }
 
-  /** Sorts so that the sets that are equal below any one bit are adjacent. */
-  public static long[][] sortByLowBits(SetList list, Compute compute) {
+  /**
+   * Sorts so that the sets that are equal below any one bit up to {@code bitLimit} are adjacent.
+   */
+  public static long[][] sortByLowBits(SetList list, int bitLimit, Compute compute) {
     SetSorter sorter = new SetSorter(list, compute);
-    for (int bit = (sorter.findBitLimit() - 1) & -Byte.SIZE; bit >= 0; bit -= Byte.SIZE) {
+    for (int bit = (bitLimit - 1) & -Byte.SIZE; bit >= 0; bit -= Byte.SIZE) {
       sorter.sortByByte(bit, /* reversed= */ true);
     }
     return sorter.sets;
@@ -100,12 +103,21 @@ public final class SetSorter {
     return Long.compareUnsigned(first[w][firstIndex], second[w][secondIndex]);
   }
 
-  private static boolean isSorted(long[][] sets) {
-    int i = 1;
-    while (i < sets[0].length && compareSets(sets, i - 1, sets, i) <= 0) {
-      i++;
-    }
-    return i >= sets[0].length;
+  private static boolean isSorted(long[][] sets, Compute compute) {
+    AtomicBoolean sorted = new AtomicBoolean(true);
+    compute.runSlices(
+        sets[0].length,
+        SLICE_SIZE,
+        (start, end) -> {
+          int i = Math.max(1, start);
+          while (i < end && compareSets(sets, i - 1, sets, i) <= 0) {
+            i++;
+          }
+          if (i < end) {
+            sorted.set(false);
+          }
+        });
+    return sorted.get();
   }
 
   private int findBitLimit() {

@@ -1,12 +1,13 @@
 package dev.keymine.lattice;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.SequentialCompute;
 import java.util.Arrays;
 
 /**
- * Finds what the agree sets of a matrix, the targets, refute for each of many left-hand sides, the
- * queries. The queries are sorted, so each reuses the selections of its predecessor for the highest
- * bits, which they share.
+ * Finds what the agree sets of a selection, the targets, refute for each of many left-hand sides,
+ * the queries. The queries are sorted, so each reuses the selections of its predecessor for the
+ * highest bits, which they share.
  */
 public final class SupersetJoin {
   private static final int SLICE_SIZE = 1 << 11;
@@ -25,29 +26,34 @@ public final class SupersetJoin {
   /** Element n has the targets that contain the first n of {@link #bits}. */
   private final SetSelection[] selections;
 
-  private SupersetJoin(long[][] queries, long[][] masks, SetMatrix targets) {
+  private SupersetJoin(long[][] queries, long[][] masks, SetSelection targets) {
     this.queries = queries;
     this.masks = masks;
     query = new long[queries.length];
     mask = new long[queries.length];
     bits = new int[queries.length * Long.SIZE + SetSelection.FILTER_COLUMN_COUNT];
     selections = new SetSelection[bits.length];
-    selections[0] = targets.getAllSets();
+    selections[0] = targets;
   }
 
   /** Removes from the ascending {@code items} the right-hand sides that no target refutes. */
-  public static void retainRefuted(ItemBlock items, SetMatrix targets, Compute compute) {
-    compute.runSlices(
-        items.size(),
-        // The first query of a slice reads every block.
-        Math.max(SLICE_SIZE, targets.blockCount / 8),
-        (start, end) ->
-            new SupersetJoin(items.lhs(), items.rhs(), targets).intersectMasks(start, end));
+  public static void retainRefuted(ItemBlock items, SetSelection targets, Compute compute) {
+    // The first query of a slice reads every block.
+    int sliceSize = Math.max(SLICE_SIZE, targets.getBlockCount() / 8);
+    Compute.TaskGroup tasks =
+        (items.size() <= SLICE_SIZE ? new SequentialCompute() : compute).createGroup();
+    for (int i = 0; i < items.size(); i += sliceSize) {
+      int start = i;
+      int end = Math.min(items.size(), start + sliceSize);
+      tasks.submit(() ->
+          new SupersetJoin(items.lhs(), items.rhs(), targets).intersectMasks(start, end, tasks));
+    }
+    tasks.await();
   }
 
-  private void intersectMasks(int start, int end) {
+  private void intersectMasks(int start, int end, Compute.TaskGroup tasks) {
     int depth = 0;
-    for (int index = start; index < end; index++) {
+    for (int index = start; index < end && !tasks.hasFailed(); index++) {
       for (int w = 0; w < mask.length; w++) {
         query[w] = queries[w][index];
         mask[w] = masks[w][index];

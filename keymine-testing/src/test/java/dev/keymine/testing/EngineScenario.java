@@ -91,6 +91,10 @@ record EngineScenario(
             .setCheckpointInterval(
                 chooseElement(random, Duration.ZERO, defaults.checkpointInterval()))
             .setMaxInlineSetCount(witnessBudget <= 2 ? 0 : defaults.maxInlineSetCount())
+            .setMaxUnpackedSetCount(
+                sampleRowCount == 32
+                    ? 2
+                    : sampleRowCount == 1 ? 16 : defaults.maxUnpackedSetCount())
             .setStragglerMargin( // A negative margin races the last task of every step.
                 sampleRowCount <= 8 ? Duration.ofDays(-1) : defaults.stragglerMargin())
             .build();
@@ -115,6 +119,7 @@ record EngineScenario(
         .setMinPilotBytes(64 << 10)
         .setShuffleMode(mode)
         .setMaxInlineSetCount(256)
+        .setMaxUnpackedSetCount(1024)
         .build();
   }
 

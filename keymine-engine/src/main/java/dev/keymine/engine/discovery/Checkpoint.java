@@ -7,7 +7,10 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Acknowledgement;
+import dev.keymine.rpc.BulkRequest;
 import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +20,35 @@ import org.jspecify.annotations.Nullable;
  * encoding and any epoch, with or without a baseline. The items are not stored, because the agree
  * sets determine them.
  *
+ * @param agreeSets those of the cover that are not in runs
+ * @param runIds the runs of the cover, which are stored and sent one by one
+ * @param runs the sets of {@code runIds}; empty in a message
  * @param finished null until the columns are reduced
  * @param decidedItems the items all of whose violations are among the agree sets
  */
 public record Checkpoint(
     SearchSpace space,
     long[][] agreeSets,
+    List<Long> runIds,
+    List<PackedSets> runs,
     List<Item> verifiedItems,
     @Nullable FinishedRegions finished,
     List<LhsStatistics> lhsStatistics,
     List<Item> decidedItems) {
-  /** Stores a checkpoint on a worker. */
+  /** Asks a worker which runs of a job it has. */
+  public record ListRuns(JobTag tag) implements Request<ListRuns.Reply> {
+    /** In any order. */
+    public record Reply(List<Long> runIds) {}
+  }
+
+  /** Stores a run on a worker, for the next {@link Save}. */
+  public record SaveRun(JobTag tag, long runId, PackedSets sets)
+      implements Request<Acknowledgement>, BulkRequest {}
+
+  /** Reads a run, or fails with {@code STATE_LOST}. */
+  public record LoadRun(JobTag tag, long runId) implements Request<PackedSets>, BulkRequest {}
+
+  /** Stores a checkpoint on a worker if that has all its runs, and deletes the job's other runs. */
   public record Save(JobTag tag, Checkpoint checkpoint) implements Request<Acknowledgement> {}
 
   /**
@@ -52,17 +73,28 @@ public record Checkpoint(
   }
 
   static Checkpoint capture(SearchState state, @Nullable FinishedRegions finished) {
+    NegativeCover.Contents cover = state.cover.getContents();
     return new Checkpoint(
         state.space,
-        state.cover.getSets().toArrays(),
+        cover.list().toArrays(),
+        cover.runs().stream().map(NegativeCover.Run::runId).toList(),
+        cover.runs().stream().map(NegativeCover.Run::sets).toList(),
         List.copyOf(state.getVerifiedItems()),
         finished,
         List.copyOf(state.getLhsStatistics().values()),
         List.copyOf(state.getDecidedItems()));
   }
 
+  Checkpoint withRuns(List<PackedSets> sets) {
+    return new Checkpoint(
+        space, agreeSets, runIds, sets, verifiedItems, finished, lhsStatistics, decidedItems);
+  }
+
   SearchState restoreState(ClusterSession session, long memoryBytes) {
     SearchState restored = new SearchState(session, space, hasReducedColumns(), memoryBytes);
+    for (int i = 0; i < runIds.size(); i++) {
+      restored.addPackedSets(List.of(runs.get(i)));
+    }
     restored.addAgreeSets(agreeSets);
     if (finished != null) {
       restored.finished = finished;
@@ -78,6 +110,7 @@ public record Checkpoint(
     return restored;
   }
 
+  /** Returns the size without the runs. */
   long getSizeBytes() {
     return (long) Long.BYTES
         * agreeSets.length

@@ -1,6 +1,7 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.common.Version;
+import dev.keymine.rpc.Request;
 import dev.keymine.rpc.codec.ArrayType;
 import dev.keymine.rpc.codec.EncodedMessage;
 import dev.keymine.rpc.codec.RequestCodec;
@@ -23,18 +24,22 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The file of a checkpoint: the build's version, the progress, the encoded {@link Checkpoint.Save}
+ * A file of a checkpoint: the build's version, the progress, the encoded request that stored it,
  * and a CRC-32C. Only the build that wrote it reads it. Large arrays are streamed, and never copied
  * whole.
  */
 record CheckpointFile(Path path) {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  void writeCheckpoint(Checkpoint.Save request) throws IOException {
+  /** {@code request} is null if only the progress was read. */
+  record Content<R>(long progress, @Nullable R request) {}
+
+  void writeRequest(Request<?> request, long progress) throws IOException {
     List<Segment> segments =
-        RequestCodec.forType(Checkpoint.Save.class).encodeRequest(request).segments();
+        RequestCodec.forType(request.getClass()).encodeRequest(request).segments();
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[BUFFER_BYTES];
     try (DataOutputStream output =
@@ -42,7 +47,7 @@ record CheckpointFile(Path path) {
             new CheckedOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(path)), checksum))) {
       output.writeUTF(Version.CURRENT);
-      output.writeLong(request.checkpoint().measureProgress());
+      output.writeLong(progress);
       output.writeInt(segments.size());
       for (Segment segment : segments) {
         output.writeUTF(segment.type().name());
@@ -58,7 +63,7 @@ record CheckpointFile(Path path) {
   }
 
   /** Verifies the checksum unless {@code progressOnly}. Throws for a file of another build. */
-  Checkpoint.Stored readCheckpoint(boolean progressOnly) throws IOException {
+  <R> Content<R> readRequest(Class<R> type, boolean progressOnly) throws IOException {
     CRC32C checksum = new CRC32C();
     try (FileChannel channel = FileChannel.open(path);
         DataInputStream input =
@@ -71,21 +76,20 @@ record CheckpointFile(Path path) {
       }
       long progress = input.readLong();
       if (progressOnly) {
-        return new Checkpoint.Stored(progress, null);
+        return new Content<>(progress, null);
       }
       List<Segment> segments = new ArrayList<>();
       byte[] buffer = new byte[BUFFER_BYTES];
+      long fileBytes = channel.size();
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        segments.add(readSegment(input, channel.size(), buffer));
+        segments.add(readSegment(input, fileBytes, buffer));
       }
       if (checksum.getValue() != input.readLong()) {
         throw new IOException(path + " has a wrong checksum");
       }
-      Checkpoint.Save request =
-          (Checkpoint.Save)
-              RequestCodec.decodeRequest(
-                  new EncodedMessage(segments), Set.of(Checkpoint.Save.class));
-      return new Checkpoint.Stored(progress, request.checkpoint());
+      return new Content<>(
+          progress,
+          type.cast(RequestCodec.decodeRequest(new EncodedMessage(segments), Set.of(type))));
     }
   }
 

@@ -38,7 +38,9 @@ final class InterimEnumeration implements AutoCloseable {
       try {
         Futures.sleep(DELAY);
         StoredLevels levels = stored;
-        while (levels.level() < Math.min(MAX_LEVEL, lastLevel - 1)
+        // A second copy of a large cover would not fit the workers.
+        while (state.canUnpackCover()
+            && levels.level() < Math.min(MAX_LEVEL, lastLevel - 1)
             && Math.max(levels.counts().keyCount(), levels.counts().dependencyCount())
                 <= MAX_ITEM_COUNT) {
           levels = StoredLevels.enumerateItems(session, state, levels.level() + 1);

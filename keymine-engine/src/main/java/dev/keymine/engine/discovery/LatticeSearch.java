@@ -346,7 +346,7 @@ final class LatticeSearch {
         level == PairRegion.UNLIMITED ? "List all items" : "List the items up to level " + level,
         "every unrefuted candidate holds");
     SearchState known = Objects.requireNonNull(state);
-    known.cover.compactSets(session.compute);
+    known.compactCover();
     StoredLevels enumerated;
     try (var _ =
         new InterimEnumeration(

@@ -127,7 +127,7 @@ final class SearchHistory {
    * Saves the cover of the reduced {@code state}, which must be complete up to the target level.
    */
   void saveBaseline(SearchState state) {
-    if (specification.savesBaseline()) {
+    if (specification.savesBaseline() && state.canUnpackCover()) {
       long startNanos = System.nanoTime();
       baselines.saveBaseline(createBaseline(state));
       session.statistics.addCount(
@@ -136,7 +136,7 @@ final class SearchHistory {
   }
 
   private Baseline createBaseline(SearchState state) {
-    if (state.cover.getSets().size() <= MAX_COMPACTED_SET_COUNT) {
+    if (state.cover.countSets() <= MAX_COMPACTED_SET_COUNT) {
       state.cover.compactSets(session.compute);
     }
     int[] classIds = new int[session.snapshot.schema().columns().size()];

@@ -1,6 +1,7 @@
 package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,9 +13,7 @@ public final class Deadlines {
 
   /** Lets a timeout or a cancellation stop a computation that does not block. */
   public static void throwIfInterrupted() {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new KeymineException(ErrorCode.CANCELLED, "The job was interrupted");
-    }
+    Futures.throwIfInterrupted();
   }
 
   /**

@@ -87,6 +87,17 @@ public final class EncodedTable {
         });
   }
 
+  /** As {@link #retryAttempt}, for an attempt that reads no shard, and so waits for none. */
+  public void retryWithoutShards(Runnable attempt) {
+    retryPolicy.retryAttempt(
+        () -> {
+          attempt.run();
+          return attempt;
+        },
+        this::holdJob,
+        () -> {});
+  }
+
   /**
    * Runs {@code work}, and runs it again whenever a fault replaces the encoding, since the codes
    * that it has read are then invalid.

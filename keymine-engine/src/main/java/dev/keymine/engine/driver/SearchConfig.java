@@ -19,6 +19,7 @@ import java.time.Duration;
  * @param shortJobWorkPerThread a search of more work for each thread also searches bands of low
  *     levels
  * @param maxInlineSetCount the most copies of agree sets that the driver itself sends in one round
+ * @param maxUnpackedSetCount a cover with more agree sets packs them, and workers compact them
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
  *     tests
@@ -39,6 +40,7 @@ public record SearchConfig(
     Duration checkpointInterval,
     long shortJobWorkPerThread,
     int maxInlineSetCount,
+    int maxUnpackedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
     int baselinePageWordCount) {
@@ -77,6 +79,7 @@ public record SearchConfig(
     private Duration checkpointInterval = Duration.ofSeconds(1);
     private long shortJobWorkPerThread = 3_000_000_000L;
     private int maxInlineSetCount = 1 << 16;
+    private int maxUnpackedSetCount = 1 << 19;
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
     private boolean forcesNewRowChecks;
@@ -154,6 +157,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setMaxUnpackedSetCount(int maxUnpackedSetCount) {
+      this.maxUnpackedSetCount = maxUnpackedSetCount;
+      return this;
+    }
+
     public Builder setStragglerMargin(Duration stragglerMargin) {
       this.stragglerMargin = stragglerMargin;
       return this;
@@ -185,6 +193,7 @@ public record SearchConfig(
           checkpointInterval,
           shortJobWorkPerThread,
           maxInlineSetCount,
+          maxUnpackedSetCount,
           stragglerMargin,
           forcesNewRowChecks,
           baselinePageWordCount);

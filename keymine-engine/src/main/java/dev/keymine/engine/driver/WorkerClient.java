@@ -21,6 +21,15 @@ public final class WorkerClient {
     this.monitor = monitor;
   }
 
+  /** Returns whether another worker, or a later attempt, can do what ended in {@code failure}. */
+  public static boolean isWorkerFault(KeymineException failure) {
+    return switch (failure.getCode()) {
+      case UNAVAILABLE, STATE_LOST, MEMORY_EXHAUSTED -> true;
+      case CANCELLED -> !Thread.currentThread().isInterrupted();
+      default -> false;
+    };
+  }
+
   /** Returns the transport for single calls. It records which workers do not answer. */
   public Transport getTransport() {
     return monitor;

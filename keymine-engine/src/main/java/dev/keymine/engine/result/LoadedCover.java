@@ -3,6 +3,7 @@ package dev.keymine.engine.result;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
@@ -10,6 +11,7 @@ import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.enumeration.ResultEnumerator;
 import dev.keymine.report.model.BlockEncoder;
 import java.util.Arrays;
@@ -19,8 +21,17 @@ final class LoadedCover implements JobRegistry.Resource {
   /** An item of one word takes 16 bytes, and exists up to three times during an enumeration. */
   static final int BYTES_PER_ITEM_WORD = 48;
 
-  /** The sets, and the selections and projections of them that concurrent regions make. */
-  private static final int BYTES_PER_SET_WORD = 48;
+  /** The sets, their transpose, and the selections of concurrent regions. */
+  private static final int BYTES_PER_SET_WORD = 18;
+
+  /** The copies and projections that a region makes of the sets at its root. */
+  private static final int BYTES_PER_ROOT_WORD = 32;
+
+  /** The root of a region has one word of sets for this many bytes of the pool. */
+  private static final int POOL_BYTES_PER_ROOT_WORD = 1024;
+
+  /** Dividing a smaller root would cost more time than the memory is worth. */
+  private static final int MIN_ROOT_SET_COUNT = 1 << 18;
 
   /** A region may hold this much without a reservation, so that it progresses in a full pool. */
   private static final int UNRESERVED_BYTES = 1 << 19;
@@ -28,8 +39,8 @@ final class LoadedCover implements JobRegistry.Resource {
   /** About a third of a second, in visits of a set. */
   private static final long SHARED_WORK_PER_THREAD = 1 << 27;
 
-  /** Each further region reads the whole cover, which must stay a small part of its work. */
-  private static final long MIN_SHARED_WORK_PER_SET = 32;
+  /** Each further region scans the cover's index, which must stay a small part of its work. */
+  private static final long MIN_SHARED_WORK_PER_SET = 8;
 
   private final WorkerContext context;
   private final CoverHeader header;
@@ -51,8 +62,14 @@ final class LoadedCover implements JobRegistry.Resource {
     return "result cover " + coverId;
   }
 
-  static long estimateBytes(CoverHeader header) {
-    return (long) BYTES_PER_SET_WORD * header.setCount() * header.rhs().words().length;
+  static long estimateBytes(long setCount, int wordCount, long poolBytes) {
+    long rootSetCount = Math.min(setCount, 4L * computeRootLimit(wordCount, poolBytes));
+    return wordCount * (BYTES_PER_SET_WORD * setCount + BYTES_PER_ROOT_WORD * rootSetCount);
+  }
+
+  private static int computeRootLimit(int wordCount, long poolBytes) {
+    return Math.clamp(
+        poolBytes / POOL_BYTES_PER_ROOT_WORD / wordCount, MIN_ROOT_SET_COUNT, 1 << 28);
   }
 
   /** Returns false if the pool lacks {@code bytes}. */
@@ -76,10 +93,10 @@ final class LoadedCover implements JobRegistry.Resource {
     }
   }
 
-  long[][] copySets(int start, int end) {
+  PackedSets packSets(int start, int end) {
     long[][] sets = cover.getSets().getWords().clone();
     Arrays.setAll(sets, w -> Arrays.copyOfRange(sets[w], start, end));
-    return sets;
+    return PackedSets.packSets(sets, new SequentialCompute());
   }
 
   EnumerateRegion.Reply enumerateRegion(EnumerateRegion request) {
@@ -88,9 +105,10 @@ final class LoadedCover implements JobRegistry.Resource {
         Math.max(
             SHARED_WORK_PER_THREAD * compute.getThreadCount(),
             MIN_SHARED_WORK_PER_SET * header.setCount());
+    int rootLimit = computeRootLimit(header.rhs().words().length, context.config().memoryBytes());
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
       ResultEnumerator.RegionItems items =
-          new ResultEnumerator(cover, compute)
+          new ResultEnumerator(cover, rootLimit, compute)
               .enumerateRegion(
                   request.region(),
                   itemCount -> reserveItems(memory, Math.min(itemCount, request.maxItemCount())),

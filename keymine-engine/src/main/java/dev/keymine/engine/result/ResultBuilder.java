@@ -4,6 +4,7 @@ import dev.keymine.common.Backoff;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
 import dev.keymine.engine.result.ResultRequests.LoadCover;
@@ -13,6 +14,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.Region;
+import dev.keymine.lattice.SetMatrix;
 import dev.keymine.report.model.EncodedItems;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +37,10 @@ public final class ResultBuilder {
   private static final int REGIONS_PER_WORKER = 2;
 
   private static final double POOL_SHARE_PER_REGION = 0.3;
+  private static final double MAX_COVER_POOL_SHARE = 0.8;
+
+  /** In a full pool, the driver's own budget holds a cover of up to this share of the pool. */
+  private static final double UNRESERVED_POOL_SHARE = 0.125;
 
   /** With several workers, a region takes a few seconds at most. */
   private static final long MAX_SHARED_ITEM_COUNT = 1 << 22;
@@ -64,12 +70,11 @@ public final class ResultBuilder {
     this.maxItemCount = maxItemCount;
     driverId = session.context.config().workerId();
     boolean keysOnly = session.options.keysOnly();
+    SetMatrix matrix = cover.getMatrix(session.compute);
     NegativeCover reported =
-        keysOnly
-            ? new NegativeCover(
-                cover.getRhs().retainBelow(ItemBlock.KEY_BIT + 1), cover.getSets().toArrays())
-            : cover;
-    int setCount = cover.getSets().size();
+        new NegativeCover(
+            keysOnly ? cover.getRhs().retainBelow(ItemBlock.KEY_BIT + 1) : cover.getRhs(), matrix);
+    int setCount = matrix.getSets()[0].length;
     header =
         new CoverHeader(
             session.createTaskId(), setCount, reported.getRhs(), columnClasses, keysOnly);
@@ -105,9 +110,29 @@ public final class ResultBuilder {
     ColumnSet columns = empty.with(IntStream.range(1, columnClasses.size()).toArray());
     long itemCount =
         Math.clamp(countRegionWords(session) / empty.words().length, 1, maxRegionItemCount);
-    ResultBuilder builder = new ResultBuilder(session, cover, columnClasses, itemCount);
-    return session.statistics.measureTime(
-        "result_microseconds", () -> builder.enumerateAll(new Region(empty, columns, maxLevel)));
+    try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
+      reserveCover(session, cover, memory);
+      ResultBuilder builder = new ResultBuilder(session, cover, columnClasses, itemCount);
+      return session.statistics.measureTime(
+          "result_microseconds", () -> builder.enumerateAll(new Region(empty, columns, maxLevel)));
+    }
+  }
+
+  private static void reserveCover(
+      ClusterSession session, NegativeCover cover, MemoryAccount memory) {
+    long poolBytes = session.context.config().memoryBytes();
+    long bytes =
+        LoadedCover.estimateBytes(cover.countSets(), cover.getRhs().words().length, poolBytes);
+    if (!LoadedCover.tryReserve(memory, bytes) && bytes > poolBytes * UNRESERVED_POOL_SHARE) {
+      session.table.retryWithoutShards(
+          () -> memory.reserve(Math.min(bytes, (long) (poolBytes * MAX_COVER_POOL_SHARE))));
+    }
+  }
+
+  /** Returns whether a worker with a pool of {@code poolBytes} can enumerate {@code cover}. */
+  public static boolean fitsPool(NegativeCover cover, long poolBytes) {
+    return LoadedCover.estimateBytes(cover.countSets(), cover.getRhs().words().length, poolBytes)
+        <= poolBytes * MAX_COVER_POOL_SHARE;
   }
 
   /** Returns how many items of one word a region may have. */
@@ -122,9 +147,7 @@ public final class ResultBuilder {
   }
 
   private EncodedItems enumerateAll(Region lattice) {
-    try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
-      // In a full pool, the driver's own budget for compacting the cover has to suffice.
-      var _ = LoadedCover.tryReserve(memory, LoadedCover.estimateBytes(header));
+    try {
       // The first region runs alone, and a single worker is fastest if it needs no other.
       long itemCount = shared ? maxItemCount : REGIONS_PER_WORKER * maxItemCount;
       EnumerateRegion.Reply first = enumerateRegion(driverId, lattice, itemCount);
@@ -173,7 +196,7 @@ public final class ResultBuilder {
           serveRegions(workerId, queue);
         }
       } catch (KeymineException e) {
-        if (!ResultOperators.isWorkerFault(e)) {
+        if (!WorkerClient.isWorkerFault(e)) {
           throw e;
         }
       } catch (InterruptedException e) {

@@ -2,6 +2,8 @@ package dev.keymine.engine.result;
 
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.result.ResultRequests.CoverHeader;
 import dev.keymine.engine.result.ResultRequests.EnumerateRegion;
@@ -11,13 +13,14 @@ import dev.keymine.engine.result.ResultRequests.ReleaseCover;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.SetMatrix;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.util.stream.Stream;
 
 /** A worker's handlers of the {@link ResultRequests}. */
 public final class ResultOperators {
-  private static final int WORDS_PER_FETCH = 1 << 16;
+  private static final int WORDS_PER_FETCH = 1 << 17;
   private static final int FETCH_CONCURRENCY = 4;
 
   private final WorkerContext context;
@@ -33,29 +36,23 @@ public final class ResultOperators {
     router.register(ReleaseCover.class, this::releaseCover);
   }
 
-  /** Returns whether another worker, or a later attempt, can do what ended in {@code failure}. */
-  static boolean isWorkerFault(KeymineException failure) {
-    return switch (failure.getCode()) {
-      case UNAVAILABLE, STATE_LOST, MEMORY_EXHAUSTED -> true;
-      case CANCELLED -> !Thread.currentThread().isInterrupted();
-      default -> false;
-    };
-  }
-
   private LoadCover.Reply loadCover(LoadCover request) {
     CoverHeader header = request.header();
     // A copy from before a lost reply would take the memory of the new one.
     var _ = releaseCover(new ReleaseCover(request.tag(), header.coverId()));
     MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()));
-    memory.reserve(LoadedCover.estimateBytes(header));
+    memory.reserve(
+        LoadedCover.estimateBytes(
+            header.setCount(), header.rhs().words().length, context.config().memoryBytes()));
     try {
-      NegativeCover cover = new NegativeCover(header.rhs(), fetchSets(request));
+      SetMatrix matrix = new SetMatrix(fetchSets(request), context.getCompute(request.tag()));
+      NegativeCover cover = new NegativeCover(header.rhs(), matrix);
       new LoadedCover(context, header, cover, memory::close).register(request.tag());
       return new LoadCover.Reply(true);
     } catch (RuntimeException | Error e) {
       memory.close();
       // The driver would take UNAVAILABLE for a failure of this worker, and not of the source.
-      if (e instanceof KeymineException failure && isWorkerFault(failure)) {
+      if (e instanceof KeymineException failure && WorkerClient.isWorkerFault(failure)) {
         return new LoadCover.Reply(false);
       }
       throw e;
@@ -72,7 +69,12 @@ public final class ResultOperators {
         start -> {
           int end = Math.min(setCount, start + step);
           FetchSets fetch = new FetchSets(request.tag(), request.header().coverId(), start, end);
-          long[][] part = context.transport().call(request.sourceId(), fetch).sets();
+          long[][] part =
+              context
+                  .transport()
+                  .call(request.sourceId(), fetch)
+                  .sets()
+                  .unpackSets(new SequentialCompute());
           for (int w = 0; w < sets.length; w++) {
             System.arraycopy(part[w], 0, sets[w], start, end - start);
           }
@@ -82,7 +84,7 @@ public final class ResultOperators {
 
   private FetchSets.Reply readSets(FetchSets request) {
     return new FetchSets.Reply(
-        getCover(request.tag(), request.coverId()).copySets(request.start(), request.end()));
+        getCover(request.tag(), request.coverId()).packSets(request.start(), request.end()));
   }
 
   private EnumerateRegion.Reply enumerateRegion(EnumerateRegion request) {

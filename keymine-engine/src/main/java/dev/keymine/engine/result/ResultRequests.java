@@ -2,6 +2,7 @@ package dev.keymine.engine.result;
 
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.Region;
 import dev.keymine.report.model.EncodedBlock;
 import dev.keymine.rpc.Acknowledgement;
@@ -31,8 +32,8 @@ public final class ResultRequests {
   /** Reads the sets from {@code start} to before {@code end}. */
   public record FetchSets(JobTag tag, long coverId, int start, int end)
       implements Request<FetchSets.Reply>, BulkRequest {
-    /** The sets are word-major. */
-    public record Reply(long[][] sets) {}
+    /** The blocks are ascending. */
+    public record Reply(PackedSets sets) {}
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -10,14 +11,14 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
-import java.util.ArrayList;
+import dev.keymine.lattice.PackedSets;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards {@link StoreTask} requests, and keeps the newest task of each job, lane and stream. */
 final class TaskStore {
-  /** A task reaches 200 reducers in four hops, and no node sends more than four copies. */
-  private static final int TREE_FANOUT = 4;
 
   private final WorkerContext context;
 
@@ -26,6 +27,10 @@ final class TaskStore {
 
     @GuardedBy("this")
     private @Nullable StoreTask newest;
+
+    /** By index, the parts of the newest task that have arrived. */
+    @GuardedBy("this")
+    private final Map<Integer, PackedSets> parts = new TreeMap<>();
 
     @GuardedBy("this")
     private long reservedBytes;
@@ -38,27 +43,45 @@ final class TaskStore {
     }
 
     synchronized void offerTask(StoreTask request) {
-      if (!released && (newest == null || newest.taskId() < request.taskId())) {
-        long[][] agreeSets = request.task().agreeSets();
-        long bytes = (long) Long.BYTES * agreeSets.length * agreeSets[0].length;
-        memory.reserve(bytes);
-        memory.release(reservedBytes);
-        reservedBytes = bytes;
+      if (released || (newest != null && request.taskId() < newest.taskId())) {
+        return;
+      }
+      if (newest == null || request.taskId() > newest.taskId()) {
+        removeParts();
         newest = request;
+      }
+      if (!parts.containsKey(request.partIndex())) {
+        long bytes = request.sets().countBytes();
+        memory.reserve(bytes);
+        reservedBytes += bytes;
+        parts.put(request.partIndex(), request.sets());
       }
     }
 
-    synchronized ValidateRows.Task getTask(long taskId) {
-      if (newest == null || newest.taskId() != taskId) {
-        throw new KeymineException(
-            ErrorCode.STATE_LOST, "This worker has no task with taskId=" + taskId);
+    /** The budget of the round covers the unpacked sets. */
+    ValidateRows.Task unpackTask(long taskId, Compute compute) {
+      ValidateRows.Task task;
+      PackedSets sets;
+      synchronized (this) {
+        if (newest == null || newest.taskId() != taskId || parts.size() < newest.partCount()) {
+          throw new KeymineException(
+              ErrorCode.STATE_LOST, "This worker has no task with taskId=" + taskId);
+        }
+        task = newest.task();
+        sets = PackedSets.concatenate(newest.sets().wordCount(), List.copyOf(parts.values()));
       }
-      return newest.task();
+      return task.withAgreeSets(sets.unpackSets(compute));
     }
 
     @Override
     public synchronized void release() {
       released = true;
+      removeParts();
+    }
+
+    @GuardedBy("this")
+    private void removeParts() {
+      parts.clear();
       memory.release(reservedBytes);
       reservedBytes = 0;
     }
@@ -77,14 +100,7 @@ final class TaskStore {
             Slot.class,
             () -> new Slot(context.getMemory(request.tag())))
         .offerTask(request);
-    List<String> workerIds = request.workerIds();
-    List<List<String>> subtrees = new ArrayList<>();
-    int subtreeSize = Math.ceilDiv(workerIds.size() - 1, TREE_FANOUT);
-    for (int start = 1; start < workerIds.size(); start += subtreeSize) {
-      subtrees.add(
-          List.copyOf(workerIds.subList(start, Math.min(start + subtreeSize, workerIds.size()))));
-    }
-    return Futures.mapConcurrently(subtrees, TREE_FANOUT, subtree -> forwardTask(request, subtree))
+    return Futures.mapConcurrently(request.listSubtrees(), request.fanout(), this::forwardTask)
         .stream()
         .filter(reply -> reply.failedWorkerId() != null)
         .findFirst()
@@ -98,22 +114,18 @@ final class TaskStore {
         : context
             .jobs()
             .get(request.tag(), createKey(request.laneIndex(), request.input()), Slot.class)
-            .getTask(request.taskId());
+            .unpackTask(request.taskId(), context.getCompute(request.tag()));
   }
 
-  private StoreTask.Reply forwardTask(StoreTask request, List<String> subtree) {
+  private StoreTask.Reply forwardTask(StoreTask subtree) {
+    String workerId = subtree.workerIds().getFirst();
     try {
-      return context
-          .transport()
-          .call(
-              subtree.getFirst(),
-              new StoreTask(
-                  request.tag(), request.laneIndex(), request.taskId(), request.task(), subtree));
+      return context.transport().call(workerId, subtree);
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
       }
-      return new StoreTask.Reply(subtree.getFirst());
+      return new StoreTask.Reply(workerId);
     }
   }
 

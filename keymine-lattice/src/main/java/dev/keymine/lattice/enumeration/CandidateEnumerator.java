@@ -45,12 +45,11 @@ public final class CandidateEnumerator {
   /** A subtree with fewer refuting sets is too small to pay for a fork. */
   private static final int MIN_FORK_SET_COUNT = 8;
 
-  /**
-   * Forked tasks together hold at most this many copies of the cover, or {@link #MIN_FORK_BYTES}.
-   */
+  /** Forked tasks together hold at most this many copies of the cover, within the two limits. */
   private static final int FORK_COVER_COPY_COUNT = 6;
 
   private static final long MIN_FORK_BYTES = 2 << 20;
+  private static final long MAX_FORK_BYTES = 256 << 20;
 
   /** A block takes 16 bytes, and recurs in the lists of some descendants. */
   private static final int BYTES_PER_BLOCK = 64;
@@ -68,9 +67,10 @@ public final class CandidateEnumerator {
   private CandidateEnumerator(NegativeCover cover, Region region, long limit, Compute compute) {
     this.wordCount = cover.getRhs().words().length;
     this.maxSize = region.maxSize();
-    long coverBytes = (long) cover.getSets().size() * wordCount * Long.BYTES;
+    long coverBytes = (long) cover.getMatrix(compute).getSets()[0].length * wordCount * Long.BYTES;
     this.freeForkBytes =
-        new AtomicLong(Math.max(MIN_FORK_BYTES, FORK_COVER_COPY_COUNT * coverBytes));
+        new AtomicLong(
+            Math.clamp(FORK_COVER_COPY_COUNT * coverBytes, MIN_FORK_BYTES, MAX_FORK_BYTES));
     this.limit = Math.max(limit, MIN_TRUNCATION_COUNT);
     this.tasks =
         (cover.getSets().size() <= MAX_SMALL_COVER_SIZE ? new CallerFirstCompute(compute) : compute)

@@ -1,48 +1,71 @@
 package dev.keymine.lattice.enumeration;
 
 import dev.keymine.common.Compute;
+import dev.keymine.common.Futures;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.SetList;
 import dev.keymine.lattice.SetMatrix;
+import dev.keymine.lattice.SetSelection;
 import dev.keymine.lattice.SetSorter;
 import dev.keymine.lattice.SupersetJoin;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The agree sets that matter to a region: those that lack at most one of its required columns. */
 final class RegionSets {
-  private static final int SLICE_SIZE = 1 << 16;
-
   private final ColumnSet required;
   private final Compute compute;
-  private final SetList containing;
+
+  /** The sets that contain all required columns. */
+  private final SetSelection containing = new SetSelection();
 
   /** For each required column, the sets that lack it and contain the others. */
-  private final SetMatrix[] criticalSets;
+  private final List<SetSelection> criticalSets = new ArrayList<>();
 
-  RegionSets(SetList sets, ColumnSet required, Compute compute) {
+  RegionSets(SetMatrix matrix, ColumnSet required, Compute compute) {
     this.required = required;
     this.compute = compute;
-    criticalSets = new SetMatrix[required.size()];
-    SetList unsorted = sets;
-    if (!required.isEmpty()) {
-      SetList[][] slices = new SetList[Math.ceilDiv(sets.size(), SLICE_SIZE)][];
-      compute.runSlices(
-          sets.size(),
-          SLICE_SIZE,
-          (start, end) -> slices[start / SLICE_SIZE] = divideSlice(sets, start, end));
-      Arrays.setAll(
-          criticalSets,
-          i -> new SetMatrix(SetSorter.sortByHighBits(joinSlices(slices, i), compute), compute));
-      unsorted = joinSlices(slices, criticalSets.length);
+    containing.selectNearSupersets(matrix, required.toArray());
+    SetSelection lacking = new SetSelection();
+    for (int column : required.toArray()) {
+      Futures.throwIfInterrupted();
+      lacking.selectMatching(containing, column, false);
+      criticalSets.add(lacking.copy());
+      containing.selectMatching(containing, column, true);
     }
-    containing = new SetList(SetSorter.sortByLowBits(unsorted, compute));
   }
 
-  /** Returns the sets that contain all required columns, sorted by their low bits. */
-  SetList getContaining() {
-    return containing;
+  /** Returns the members of {@code rhs} that the required columns determine. */
+  ColumnSet findDetermined(ColumnSet rhs) {
+    long[] words = new long[rhs.words().length];
+    // Every set lacks the key bit.
+    Arrays.setAll(
+        words, w -> containing.intersectMatching(ItemBlock.KEY_BIT, false, w, rhs.words()[w]));
+    return new ColumnSet(words);
+  }
+
+  /**
+   * Returns the sets that contain all required columns, sorted by their low bits. Adjacent ones
+   * with the same {@code allowed} members are replaced by their intersection, which refutes the
+   * same in the region. Returns null if more than {@code maxSetCount} remain.
+   */
+  @Nullable SetList projectContaining(ColumnSet allowed, int maxSetCount) {
+    SetList sets = new SetList(allowed.words().length);
+    int blockIndex = 0;
+    while (blockIndex < containing.getBlockCount() && sets.size() <= maxSetCount) {
+      while (blockIndex < containing.getBlockCount() && sets.size() <= 3L * maxSetCount / 2) {
+        Futures.throwIfInterrupted();
+        containing.copyBlock(blockIndex++, sets);
+      }
+      sets =
+          intersectAdjacent(
+              SetSorter.sortByLowBits(sets, allowed.findHighestBit() + 1, compute),
+              allowed.words());
+    }
+    return sets.size() <= maxSetCount ? sets : null;
   }
 
   /** Returns the items of the ascending {@code blocks} that need each of the required columns. */
@@ -52,40 +75,30 @@ final class RegionSets {
     }
     ItemBlock items = ItemBlock.concatenate(required.words().length, blocks);
     toggleRequired(items);
-    for (SetMatrix sets : criticalSets) {
+    for (SetSelection sets : criticalSets) {
       SupersetJoin.retainRefuted(items, sets, compute);
     }
     toggleRequired(items);
     return List.of(items.selectItems(i -> SetList.countMembers(items.rhs(), i) > 0));
   }
 
-  private SetList joinSlices(SetList[][] slices, int partIndex) {
-    List<SetList> parts = Arrays.stream(slices).map(slice -> slice[partIndex]).toList();
-    return new SetList(SetList.concatenate(required.words().length, parts));
-  }
-
-  /** Returns for each required column the sets that lack it, and last those that lack none. */
-  private SetList[] divideSlice(SetList sets, int start, int end) {
-    long[][] words = sets.getWords();
-    SetList[] parts = new SetList[criticalSets.length + 1];
-    Arrays.setAll(parts, _ -> new SetList(words.length));
-    int[] indexes = new int[end - start];
-    int count = 0;
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[count] = start + i;
-      count += (SetList.countMissing(words, start + i, required.words()) - 2) >>> 31;
-    }
-    for (int i = 0; i < count; i++) {
-      int part = 0;
-      long missing = 0;
-      for (int w = 0; w < words.length; w++) {
-        long word = words[w][indexes[i]];
-        part += missing == 0 ? ColumnSet.countLeadingMembers(word, required.words()[w]) : 0;
-        missing |= required.words()[w] & ~word;
+  /** Overwrites {@code sets}. */
+  private static SetList intersectAdjacent(long[][] sets, long[] allowed) {
+    int last = 0;
+    for (int i = 1; i < sets[0].length; i++) {
+      long difference = 0;
+      for (int w = 0; w < sets.length; w++) {
+        difference |= (sets[w][i] ^ sets[w][last]) & allowed[w];
       }
-      parts[part].add(words, indexes[i]);
+      long distinct = (difference | -difference) >> 63;
+      for (long[] words : sets) {
+        words[last - (int) distinct] = words[i] & (words[last] | distinct);
+      }
+      last -= (int) distinct;
     }
-    return parts;
+    SetList merged = new SetList(sets.length);
+    merged.addAll(sets, last + 1);
+    return merged;
   }
 
   private void toggleRequired(ItemBlock items) {

@@ -8,6 +8,7 @@ import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.Region;
 import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.SetMatrix;
 import dev.keymine.lattice.enumeration.SubtractionEnumerator.Budget;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,9 @@ public final class ResultEnumerator {
   private final Compute compute;
   private final int wordCount;
 
-  private final SetList sets;
+  private final SetMatrix matrix;
+  private final int setCount;
+  private final int maxRootSetCount;
 
   /**
    * Some items of a region.
@@ -49,11 +52,14 @@ public final class ResultEnumerator {
   public record RegionItems(
       List<ItemBlock> blocks, List<Region> remainingRegions, boolean sizeLimited) {}
 
-  public ResultEnumerator(NegativeCover cover, Compute compute) {
+  /** A region that would copy more than {@code maxRootSetCount} sets is divided first. */
+  public ResultEnumerator(NegativeCover cover, int maxRootSetCount, Compute compute) {
+    this.maxRootSetCount = maxRootSetCount;
     this.cover = cover;
     this.compute = compute;
     wordCount = cover.getRhs().words().length;
-    sets = cover.getSets();
+    matrix = cover.getMatrix(compute);
+    setCount = matrix.getSets()[0].length;
   }
 
   /** Returns at most {@code itemLimit} items of {@code region}, and the regions of the others. */
@@ -102,15 +108,22 @@ public final class ResultEnumerator {
       this.region = region;
       this.raiseLimit = raiseLimit;
       this.workLimit = workLimit;
-      itemLimit = raiseLimit.applyAsLong(LIMIT_GROWTH * (sets.size() + MIN_ITEM_LIMIT));
-      regionSets = new RegionSets(sets, region.required(), compute);
+      itemLimit = raiseLimit.applyAsLong(LIMIT_GROWTH * (setCount + MIN_ITEM_LIMIT));
+      regionSets = new RegionSets(matrix, region.required(), compute);
     }
 
     RegionItems enumerateParts() {
-      evaluateRequiredColumns();
+      ColumnSet refuted = evaluateRequiredColumns();
       List<Region> parts = region.splitRegion();
-      int next = enumerators.isEmpty() ? parts.size() : 1;
-      while (next < parts.size() && spentWork <= workLimit && reserveNextPart()) {
+      sizeLimited = !refuted.isEmpty() && region.required().size() >= region.maxSize();
+      int next = refuted.isEmpty() ? parts.size() : 1;
+      if (next < parts.size()) {
+        createEnumerators(refuted);
+      }
+      while (next < parts.size()
+          && !enumerators.isEmpty()
+          && spentWork <= workLimit
+          && reserveNextPart()) {
         if (tryEnumeratePart(parts.get(next), next - 1)) {
           next++;
         } else if (!tryRaiseLimit()) {
@@ -118,7 +131,7 @@ public final class ResultEnumerator {
         }
       }
       for (SubtractionEnumerator enumerator : enumerators) {
-        sizeLimited |= enumerator.isSizeLimited() || region.required().size() >= region.maxSize();
+        sizeLimited |= enumerator.isSizeLimited();
       }
       enumerators.clear();
       return new RegionItems(blocks, List.copyOf(parts.subList(next, parts.size())), sizeLimited);
@@ -137,28 +150,28 @@ public final class ResultEnumerator {
       return itemLimit > previousLimit;
     }
 
-    private void evaluateRequiredColumns() {
-      SetList containing = regionSets.getContaining();
+    /** Adds the item of the required columns, and returns the right-hand sides that stay open. */
+    private ColumnSet evaluateRequiredColumns() {
       Item all = new Item(region.required(), cover.getRhs().minus(region.required()));
       ItemBlock minimal =
           regionSets.retainMinimal(List.of(Item.toBlock(wordCount, List.of(all)))).getFirst();
       if (minimal.size() == 0) {
-        return;
+        return all.rhs().retainBelow(0);
       }
       ColumnSet rhs = ColumnSet.read(minimal.rhs(), 0);
-      long[] determined = rhs.words().clone();
-      int index = 0;
-      while (index < containing.size()
-          && SetList.retainMembers(containing.getWords(), index, determined)) {
-        index++;
-      }
-      Item item = new Item(region.required(), new ColumnSet(determined));
+      Item item = new Item(region.required(), regionSets.findDetermined(rhs));
       if (!item.rhs().isEmpty()) {
         List<ItemBlock> items = List.of(Item.toBlock(wordCount, List.of(item)));
         addBlocks(items, items);
       }
-      for (int w = 0; w < wordCount; w++) {
-        long refuted = rhs.words()[w] & ~determined[w];
+      return rhs.minus(item.rhs());
+    }
+
+    /** Creates none if the region has too many sets. */
+    private void createEnumerators(ColumnSet rhs) {
+      SetList containing = regionSets.projectContaining(region.allowed(), maxRootSetCount);
+      for (int w = 0; containing != null && w < wordCount; w++) {
+        long refuted = rhs.words()[w];
         if (refuted != 0) {
           ProjectedCover root = ProjectedCover.createRoot(containing, region, w, refuted);
           enumerators.add(new SubtractionEnumerator(root, w, region.maxSize(), budget, compute));
@@ -172,7 +185,7 @@ public final class ResultEnumerator {
       long freeCount = itemLimit - itemCount;
       budget.itemCount().set(freeCount);
       long availableWork =
-          budget.work().updateAndGet(work -> Math.max(work, 0) + WORK_PER_PART + sets.size());
+          budget.work().updateAndGet(work -> Math.max(work, 0) + WORK_PER_PART + setCount);
       List<ItemBlock> items = enumerateBySubtraction(columnIndex);
       spentWork += availableWork - budget.work().get();
       if (items != null) {
@@ -216,7 +229,7 @@ public final class ResultEnumerator {
     private void addBlocks(List<ItemBlock> found, List<ItemBlock> minimal) {
       lastPartItemCount = appendNonempty(found, subtractedBlocks);
       itemCount += lastPartItemCount;
-      double workPerItem = WORK_PER_ITEM * wordCount * Math.cbrt(sets.size());
+      double workPerItem = WORK_PER_ITEM * wordCount * Math.cbrt(setCount);
       long earnedWork = (long) (workPerItem * appendNonempty(minimal, blocks));
       budget.work().addAndGet(earnedWork >> fallbackCount);
     }

@@ -25,6 +25,7 @@ class ResultEnumeratorTest {
   @AutoClose private final ComputePool pool = new ComputePool(4);
   private final Compute compute = pool.getShare("test", 1, false);
   private boolean sizeLimited;
+  private int maxRootSetCount = Integer.MAX_VALUE;
 
   @ParameterizedTest
   @CsvSource({"1000, 4, 8", "500, 9, 200", "12, 14, 1500"})
@@ -33,7 +34,8 @@ class ResultEnumeratorTest {
       RandomSets sets = new RandomSets(seed, columnCount);
       List<ColumnSet> agreeSets =
           sets.drawDistinctSets(sets.random.nextInt(maxSetCount), sets.random.nextDouble(0.2, 0.6));
-      NegativeCover cover = new NegativeCover(sets.drawRhs());
+      maxRootSetCount = seed % 3 == 0 ? maxSetCount / 8 : Integer.MAX_VALUE;
+      NegativeCover cover = new NegativeCover(sets.drawRhs(), seed % 2 == 0 ? 2 : maxSetCount);
       cover.addAll(sets.toArrays(agreeSets), compute);
       ColumnSet required = sets.drawSet(0.05);
       ColumnSet allowed = sets.drawSet(0.95).minus(required);
@@ -94,14 +96,16 @@ class ResultEnumeratorTest {
       agreeSets[i] = columns.without(1).without(i + 1).words()[0];
     }
     ColumnSet key = empty.with(ItemBlock.KEY_BIT);
-    NegativeCover cover = new NegativeCover(key, new long[][] {agreeSets});
+    NegativeCover cover = new NegativeCover(key);
+    cover.addAll(new long[][] {agreeSets}, compute);
 
     assertThat(toMap(enumerateAll(cover, new Region(empty, columns, 60), Long.MAX_VALUE)))
         .isEqualTo(Map.of(empty.with(1), key));
   }
 
   private ItemBlock enumerateAll(NegativeCover cover, Region region, long itemLimit) {
-    RegionItems items = new ResultEnumerator(cover, compute).enumerateRegion(region, itemLimit);
+    RegionItems items =
+        new ResultEnumerator(cover, maxRootSetCount, compute).enumerateRegion(region, itemLimit);
     assertThat(items.blocks().stream().mapToLong(ItemBlock::size).sum())
         .isLessThanOrEqualTo(itemLimit);
     sizeLimited |= items.sizeLimited();

@@ -106,7 +106,7 @@ public final class BasisSearch {
     List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
     List<Region> regions = parts.subList(1, parts.size());
     int unproductiveCount = 0;
-    while (unproductiveCount < MAX_UNPRODUCTIVE_COUNT) {
+    while (unproductiveCount < MAX_UNPRODUCTIVE_COUNT && state.canUnpackCover()) {
       int limit =
           Math.min(
               state.getBatchSize(),

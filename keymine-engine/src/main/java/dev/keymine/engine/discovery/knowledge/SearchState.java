@@ -1,8 +1,11 @@
 package dev.keymine.engine.discovery.knowledge;
 
+import dev.keymine.engine.cover.CoverCompactor;
+import dev.keymine.engine.cover.RegionSelector;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
+import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidateRows;
@@ -13,7 +16,10 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -34,8 +40,19 @@ public final class SearchState {
    */
   private static final int BYTES_PER_SET_WORD = 128;
 
-  /** The memory of a cover as a multiple of its size, since compaction copies it. */
+  /** The memory of unpacked sets as a multiple of their size, since compaction copies them. */
   public static final int COVER_COPY_COUNT = 5;
+
+  /**
+   * The driver's memory for each word of a reported set: it is packed, and several lanes report.
+   */
+  private static final int BYTES_PER_REPORTED_WORD = 32;
+
+  /** The share of the driver's memory for packed sets. */
+  private static final double PACKED_MEMORY_SHARE = 0.6;
+
+  /** A plan or a task gets this multiple of {@link #maxListSize} from the sets of other pivots. */
+  private static final int SELECTION_FACTOR = 4;
 
   public final SearchSpace space;
   public final NegativeCover cover;
@@ -52,6 +69,8 @@ public final class SearchState {
 
   private final ClusterSession session;
   private final long memoryBytes;
+  private final int maxListSize;
+  private final CoverCompactor compactor;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicLong addedSetCount = new AtomicLong();
@@ -72,7 +91,11 @@ public final class SearchState {
     this.memoryBytes = memoryBytes;
     universe = space.getUniverse();
     verifiedItems = new ClosureIndex(universe, List.of());
-    cover = new NegativeCover(reduced && session.options.keysOnly() ? getKeySet() : universe);
+    maxListSize = session.config.maxUnpackedSetCount();
+    cover =
+        new NegativeCover(
+            reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
+    compactor = new CoverCompactor(session, cover);
   }
 
   /** Runs {@code task} while no other thread uses this state. */
@@ -119,7 +142,7 @@ public final class SearchState {
     long totalCount =
         (long)
             Math.min(
-                (double) countFittingSets(memoryBytes),
+                (double) memoryBytes / BYTES_PER_REPORTED_WORD / universe.words().length,
                 Math.scalb((double) session.config.witnessBudget(), repeatCount));
     return (int)
         Math.max(
@@ -133,26 +156,69 @@ public final class SearchState {
     return bytes / BYTES_PER_SET_WORD / universe.words().length;
   }
 
+  private long countUnpackedCapacity() {
+    return memoryBytes / COVER_COPY_COUNT / Long.BYTES / universe.words().length;
+  }
+
+  /**
+   * Returns whether the driver has the memory for {@link NegativeCover#getSets} or for an
+   * enumerator on the whole cover. Thread-safe.
+   */
+  public boolean canUnpackCover() {
+    return cover.countSets() <= countUnpackedCapacity();
+  }
+
   /** Thread-safe. */
   public void addAgreeSets(long[][] agreeSets) {
-    session.statistics.addCount("agree_sets", agreeSets[0].length);
+    extendCover(agreeSets[0].length, () -> cover.addAll(agreeSets, session.compute));
+  }
+
+  /** Adds the sets of {@code parts}, each of which has no redundant sets. Thread-safe. */
+  public void addPackedSets(List<PackedSets> parts) {
+    PackedSets all = PackedSets.concatenate(universe.words().length, parts);
+    boolean compacted = parts.size() == 1;
+    if (all.countSets() > maxListSize / 4) {
+      extendCover(all.countSets(), () -> cover.addPacked(all, compacted));
+      return;
+    }
+    long[][] sets = all.unpackSets(session.compute);
+    addAgreeSets(
+        compacted ? sets : MaximalSetFilter.retainMaximal(sets, cover.getRhs(), session.compute));
+  }
+
+  private void extendCover(long setCount, Runnable addSets) {
+    session.statistics.addCount("agree_sets", setCount);
     boolean fits =
-        callExclusively(() ->
-            session.statistics.measureTime("cover_microseconds", () -> extendCover(agreeSets)));
-    addedSetCount.addAndGet(agreeSets[0].length);
+        session.statistics.measureTime(
+            "cover_microseconds",
+            () -> {
+              addSets.run();
+              compactor.compactGrownRuns();
+              return fitsMemory();
+            });
+    addedSetCount.addAndGet(setCount);
     if (!fits) {
-      throw new ResultTooLargeException();
+      compactCover();
+      if (!fitsMemory()) {
+        throw new ResultTooLargeException();
+      }
     }
   }
 
-  /** Returns whether the cover still fits the memory. */
-  private boolean extendCover(long[][] agreeSets) {
-    long capacity = memoryBytes / COVER_COPY_COUNT / Long.BYTES / agreeSets.length;
-    cover.addAll(agreeSets, session.compute);
-    if (cover.getSets().size() > capacity) {
-      cover.compactSets(session.compute);
-    }
-    return cover.getSets().size() <= capacity;
+  /** A packed cover also needs the memory to unpack a selection, and to be enumerated. */
+  private boolean fitsMemory() {
+    return canUnpackCover()
+        || (countUnpackedCapacity() >= (long) SELECTION_FACTOR * maxListSize
+            && cover.getContents().getPackedSets().countBytes() <= PACKED_MEMORY_SHARE * memoryBytes
+            && ResultBuilder.fitsPool(cover, session.context.config().memoryBytes()));
+  }
+
+  /** Removes nearly all redundant sets from the cover. Thread-safe. */
+  public void compactCover() {
+    compactor.compactAll();
+    session.log.logDetail(() ->
+        "cover sets=%d packed_bytes=%d"
+            .formatted(cover.countSets(), cover.getContents().getPackedSets().countBytes()));
   }
 
   /** Returns the number of sets that the cover has received, kept or not. Thread-safe. */
@@ -160,16 +226,73 @@ public final class SearchState {
     return addedSetCount.get();
   }
 
-  /** Returns the word-major agree sets that refute something in {@code region}. Thread-safe. */
+  /**
+   * Returns word-major agree sets that refute something in {@code region}: all of a small cover,
+   * and otherwise those that {@link RegionSelector#selectForSearch} chooses. Thread-safe.
+   */
   public long[][] selectSets(PairRegion region) {
-    return callExclusively(() -> BranchPlanner.selectSets(cover.getSets(), region));
+    NegativeCover.Contents contents = cover.getContents();
+    return joinSets(contents, region, selectFromRuns(contents, region));
   }
 
-  /** See {@link BranchPlanner}. Thread-safe. */
+  /** As {@link #selectSets}, but packed. Thread-safe. */
+  public PackedSets selectPackedSets(PairRegion region) {
+    NegativeCover.Contents contents = cover.getContents();
+    PackedSets newest =
+        PackedSets.packSets(BranchPlanner.selectSets(contents.list(), region), session.compute);
+    return PackedSets.concatenate(
+        newest.wordCount(), List.of(newest, selectFromRuns(contents, region)));
+  }
+
+  private PackedSets selectFromRuns(NegativeCover.Contents contents, PairRegion region) {
+    return new RegionSelector(region, session.compute)
+        .selectForSearch(
+            contents.getPackedSets(),
+            countUnpackedCapacity(),
+            (long) SELECTION_FACTOR * maxListSize);
+  }
+
+  /** Returns the sets of the list that refute something in {@code region}, and {@code selected}. */
+  private long[][] joinSets(
+      NegativeCover.Contents contents, PairRegion region, PackedSets selected) {
+    long[][] newest = BranchPlanner.selectSets(contents.list(), region);
+    return selected.blocks().isEmpty()
+        ? newest
+        : SetList.concatenate(
+            newest.length,
+            List.of(new SetList(newest), new SetList(selected.unpackSets(session.compute))));
+  }
+
+  /**
+   * See {@link BranchPlanner}. The plan for a large cover comes from a part of it, and so may have
+   * needless branches. It is repeated with the sets that have the most of its tail, for as long as
+   * that removes some. Thread-safe.
+   */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    long[][] sets = selectSets(region);
-    return session.compute.call(
-        () -> new BranchPlanner(space.closures()).planBranches(sets, region, order));
+    NegativeCover.Contents contents = cover.getContents();
+    PackedSets packed = contents.getPackedSets();
+    long maxCount = (long) SELECTION_FACTOR * maxListSize;
+    RegionSelector selector = new RegionSelector(region, session.compute);
+    List<PackedSets> selected = new ArrayList<>();
+    ColumnSet ranked = region.allowed();
+    for (int previousCount = Integer.MAX_VALUE; ; maxCount = Math.ceilDiv(maxCount, 2)) {
+      selected.add(selector.selectLargest(packed, ranked, maxCount));
+      long[][] sets =
+          joinSets(contents, region, PackedSets.concatenate(packed.wordCount(), selected));
+      List<Branch> branches =
+          session.compute.call(
+              () -> new BranchPlanner(space.closures()).planBranches(sets, region, order));
+      if (packed.countSets() <= maxCount
+          || branches.isEmpty()
+          || branches.size() >= previousCount) {
+        return branches;
+      }
+      previousCount = branches.size();
+      ranked = region.allowed();
+      for (Branch branch : branches.subList(1, branches.size())) {
+        ranked = ranked.without(branch.column());
+      }
+    }
   }
 
   /** Counts work in the unit of {@link ValidateRows.Reply#workCount}. Thread-safe. */

@@ -1,29 +1,47 @@
 package dev.keymine.engine.discovery.rounds;
 
+import dev.keymine.common.Futures;
+import dev.keymine.engine.cover.RegionSelector;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
+import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ColumnSet;
-import dev.keymine.lattice.MaximalSetFilter;
-import dev.keymine.lattice.SetList;
+import dev.keymine.lattice.PackedSets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns parts into the reducers' tasks, delivers them, and adds the replies to the cover. */
 public final class TaskSender {
+  /** A task travels in parts of this fraction of {@code maxUnpackedSetCount}: about 700 kB. */
+  private static final int PART_DIVISOR = 2;
+
+  private static final int CONCURRENT_PART_COUNT = 32;
+  private static final int MAX_PLAIN_REPEAT_COUNT = 4;
+
   private final ClusterSession session;
   private final SearchState state;
   private final int laneIndex;
 
   private final ColumnSet sentColumns;
   private final AtomicInteger repeatCount = new AtomicInteger();
+
+  /**
+   * What unfinished rounds have reported after {@link #MAX_PLAIN_REPEAT_COUNT} of them. A selection
+   * from a large cover may omit those sets, and the repetitions would then never end.
+   */
+  private final Queue<PackedSets> cappedSets = new ConcurrentLinkedQueue<>();
 
   /** A task to send with each request, or the id under which the workers have it. */
   public record SentTask(
@@ -47,7 +65,7 @@ public final class TaskSender {
     this.sentColumns = sentColumns;
   }
 
-  /** Creates the task of {@code part}. A large one is sent to {@code workerIds} through a tree. */
+  /** Creates the task of {@code part}. A large one is sent to {@code workerIds} through trees. */
   public SentTask sendTask(RegionPart part, StreamInput input, List<String> workerIds) {
     ValidateRows.Task task =
         new ValidateRows.Task(
@@ -56,58 +74,111 @@ public final class TaskSender {
             part.route(),
             sentColumns,
             state.space.closures(),
-            state.selectSets(part.region()),
+            new long[sentColumns.words().length][0],
             state.cover.getRhs(),
             state.getWitnessBudget(workerIds.size(), repeatCount.get()),
             session.config.validation(),
             state.findDigestColumnIndexes());
-    if ((workerIds.size() - 1L) * task.agreeSets()[0].length
-        <= session.config.maxInlineSetCount()) {
-      return new SentTask(session.tag, task, laneIndex, 0, state.findWitnessTarget());
+    String driverId = session.context.config().workerId();
+    if (workerIds.equals(List.of(driverId)) && cappedSets.isEmpty()) {
+      return new SentTask(
+          session.tag,
+          task.withAgreeSets(state.selectSets(part.region())),
+          laneIndex,
+          0,
+          state.findWitnessTarget());
     }
-    // The root is the driver's own worker, which saves a hop.
-    Set<String> treeIds = new LinkedHashSet<>(List.of(session.context.config().workerId()));
-    treeIds.addAll(workerIds);
-    StoreTask request =
-        new StoreTask(session.tag, laneIndex, session.createTaskId(), task, List.copyOf(treeIds));
-    StoreTask.Reply reply =
+    PackedSets sets =
+        session.statistics.measureTime("selection_microseconds", () -> selectSets(part.region()));
+    if ((workerIds.size() - 1L) * sets.countSets() <= session.config.maxInlineSetCount()) {
+      return new SentTask(
+          session.tag,
+          task.withAgreeSets(sets.unpackSets(session.compute)),
+          laneIndex,
+          0,
+          state.findWitnessTarget());
+    }
+    long taskId =
         session.statistics.measureTime(
-            "broadcast_microseconds",
-            () -> session.client.getTransport().call(request.workerIds().getFirst(), request));
-    if (reply.failedWorkerId() != null) {
-      throw session.workers.excludeReducer(reply.failedWorkerId());
+            "broadcast_microseconds", () -> storeTask(task, sets, workerIds));
+    session.log.logDetail(() -> "task route=%s sets=%d".formatted(part.route(), sets.countSets()));
+    return new SentTask(session.tag, null, laneIndex, taskId, state.findWitnessTarget());
+  }
+
+  private PackedSets selectSets(PairRegion region) {
+    PackedSets selected = state.selectPackedSets(region);
+    if (state.cover.getContents().runs().isEmpty()) {
+      return selected;
     }
-    return new SentTask(session.tag, null, laneIndex, request.taskId(), state.findWitnessTarget());
+    PackedSets capped = PackedSets.concatenate(selected.wordCount(), List.copyOf(cappedSets));
+    return PackedSets.concatenate(
+        selected.wordCount(),
+        List.of(selected, new RegionSelector(region, session.compute).selectAll(capped)));
+  }
+
+  /**
+   * Sends each part through another tree, so that every worker forwards about as much as it
+   * receives, and the driver sends a task of many parts once. Returns the task's id.
+   */
+  private long storeTask(ValidateRows.Task task, PackedSets sets, List<String> workerIds) {
+    long taskId = session.createTaskId();
+    String driverId = session.context.config().workerId();
+    List<PackedSets> parts =
+        sets.splitBlocks(Math.ceilDiv(session.config.maxUnpackedSetCount(), PART_DIVISOR));
+    int fanout = Math.ceilDiv(StoreTask.TREE_FANOUT, parts.size());
+    Futures.runForEach(
+        IntStream.range(0, parts.size()).boxed().toList(),
+        CONCURRENT_PART_COUNT,
+        index -> {
+          List<String> treeIds = new ArrayList<>(new LinkedHashSet<>(workerIds));
+          treeIds.remove(driverId);
+          Collections.rotate(treeIds, index * Math.ceilDiv(treeIds.size(), parts.size()));
+          // The root is the driver's own worker, which saves a hop.
+          treeIds.addFirst(driverId);
+          StoreTask request =
+              new StoreTask(
+                  session.tag,
+                  laneIndex,
+                  taskId,
+                  task,
+                  parts.get(index),
+                  index,
+                  parts.size(),
+                  treeIds,
+                  fanout);
+          String failedId = session.client.getTransport().call(driverId, request).failedWorkerId();
+          if (failedId != null) {
+            throw session.workers.excludeReducer(failedId);
+          }
+        });
+    return taskId;
   }
 
   /** Adds what the reducers have found for {@code part} to the state. */
   public void addReplies(RegionPart part, List<ValidateRows.Reply> replies) {
-    SetList agreeSets = new SetList(sentColumns.words().length);
+    List<PackedSets> agreeSets = new ArrayList<>();
     long workCount = 0;
     for (ValidateRows.Reply reply : replies) {
-      agreeSets.addAll(reply.agreeSets(), reply.agreeSets()[0].length);
+
+      agreeSets.add(reply.agreeSets());
       workCount += reply.workCount();
     }
     if (!replies.stream().allMatch(ValidateRows.Reply::isFinished)) {
-      repeatCount.incrementAndGet();
+      if (repeatCount.incrementAndGet() > MAX_PLAIN_REPEAT_COUNT) {
+        cappedSets.addAll(agreeSets);
+      }
       session.statistics.addCount("capped_rounds", 1);
     }
-    long[][] maximalSets =
-        replies.size() == 1
-            ? replies.getFirst().agreeSets()
-            : MaximalSetFilter.retainMaximal(
-                agreeSets.toArrays(), state.cover.getRhs(), session.compute);
-    state.addAgreeSets(maximalSets);
-    state.addWork(workCount);
-    session.statistics.addCount("rounds", 1);
     long roundWorkCount = workCount;
     session.log.logDetail(() ->
-        "round route=%s reducers=%d work=%d reported=%d maximal=%d"
+        "round route=%s reducers=%d work=%d reported=%d"
             .formatted(
                 part.route(),
                 replies.size(),
                 roundWorkCount,
-                agreeSets.size(),
-                maximalSets[0].length));
+                agreeSets.stream().mapToLong(PackedSets::countSets).sum()));
+    state.addPackedSets(agreeSets);
+    state.addWork(workCount);
+    session.statistics.addCount("rounds", 1);
   }
 }

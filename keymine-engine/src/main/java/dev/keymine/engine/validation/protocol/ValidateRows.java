@@ -5,6 +5,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,21 @@ public record ValidateRows(
       ColumnSet coverRhs,
       int witnessBudget,
       ValidationLimits limits,
-      int @Nullable [] digestColumnIndexes) {}
+      int @Nullable [] digestColumnIndexes) {
+    public Task withAgreeSets(long[][] sets) {
+      return new Task(
+          input,
+          region,
+          route,
+          sentColumns,
+          closures,
+          sets,
+          coverRhs,
+          witnessBudget,
+          limits,
+          digestColumnIndexes);
+    }
+  }
 
   /**
    * What the reducer found.
@@ -60,10 +75,11 @@ public record ValidateRows(
    * @param finished by partition, whether the region is finished on its rows
    * @param workCount the rows that were split and the pairs that were compared
    */
-  public record Reply(long[][] agreeSets, boolean[] finished, Witnesses witnesses, long workCount) {
+  public record Reply(
+      PackedSets agreeSets, boolean[] finished, Witnesses witnesses, long workCount) {
     public Reply removeWitnesses() {
       return new Reply(
-          agreeSets, finished, new Witnesses.Builder(agreeSets.length).build(), workCount);
+          agreeSets, finished, new Witnesses.Builder(agreeSets.wordCount()).build(), workCount);
     }
 
     public boolean isFinished() {

@@ -8,6 +8,7 @@ import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.MaximalSetFilter;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -222,7 +223,9 @@ public final class RegionRound {
 
     synchronized (witnesses) {
       return new ValidateRows.Reply(
-          MaximalSetFilter.retainMaximal(witnesses.toArrays(), task.coverRhs(), compute),
+          PackedSets.packSets(
+              MaximalSetFilter.retainMaximal(witnesses.toArrays(), task.coverRhs(), compute),
+              compute),
           finished,
           witnessRows.build(),
           workCount);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidateRows;
@@ -59,14 +60,15 @@ class RegionRoundTest {
 
       String description = "seed " + seed + ", " + limits + ", " + region;
       assertThat(memory.getReservedBytes()).isZero();
-      for (int i = 0; i < reply.agreeSets()[0].length; i++) {
-        ColumnSet reported = ColumnSet.read(reply.agreeSets(), i);
+      long[][] reportedSets = reply.agreeSets().unpackSets(new SequentialCompute());
+      for (int i = 0; i < reportedSets[0].length; i++) {
+        ColumnSet reported = ColumnSet.read(reportedSets, i);
         assertThat(agreeSets).as(description).anyMatch(sets -> sets.contains(reported));
         cover.add(reported);
       }
       for (int i = 0; i < PARTITION_COUNT; i++) {
         if (!reply.finished()[i]) {
-          assertThat(reply.agreeSets()[0]).as("progress with " + description).isNotEmpty();
+          assertThat(reportedSets[0]).as("progress with " + description).isNotEmpty();
         } else if (!agreeSets.get(i).isEmpty()) {
           List<ColumnSet> pairs =
               agreeSets.get(i).stream()

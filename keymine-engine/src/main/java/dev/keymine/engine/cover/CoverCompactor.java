@@ -1,0 +1,172 @@
+package dev.keymine.engine.cover;
+
+import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.WorkerClient;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.NegativeCover.Run;
+import dev.keymine.lattice.PackedSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/**
+ * Has the workers compact the runs of a cover. Only runs with the same highest member are compacted
+ * together, because a pivot is searched with the sets of the earlier ones. The driver forwards
+ * packed blocks, and reads none. journal/cover-compaction.md has the measurements. Thread-safe.
+ */
+public final class CoverCompactor {
+  /** During the search, runs are compacted once this share of their bytes is new. */
+  private static final double MAX_NEW_SHARE = 0.33;
+
+  /** Before an enumeration, they are compacted unless one compacted run has this share. */
+  private static final double FINAL_SHARE = 0.95;
+
+  /** Each run is a file of a checkpoint. */
+  private static final int MAX_RUN_COUNT = 128;
+
+  /** During the search, a range is this multiple of {@code maxUnpackedSetCount}: a few seconds. */
+  private static final int RANGE_FACTOR = 4;
+
+  /** A range takes at most this fraction of a worker's pool, beside waves and without them. */
+  private static final int SEARCH_POOL_DIVISOR = 16;
+
+  private static final int FINAL_POOL_DIVISOR = 4;
+
+  private final ClusterSession session;
+  private final NegativeCover cover;
+  private final int wordCount;
+  private final AtomicInteger nextWorkerIndex = new AtomicInteger();
+
+  /** By highest member, the end of the running compaction of its runs. */
+  private final Map<Integer, CompletableFuture<Boolean>> compactionEnds = new ConcurrentHashMap<>();
+
+  public CoverCompactor(ClusterSession session, NegativeCover cover) {
+    this.session = session;
+    this.cover = cover;
+    wordCount = cover.getRhs().words().length;
+  }
+
+  /** Compacts the runs that have grown, in short ranges, unless another thread is doing so. */
+  public void compactGrownRuns() {
+    long rangeSize =
+        Math.min(
+            (long) RANGE_FACTOR * session.config.maxUnpackedSetCount(),
+            countFittingSets(SEARCH_POOL_DIVISOR));
+    compactGroups(CoverCompactor::hasGrown, rangeSize);
+  }
+
+  /** Compacts the whole cover, in ranges as large as the memory allows. */
+  public void compactAll() {
+    if (cover.getContents().runs().isEmpty()) {
+      cover.compactSets(session.compute);
+    } else {
+      cover.packList(session.compute);
+      // The caller judges the size afterwards, which must not count the input of a compaction.
+      for (CompletableFuture<Boolean> end : List.copyOf(compactionEnds.values())) {
+        Futures.await(end.copy());
+      }
+      compactGroups(runs -> !isFinal(runs), countFittingSets(FINAL_POOL_DIVISOR));
+    }
+  }
+
+  private long countFittingSets(int poolDivisor) {
+    return Math.ceilDiv(
+        session.workers.getMinMemoryBytes(),
+        (long) poolDivisor * CompactSets.BYTES_PER_SET_WORD * wordCount);
+  }
+
+  private static boolean hasGrown(List<Run> runs) {
+    return runs.size() > MAX_RUN_COUNT
+        || sumBytes(runs.stream().filter(run -> !run.compacted()).toList())
+            > MAX_NEW_SHARE * sumBytes(runs);
+  }
+
+  private static boolean isFinal(List<Run> runs) {
+    double minBytes = FINAL_SHARE * sumBytes(runs);
+    return runs.stream().anyMatch(run -> run.compacted() && run.sets().countBytes() >= minBytes);
+  }
+
+  private static double sumBytes(List<Run> runs) {
+    return (double) runs.stream().mapToLong(run -> run.sets().countBytes()).sum();
+  }
+
+  private void compactGroups(Predicate<List<Run>> needsCompaction, long rangeSize) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    List<Integer> bits = new ArrayList<>();
+    for (List<Run> runs : cover.getContents().groupRuns()) {
+      int bit = runs.getFirst().findHighestBit();
+      if (needsCompaction.test(runs) && compactionEnds.putIfAbsent(bit, end) == null) {
+        bits.add(bit);
+      }
+    }
+    if (bits.isEmpty()) {
+      return;
+    }
+    try {
+      List<String> workerIds = listWorkerIds();
+      // One request for each worker, so that their reservations do not add up.
+      Semaphore permits = new Semaphore(workerIds.size());
+      // Another thread may have replaced runs before it released their bit.
+      List<List<Run>> groups = new ArrayList<>(cover.getContents().groupRuns());
+      groups.removeIf(runs -> !bits.contains(runs.getFirst().findHighestBit()));
+      Futures.runForEach(
+          groups, workerIds.size(), runs -> compactRuns(runs, rangeSize, workerIds, permits));
+    } finally {
+      bits.forEach(compactionEnds::remove);
+      end.complete(true);
+    }
+  }
+
+  /** Returns the workers that are not slow, without the driver's unless it is the only one. */
+  private List<String> listWorkerIds() {
+    String driverId = session.context.config().workerId();
+    List<String> workerIds = new ArrayList<>(session.workers.listReducerIds());
+    workerIds.removeIf(id -> id.equals(driverId) || session.table.holders.speeds.getSpeed(id) < 1);
+    return workerIds.isEmpty() ? List.of(driverId) : workerIds;
+  }
+
+  private void compactRuns(
+      List<Run> runs, long rangeSize, List<String> workerIds, Semaphore permits) {
+    PackedSets sets = NegativeCover.concatenateRuns(wordCount, runs);
+    long startNanos = System.nanoTime();
+    List<PackedSets> parts =
+        Futures.mapConcurrently(
+            CompactSets.splitRanges(session.tag, sets, cover.getRhs(), rangeSize),
+            workerIds.size(),
+            request -> Futures.callWithPermits(permits, 1, () -> compactRange(request, workerIds)));
+    cover.replaceRuns(runs, parts);
+    session.statistics.addCount("compacted_ranges", parts.size());
+    session.log.logDetail(() ->
+        "compaction bit=%d ranges=%d sets=%d kept=%d ms=%d"
+            .formatted(
+                runs.getFirst().findHighestBit(),
+                parts.size(),
+                sets.countSets(),
+                PackedSets.concatenate(wordCount, parts).countSets(),
+                (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  /** Tries two workers. If both fail, the range stays redundant, which costs only time. */
+  private PackedSets compactRange(CompactSets request, List<String> workerIds) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      String workerId =
+          workerIds.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), workerIds.size()));
+      try {
+        return session.client.getTransport().call(workerId, request);
+      } catch (KeymineException e) {
+        if (!WorkerClient.isWorkerFault(e)) {
+          throw e;
+        }
+        session.statistics.addCount("compaction_faults", 1);
+      }
+    }
+    return request.selectRange(session.compute);
+  }
+}
