@@ -4,7 +4,6 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.CsvSample.Row;
 import dev.keymine.storage.csv.stream.TextInput;
-import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
@@ -64,7 +63,7 @@ public final class CsvSchemaInference {
     }
     List<TableColumn> columns = new ArrayList<>();
     for (String name :
-        ColumnNames.makeUnique(
+        TableColumn.makeNamesUnique(
             header ? first.fields() : Collections.nCopies(first.fields().size(), ""))) {
       columns.add(new TableColumn(name, "text", null));
     }

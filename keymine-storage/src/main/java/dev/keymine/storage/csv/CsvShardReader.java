@@ -12,6 +12,7 @@ import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TextEvidence;
 import java.util.Arrays;
@@ -68,7 +69,7 @@ public final class CsvShardReader implements ShardReader {
       return List.of();
     }
     try (CsvBody body = new CsvBody(file, dialect, 0)) {
-      return ColumnNames.makeUnique(body.getHeader());
+      return TableColumn.makeNamesUnique(body.getHeader());
     }
   }
 

@@ -3,33 +3,14 @@ package dev.keymine.storage.file;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
-/** Names the columns of a file, and matches them with those of a snapshot. */
+/** Matches the columns of a file with those of a snapshot. */
 public final class ColumnNames {
   private static final int MAX_LISTED_NAME_COUNT = 5;
   private static final int MAX_LISTED_NAME_LENGTH = 60;
 
   private ColumnNames() {}
-
-  /** Names an empty column {@code column_N}, from 1, and suffixes repeats with {@code _2}, etc. */
-  public static List<String> makeUnique(List<String> fileNames) {
-    Set<String> reservedNames = new HashSet<>(fileNames);
-    Set<String> names = new LinkedHashSet<>();
-    for (String fileName : fileNames) {
-      if (fileName.isBlank() || !names.add(fileName)) {
-        String stem = fileName.isBlank() ? "column_" + (names.size() + 1) : fileName;
-        String name = stem;
-        for (int suffix = 2; !reservedNames.add(name); suffix++) {
-          name = stem + "_" + suffix;
-        }
-        names.add(name);
-      }
-    }
-    return List.copyOf(names);
-  }
 
   /**
    * Returns, for each of {@code columns}, its index in {@code fileNames}.
@@ -37,7 +18,7 @@ public final class ColumnNames {
    * @throws IllegalArgumentException with the cause, if the columns do not match
    */
   public static int[] matchColumns(List<String> fileNames, List<TableColumn> columns) {
-    List<String> actual = makeUnique(fileNames);
+    List<String> actual = TableColumn.makeNamesUnique(fileNames);
     List<String> expected = new ArrayList<>();
     for (TableColumn column : columns) {
       expected.add(column.name());

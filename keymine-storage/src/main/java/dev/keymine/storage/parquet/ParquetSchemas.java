@@ -3,7 +3,6 @@ package dev.keymine.storage.parquet;
 import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
-import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
@@ -39,7 +38,7 @@ public final class ParquetSchemas {
   public static int[] readIntegerWidths(DataFile data, List<TableColumn> columns) {
     try (VerifiedFile file = new VerifiedFile(data)) {
       ParquetFooter footer = file.decodePart("footer", () -> ParquetFooter.readFooter(file));
-      List<String> names = ColumnNames.makeUnique(ParquetFooter.listNames(footer.fields()));
+      List<String> names = TableColumn.makeNamesUnique(ParquetFooter.listNames(footer.fields()));
       int[] widths = new int[columns.size()];
       for (int i = 0; i < widths.length; i++) {
         TableColumn column = columns.get(i);
@@ -68,7 +67,7 @@ public final class ParquetSchemas {
 
   private static List<TableColumn> listColumns(List<ParquetFooter.Field> fields) {
     List<TableColumn> columns = new ArrayList<>();
-    for (String name : ColumnNames.makeUnique(ParquetFooter.listNames(fields))) {
+    for (String name : TableColumn.makeNamesUnique(ParquetFooter.listNames(fields))) {
       ParquetFooter.Leaf leaf = fields.get(columns.size()).leaf();
       columns.add(
           leaf == null

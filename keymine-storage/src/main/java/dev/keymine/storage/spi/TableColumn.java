@@ -1,6 +1,10 @@
 package dev.keymine.storage.spi;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,5 +84,22 @@ public record TableColumn(
             ? unsupportedReason
             : "it is missing from " + path + "; --union-by-name reads it as NULL there",
         origin == Origin.EVERY_FILE ? Origin.SOME_FILES : origin);
+  }
+
+  /** Names an empty column {@code column_N}, from 1, and suffixes repeats with {@code _2}, etc. */
+  public static List<String> makeNamesUnique(List<String> fileNames) {
+    Set<String> reservedNames = new HashSet<>(fileNames);
+    Set<String> names = new LinkedHashSet<>();
+    for (String fileName : fileNames) {
+      if (fileName.isBlank() || !names.add(fileName)) {
+        String stem = fileName.isBlank() ? "column_" + (names.size() + 1) : fileName;
+        String name = stem;
+        for (int suffix = 2; !reservedNames.add(name); suffix++) {
+          name = stem + "_" + suffix;
+        }
+        names.add(name);
+      }
+    }
+    return List.copyOf(names);
   }
 }

@@ -1,6 +1,5 @@
 package dev.keymine.storage.spi;
 
-import dev.keymine.storage.file.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +37,7 @@ public record TableSchema(
   public static TableSchema ofFields(List<TableColumn> fields) {
     InputErrors.checkColumnCount("The table", fields.size());
     List<TableColumn> columns = new ArrayList<>();
-    for (String name : ColumnNames.makeUnique(ofParquet(fields).listNames())) {
+    for (String name : TableColumn.makeNamesUnique(ofParquet(fields).listNames())) {
       TableColumn field = fields.get(columns.size());
       columns.add(
           new TableColumn(
