@@ -21,7 +21,8 @@ public record Contract(
     List<Rule> rules,
     RuleSettings minRowSettings,
     List<Rule> notNullRules,
-    @Nullable RowCountChange rowCountChange) {
+    @Nullable RowCountChange rowCountChange,
+    List<Rule> foreignKeys) {
   /** A contract is stored with its job, in one entry of the replicated log. */
   private static final int MAX_NAME_COUNT = 10_000;
 
@@ -31,10 +32,12 @@ public record Contract(
     // Absent from the jobs that release 0.1.0 stored.
     minRowSettings = Objects.requireNonNullElse(minRowSettings, RuleSettings.DEFAULT);
     notNullRules = Objects.requireNonNullElse(notNullRules, List.of());
+    // Absent from the jobs that release 0.2.0 stored.
+    foreignKeys = Objects.requireNonNullElse(foreignKeys, List.of());
   }
 
   public Contract(long minRowCount, List<String> notNullColumns, List<Rule> rules) {
-    this(minRowCount, notNullColumns, rules, RuleSettings.DEFAULT, List.of(), null);
+    this(minRowCount, notNullColumns, rules, RuleSettings.DEFAULT, List.of(), null, List.of());
   }
 
   /** Returns this contract with what its {@code rowCountChange} is measured from. */
@@ -55,7 +58,13 @@ public record Contract(
             rowCountChange.maxIncrease(),
             snapshotName,
             rowCount,
-            rowCountChange.settings()));
+            rowCountChange.settings()),
+        foreignKeys);
+  }
+
+  /** Returns whether a rule is checked on the codes of the table. */
+  public boolean needsEncoding() {
+    return !notNullColumns.isEmpty() || !notNullRules.isEmpty() || !rules.isEmpty();
   }
 
   /** Returns a rule for each column, and each field of a struct, that must not be NULL. */
@@ -76,7 +85,8 @@ public record Contract(
 
   /** Throws {@code INVALID_ARGUMENT} if the contract is empty or does not fit {@code schema}. */
   public void checkColumns(TableSchema schema) {
-    List<Rule> allRules = Stream.concat(notNullRules.stream(), rules.stream()).toList();
+    List<Rule> allRules =
+        Stream.of(notNullRules, rules, foreignKeys).flatMap(List::stream).toList();
     if (minRowCount == 0
         && rowCountChange == null
         && notNullColumns.isEmpty()

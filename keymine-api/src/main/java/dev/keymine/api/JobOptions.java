@@ -1,12 +1,12 @@
 package dev.keymine.api;
 
+import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.RowOrdering;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +101,16 @@ public record JobOptions(
         previousJobId);
   }
 
+  /**
+   * Returns these options with {@code keys} added to a search for foreign keys, if they have one.
+   */
+  public JobOptions addProfiledKeys(List<ForeignKeySearch.Key> keys) {
+    RuleTask.Inclusions inclusions = task == null ? null : task.inclusions();
+    return inclusions == null
+        ? this
+        : withTask(RuleTask.ofInclusions(inclusions.search().addKeys(keys), inclusions.maxError()));
+  }
+
   public JobOptions withEqualNulls() {
     return new JobOptions(
         maxLhs,
@@ -160,14 +170,15 @@ public record JobOptions(
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "'max_lhs' and 'keys_only' apply only to a search");
     }
-    if (task.contract() != null && !(columns.isEmpty() && excludedColumns.isEmpty())) {
+    if (task.listedRule() == null && !(columns.isEmpty() && excludedColumns.isEmpty())) {
       throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT, "'columns' and 'exclude_columns' do not apply to a check");
+          ErrorCode.INVALID_ARGUMENT,
+          "'columns' and 'exclude_columns' do not apply to a check or a join");
     }
     if (task.contract() != null) {
       task.contract().checkColumns(schema);
-    } else {
-      Objects.requireNonNull(task.listedRule()).checkColumns(schema);
+    } else if (task.listedRule() != null) {
+      task.listedRule().checkColumns(schema);
       var _ = matchColumns(schema);
       if (task.listing().keepBy() != null) {
         var _ = new RowOrdering(task.listing().keepBy(), schema);

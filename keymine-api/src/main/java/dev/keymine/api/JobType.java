@@ -12,5 +12,9 @@ public enum JobType {
   /** The rows that violate one {@link Rule}, as a {@link ViolationFile}. */
   VIOLATIONS,
   /** The minimal keys and dependencies that hold within an {@link ErrorLimit}. */
-  APPROXIMATE
+  APPROXIMATE,
+  /** The counts of a join of two tables. */
+  JOIN,
+  /** The inclusions among some tables, ranked as foreign keys. */
+  FOREIGN_KEYS
 }

@@ -2,6 +2,7 @@ package dev.keymine.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keymine.api.join.SnapshotBinding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public record JobView(
     String id,
     String snapshot,
     String snapshotId,
+    List<SnapshotBinding> referencedSnapshots,
     String owner,
     JobOptions options,
     JobState state,
@@ -55,6 +57,7 @@ public record JobView(
     private @Nullable String id;
     private @Nullable String snapshot;
     private @Nullable String snapshotId;
+    private List<SnapshotBinding> referencedSnapshots = List.of();
     private @Nullable String owner;
     private @Nullable JobOptions options;
     private @Nullable JobState state;
@@ -92,6 +95,11 @@ public record JobView(
 
     public Builder setSnapshotId(String snapshotId) {
       this.snapshotId = snapshotId;
+      return this;
+    }
+
+    public Builder setReferencedSnapshots(List<SnapshotBinding> referencedSnapshots) {
+      this.referencedSnapshots = referencedSnapshots;
       return this;
     }
 
@@ -211,6 +219,7 @@ public record JobView(
           requireNonNull(id, "id"),
           requireNonNull(snapshot, "snapshot"),
           requireNonNull(snapshotId, "snapshotId"),
+          referencedSnapshots,
           requireNonNull(owner, "owner"),
           requireNonNull(options, "options"),
           requireNonNull(state, "state"),

@@ -1,5 +1,6 @@
 package dev.keymine.api;
 
+import dev.keymine.api.join.TableReference;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.RowCondition;
@@ -13,12 +14,22 @@ import org.jspecify.annotations.Nullable;
  * A key or a dependency that a user states. A rule against NULLs has the form of a key.
  *
  * @param rhs null for a key
+ * @param references for a foreign key or a join, what {@code lhs} is paired with, in order
  */
 public record Rule(
-    List<String> lhs, @Nullable String rhs, ErrorLimit maxViolations, RuleSettings settings) {
+    List<String> lhs,
+    @Nullable String rhs,
+    ErrorLimit maxViolations,
+    RuleSettings settings,
+    @Nullable TableReference references) {
   public Rule {
     // Absent from the jobs that release 0.1.0 stored.
     settings = Objects.requireNonNullElse(settings, RuleSettings.DEFAULT);
+  }
+
+  public Rule(
+      List<String> lhs, @Nullable String rhs, ErrorLimit maxViolations, RuleSettings settings) {
+    this(lhs, rhs, maxViolations, settings, null);
   }
 
   public Rule(List<String> lhs, @Nullable String rhs) {
@@ -26,7 +37,11 @@ public record Rule(
   }
 
   public Rule withDefaultNulls(RuleSettings.NullMode defaultMode) {
-    return new Rule(lhs, rhs, maxViolations, settings.withDefaultNulls(defaultMode));
+    return new Rule(lhs, rhs, maxViolations, settings.withDefaultNulls(defaultMode), references);
+  }
+
+  public Rule withReferences(TableReference reference) {
+    return new Rule(lhs, rhs, maxViolations, settings, reference);
   }
 
   /** Returns the column {@code rhs}, or the fields of that struct, less those in the LHS. */

@@ -16,6 +16,8 @@ import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.cli.profile.CheckCommand;
 import dev.keymine.cli.profile.ExplainCommand;
+import dev.keymine.cli.profile.ForeignKeysCommand;
+import dev.keymine.cli.profile.JoinCommand;
 import dev.keymine.cli.profile.ProfileCommand;
 import dev.keymine.cli.profile.ViolationsCommand;
 import dev.keymine.cli.result.ResultCommand;
@@ -124,6 +126,8 @@ public final class Main implements RootCommand {
     subcommands.put("explain", () -> new ExplainCommand());
     subcommands.put("check", () -> new CheckCommand());
     subcommands.put("violations", () -> new ViolationsCommand());
+    subcommands.put("join", () -> new JoinCommand());
+    subcommands.put("foreign-keys", () -> new ForeignKeysCommand());
     subcommands.put("generate", () -> new GenerateCommand());
     subcommands.put("snapshot", () -> new SnapshotCommand());
     subcommands.put("upload", () -> new UploadCommand());

@@ -2,6 +2,7 @@ package dev.keymine.engine;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.engine.check.RuleJob;
@@ -171,10 +172,21 @@ public final class LocalEngine implements AutoCloseable {
       Consumer<JobProgress> progress,
       SearchConfig config,
       OutputStream rowOutput) {
+    return runRuleJob(new JobSnapshots(snapshot, List.of()), options, progress, config, rowOutput);
+  }
+
+  /** The same for a task that names other snapshots. */
+  public RuleOutcome runRuleJob(
+      JobSnapshots snapshots,
+      JobOptions options,
+      Consumer<JobProgress> progress,
+      SearchConfig config,
+      OutputStream rowOutput) {
     return RuleJob.runJob(
         workers.getFirst().getContext(),
         new JobSpecification(
-            createTag(), snapshot, options, options.timeoutMillis(), driverMemoryBytes),
+                createTag(), snapshots.own(), options, options.timeoutMillis(), driverMemoryBytes)
+            .withReferencedSnapshots(snapshots.referenced()),
         createListener(progress, _ -> {}, /* ranked= */ false),
         config,
         new RuleJob.RowOutput(rowOutput, Long.MAX_VALUE),

@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.incremental.worker.BaselineStore;
 import dev.keymine.engine.incremental.worker.IncrementalOperators;
 import dev.keymine.engine.job.WorkerCapacity;
+import dev.keymine.engine.join.worker.JoinOperators;
 import dev.keymine.engine.ranking.ColumnDescriber;
 import dev.keymine.engine.result.ResultOperators;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -79,6 +80,7 @@ public final class WorkerEngine implements AutoCloseable {
     new ValidationOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
+    new JoinOperators(context).registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
     CompactSets.registerHandler(router, context);
     router.register(DropSnapshot.class, this::dropSnapshot);

@@ -117,7 +117,7 @@ public final class ShardReaders {
   }
 
   /** A CSV header may start with "PAR1" too, so a binary byte or the closing magic is required. */
-  private static boolean isParquet(DataFile file) {
+  public static boolean isParquet(DataFile file) {
     long sizeBytes = file.getSizeBytes();
     if (sizeBytes <= MAGIC_BYTES) {
       return false;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.check.RuleJob;
@@ -14,10 +16,12 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.RuleOutcome;
+import dev.keymine.engine.join.protocol.SendValues;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Routing;
+import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.Item;
@@ -28,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,6 +87,13 @@ class FaultPropertyTest {
     assertThat(counterNames).contains("retries");
   }
 
+  @Test
+  void joinsTablesExactlyAfterSeveralRandomFaults() {
+    SeedRunner.checkSeeds(
+        40, root, (random, directory) -> new Case(random, directory).checkJoinJobs(directory));
+    assertThat(counterNames).contains("retries");
+  }
+
   private final class Case {
     private final SplittableRandom random;
     private final SplittableRandom restartRandom;
@@ -123,8 +135,19 @@ class FaultPropertyTest {
       try (cluster) {
         Snapshot snapshot = createSnapshot(drawTable());
         new RuleOracle(
-                random, snapshot, (options, rowOutput) -> runRuleJob(snapshot, options, rowOutput))
+                random,
+                snapshot,
+                (options, rowOutput) ->
+                    runRuleJob(new JobSnapshots(snapshot, List.of()), options, rowOutput))
             .checkAllKinds();
+      }
+    }
+
+    void checkJoinJobs(Path directory) throws IOException {
+      try (cluster) {
+        JoinOracle oracle = new JoinOracle(random, directory, this::createSnapshot);
+        cluster.network.setInterceptor(this::interceptMessage);
+        oracle.checkAllKinds(this::runRuleJob);
       }
     }
 
@@ -142,8 +165,25 @@ class FaultPropertyTest {
       return snapshot;
     }
 
+    /** Gives each file to one or two random workers. */
+    private Snapshot createSnapshot(String name, List<String> paths) {
+      List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
+      for (String path : paths) {
+        shards.add(
+            new SnapshotDefinition.ManifestShard(
+                path,
+                random
+                    .ints(2, 0, workerCount)
+                    .distinct()
+                    .mapToObj(index -> new ShardLocation(FaultyCluster.getWorkerId(index), path))
+                    .toList()));
+      }
+      Snapshot created = cluster.createSnapshot(name, shards);
+      return new Snapshot(name, name, created.schema(), created.shards());
+    }
+
     private RuleOutcome runRuleJob(
-        Snapshot snapshot, JobOptions options, ByteArrayOutputStream rowOutput) {
+        JobSnapshots snapshots, JobOptions options, ByteArrayOutputStream rowOutput) {
       SearchConfig config =
           EngineScenario.drawScenario(random, SearchConfig.ShuffleMode.CHEAPEST, 16).search();
       startFaults();
@@ -155,11 +195,12 @@ class FaultPropertyTest {
                 return RuleJob.runJob(
                     cluster.getContext(DRIVER_ID),
                     new JobSpecification(
-                        tag,
-                        snapshot,
-                        options,
-                        0,
-                        FaultyCluster.Resources.DEFAULT.driverMemoryBytes()),
+                            tag,
+                            snapshots.own(),
+                            options,
+                            0,
+                            FaultyCluster.Resources.DEFAULT.driverMemoryBytes())
+                        .withReferencedSnapshots(snapshots.referenced()),
                     cluster.createListener(),
                     config,
                     new RuleJob.RowOutput(rowOutput, Long.MAX_VALUE),
@@ -244,7 +285,9 @@ class FaultPropertyTest {
       if (fault != null) {
         injectFault(fault, message);
       }
-      if ((message.request() instanceof SendRows || message.request() instanceof SortFingerprints)
+      if ((message.request() instanceof SendRows
+              || message.request() instanceof SortFingerprints
+              || message.request() instanceof SendValues)
           && replacesDriver.getAndSet(false)) {
         throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
       }

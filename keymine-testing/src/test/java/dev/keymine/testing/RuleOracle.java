@@ -91,7 +91,13 @@ final class RuleOracle {
                 false,
                 RuleTask.ofContract(
                     new Contract(
-                        0, List.of(), rules, RuleSettings.DEFAULT, List.of(notNull), null)));
+                        0,
+                        List.of(),
+                        rules,
+                        RuleSettings.DEFAULT,
+                        List.of(notNull),
+                        null,
+                        List.of())));
     assertThat(report.notNull().getFirst().explanation().removalRowCount())
         .isEqualTo(listNullRows(notNull).size());
     assertThat(

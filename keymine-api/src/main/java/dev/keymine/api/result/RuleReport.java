@@ -11,7 +11,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link RuleTask}. All counts are exact. */
-public sealed interface RuleReport {
+public sealed interface RuleReport
+    permits RuleReport.Check,
+        RuleReport.Violations,
+        RuleReport.Approximate,
+        JoinReport,
+        ForeignKeyReport {
   /**
    * The check of a contract, in the contract's order. Only rules over their limit have a witness.
    */

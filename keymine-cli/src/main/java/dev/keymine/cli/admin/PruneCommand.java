@@ -104,6 +104,8 @@ public final class PruneCommand extends ClientCommand {
         jobCount++;
       } else {
         usedSnapshotIds.add(job.getString("snapshot_id"));
+        job.getObjects("referenced_snapshots")
+            .forEach(used -> usedSnapshotIds.add(used.getString("id")));
       }
     }
 

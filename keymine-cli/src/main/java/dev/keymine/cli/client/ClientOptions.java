@@ -34,6 +34,10 @@ public final class ClientOptions {
           "How long to retry while there is no leader. Default: 30s; 10m while waiting for a job.")
   private @Nullable Duration retryTimeout;
 
+  public boolean hasConfigOption() {
+    return configFile != null;
+  }
+
   public ClientConfig loadConfig(ProcessEnvironment environment) throws IOException {
     String defaultFile = environment.variables().getOrDefault("KEYMINE_CONFIG", "");
     if (configFile == null && defaultFile.isEmpty()) {

@@ -21,7 +21,9 @@ import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.reader.UnicodeReader;
@@ -48,8 +50,16 @@ public final class CheckCommand extends BaseCommand {
       names = "--contract",
       paramLabel = "FILE",
       required = true,
-      description = "YAML with min_rows, row_count_change, not_null, keys and dependencies.")
+      description =
+          "YAML with min_rows, row_count_change, not_null, keys, dependencies and foreign_keys.")
   private String contractFile = "";
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=SNAPSHOT",
+      description =
+          "A table that foreign_keys references: a snapshot or, with PATH, a path. Default: NAME itself.")
+  private Map<String, String> tables = new LinkedHashMap<>();
 
   @Option(
       names = "--previous-snapshot",
@@ -78,10 +88,12 @@ public final class CheckCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
     JobOptions options =
-        addPrevious(job.toJobOptions(new JsonObject().set("contract", readContract())));
+        addPrevious(
+            job.toJobOptions(
+                new JsonObject().set("contract", readContract()).set("tables", tables)));
     if (junitFile != null) {
       OutputFile.checkWritable("--junit", junitFile);
-      job.checkNotInput("--junit", junitFile);
+      job.checkNotInput("--junit", junitFile, options);
       InputFiles.checkNotInput("--junit", junitFile, List.of(contractFile));
     }
     ReportResult result;
@@ -92,7 +104,7 @@ public final class CheckCommand extends BaseCommand {
                       job.runLocally(options, OutputStream.nullOutputStream(), getEnvironment()))
                   .set("snapshot", null));
     } else {
-      RuleJobOptions.FinishedJob finished = job.runOnCluster(options, getEnvironment());
+      SubmitOptions.FinishedJob finished = job.runOnCluster(options, getEnvironment());
       if (finished.exitStatus() != ExitStatus.SUCCESS) {
         return finished.exitStatus();
       }

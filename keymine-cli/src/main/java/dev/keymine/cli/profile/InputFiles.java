@@ -81,6 +81,14 @@ final class InputFiles {
     }
   }
 
+  /** The same for the files of the table that {@code patterns} name. */
+  static void checkNotInTable(String option, @Nullable Path outputFile, List<String> patterns)
+      throws IOException {
+    if (!namesSharedTable(patterns)) {
+      checkNotInput(option, outputFile, listFiles(patterns));
+    }
+  }
+
   private static List<ManifestShard> assignFiles(List<String> files, List<String> workerIds)
       throws IOException {
     List<ManifestShard> shards = new ArrayList<>();

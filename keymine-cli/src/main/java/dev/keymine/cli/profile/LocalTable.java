@@ -12,7 +12,6 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.RuleOutcome;
-import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
@@ -61,10 +60,9 @@ final class LocalTable implements AutoCloseable {
     ScratchDirectory scratchDirectory = ScratchDirectory.create();
     LocalEngine engine = LocalEngine.create(scratchDirectory.getPath());
     try {
-      reporter.showActivity("scan");
-      Snapshot snapshot = engine.createSnapshot("profile", patterns, options, projection);
-      CsvDialect dialect = snapshot.schema().csvDialect();
-      inputOptions.reportSkippedLines(dialect == null ? 0 : dialect.skipLineCount(), reporter);
+      Snapshot snapshot =
+          new LocalTables(engine, inputOptions, reporter)
+              .scanFiles("profile", patterns, options, projection);
       return new LocalTable(scratchDirectory, engine, snapshot, reporter);
     } catch (RuntimeException failure) {
       try (scratchDirectory;

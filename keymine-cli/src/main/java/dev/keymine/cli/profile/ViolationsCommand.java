@@ -20,13 +20,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "violations",
     description = {
-      "Write the rows that violate one key, dependency or not_null rule.",
+      "Write the rows that violate one key, dependency, foreign key or not_null rule.",
       "The columns are _group, _shard, _row, _keep and the table's. _keep marks the first row of a"
           + " key's group, or the rows with a dependency's most frequent value."
     },
     sortOptions = false,
     customSynopsis =
-        "keymine violations (PATH... | --snapshot NAME) (--lhs A,B [--rhs C] | --not-null A,B) [OPTIONS]",
+        "keymine violations (PATH... | --snapshot NAME) (--lhs A,B [--rhs C | --references TABLE] | --not-null A,B) [OPTIONS]",
     footerHeading = "%nExamples:%n",
     footer = {
       "  keymine violations shipments.csv --lhs id --keep-by 'updated_at desc' --output duplicates.csv",
@@ -44,6 +44,20 @@ public final class ViolationsCommand extends BaseCommand {
       paramLabel = "C",
       description = "The determined column. Omit it for a key.")
   private @Nullable String rhs;
+
+  @Option(
+      names = "--references",
+      paramLabel = "TABLE",
+      description =
+          "List the orphans: the rows whose --lhs is absent from this snapshot or, with PATH, this path.")
+  private @Nullable String referencedTable;
+
+  @Option(
+      names = "--referenced-columns",
+      paramLabel = "C,D",
+      description =
+          "The columns that --lhs references; without --references, in the same table. Default: those of --lhs.")
+  private List<String> referencedLists = new ArrayList<>();
 
   @Option(
       names = "--not-null",
@@ -101,6 +115,18 @@ public final class ViolationsCommand extends BaseCommand {
         .set("keep_by", keepBy)
         .set("minority_only", minorityOnly)
         .set("limit", rowLimit);
+    if (referencedTable != null || !referencedLists.isEmpty()) {
+      OptionChecks.require(
+          !lhsLists.isEmpty() && rhs == null && keepBy == null,
+          "A foreign key has --lhs, and neither --rhs, --keep-by nor --not-null");
+      listing.set(
+          "references",
+          new JsonObject()
+              .set("table", referencedTable)
+              .set(
+                  "columns",
+                  referencedLists.isEmpty() ? null : ColumnLists.parseLists(referencedLists)));
+    }
     JobOptions options =
         job.toJobOptions(
             new JsonObject()
@@ -109,7 +135,7 @@ public final class ViolationsCommand extends BaseCommand {
                 .set("exclude_columns", ColumnLists.parseLists(excludedLists)));
     if (outputFile != null) {
       ViolationOutput.checkFile(outputFile);
-      job.checkNotInput("--output", outputFile);
+      job.checkNotInput("--output", outputFile, options);
     }
     if (job.isLocal()) {
       ViolationOutput.writeRows(
@@ -118,7 +144,7 @@ public final class ViolationsCommand extends BaseCommand {
           getEnvironment());
       return ExitStatus.SUCCESS;
     }
-    RuleJobOptions.FinishedJob finished = job.runOnCluster(options, getEnvironment());
+    SubmitOptions.FinishedJob finished = job.runOnCluster(options, getEnvironment());
     if (finished.exitStatus() == ExitStatus.SUCCESS) {
       ViolationOutput.writeRows(
           ViolationOutput.createDownload(finished.client(), finished.id()),

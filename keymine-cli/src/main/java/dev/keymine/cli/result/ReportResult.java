@@ -14,7 +14,7 @@ import dev.keymine.report.model.ItemFilter;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** The JSON report of a check or of an approximate search. */
+/** The JSON report of a job that is neither a profile nor a listing. */
 public record ReportResult(JsonObject report) implements ResultSource {
   public static ReportResult fetch(ApiClient client, String jobId) {
     return new ReportResult(client.send(ApiRequest.create("GET", "jobs", jobId, "report")));

@@ -184,6 +184,7 @@ public final class CheckText {
           case "min_rows" -> "min_rows " + report.getLong("min_rows");
           case RuleVerdict.ROW_COUNT_CHANGE_KIND -> RuleVerdict.ROW_COUNT_CHANGE_KIND;
           case "not_null" -> "not_null " + Names.formatNames(check.getStrings("lhs"));
+          case "foreign_key" -> JoinText.formatRule(check);
           default -> formatItem(check);
         };
     if (!check.hasValue("where")) {
@@ -219,6 +220,7 @@ public final class CheckText {
       case "min_rows" -> "the table has " + formatCount(report.getLong("row_count"), "row", "rows");
       case RuleVerdict.ROW_COUNT_CHANGE_KIND -> formatChange(check, report.getLong("row_count"));
       case "not_null" -> formatCount(count, "NULL", "NULLs");
+      case "foreign_key" -> JoinText.formatOrphans(check);
       default ->
           "%s to remove from %s; max_violations is %s"
               .formatted(

@@ -22,6 +22,11 @@ final class ListingCommand {
     } else {
       addOption(command, "--lhs", formatColumns(listing.getStrings("lhs")));
     }
+    if (listing.hasValue("references")) {
+      JsonObject reference = listing.getObject("references");
+      addOption(command, "--references", reference.findString("snapshot"));
+      addOption(command, "--referenced-columns", formatColumns(reference.getStrings("columns")));
+    }
     addOption(command, "--rhs", listing.findString("rhs"));
     addOption(command, "--rule-where", listing.findString("where"));
     addOption(command, "--nulls", options.findString("nulls"));
@@ -35,7 +40,7 @@ final class ListingCommand {
     }
   }
 
-  private static String formatColumns(List<String> names) {
+  static String formatColumns(List<String> names) {
     return names.stream().allMatch(name -> name.matches("[^\",]+"))
         ? String.join(",", names)
         : ColumnLists.formatList(names);

@@ -10,14 +10,17 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The formats of the JSON report of a check or of an approximate search. All are UTF-8. */
+/** The formats of the JSON report of a job. All are UTF-8. */
 public enum ReportFormat {
   JSON("application/json"),
   SUMMARY("text/plain"),
   JUNIT("application/xml"),
   CSV("text/csv"),
   JSONL("application/x-ndjson"),
-  CONTRACT("application/yaml");
+  CONTRACT("application/yaml"),
+  SQL("application/sql"),
+  DBT("application/yaml"),
+  MERMAID("text/plain");
 
   private final String mediaType;
 
@@ -30,9 +33,12 @@ public enum ReportFormat {
    */
   public static ReportFormat parse(String name, JobType type) {
     List<ReportFormat> formats =
-        type == JobType.CHECK
-            ? List.of(JSON, SUMMARY, JUNIT)
-            : List.of(JSON, SUMMARY, CSV, JSONL, CONTRACT);
+        switch (type) {
+          case CHECK -> List.of(JSON, SUMMARY, JUNIT);
+          case JOIN -> List.of(JSON, SUMMARY);
+          case FOREIGN_KEYS -> List.of(JSON, SUMMARY, CSV, JSONL, CONTRACT, SQL, DBT, MERMAID);
+          default -> List.of(JSON, SUMMARY, CSV, JSONL, CONTRACT);
+        };
     return formats.stream()
         .filter(format -> JsonObject.formatEnum(format).equals(name))
         .findFirst()
@@ -51,22 +57,34 @@ public enum ReportFormat {
     return mediaType + "; charset=utf-8";
   }
 
-  /** {@code top} limits the lines of an approximate result's summary; 0 selects the default. */
+  /** {@code top} limits the lines of a summary; 0 selects the default. */
   public void writeReport(JsonObject report, int top, OutputStream output) throws IOException {
+    JobType type = report.getEnum("kind", JobType.CHECK);
+    boolean hasInclusions = type == JobType.FOREIGN_KEYS;
     String text =
         switch (this) {
           case JSON -> report.format() + "\n";
           case SUMMARY ->
-              report.getEnum("kind", JobType.CHECK) == JobType.CHECK
-                  ? CheckText.formatSummary(report)
-                  : ApproximateText.formatSummary(report, top);
+              switch (type) {
+                case CHECK -> CheckText.formatSummary(report);
+                case JOIN -> JoinText.formatSummary(report);
+                case FOREIGN_KEYS -> ForeignKeyText.formatSummary(report, top);
+                default -> ApproximateText.formatSummary(report, top);
+              };
           case JUNIT -> CheckText.formatJunit(report);
-          case CSV -> ApproximateText.formatCsv(report);
+          case CSV ->
+              hasInclusions ? ForeignKeyText.formatCsv(report) : ApproximateText.formatCsv(report);
           case JSONL ->
               report.getObjects("items").stream()
                   .map(item -> item.format() + "\n")
                   .collect(Collectors.joining());
-          case CONTRACT -> ApproximateText.formatContract(report, top);
+          case CONTRACT ->
+              hasInclusions
+                  ? ForeignKeyText.createExport(report, top).formatContract()
+                  : ApproximateText.formatContract(report, top);
+          case SQL -> ForeignKeyText.createExport(report, top).formatSql();
+          case DBT -> ForeignKeyText.createExport(report, top).formatDbt();
+          case MERMAID -> ForeignKeyText.createExport(report, top).formatMermaid();
         };
     output.write(text.getBytes(StandardCharsets.UTF_8));
     output.flush();

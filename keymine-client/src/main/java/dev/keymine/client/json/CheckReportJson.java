@@ -75,11 +75,14 @@ final class CheckReportJson {
             /* minorityOnly= */ rule.rhs() != null,
             0,
             null);
-    return createCheck(
-            forbidsNulls ? "not_null" : RuleReportJson.getKind(rule.rhs()),
+    String kind = rule.references() != null ? "foreign_key" : RuleReportJson.getKind(rule.rhs());
+    JsonObject encoded =
+        createCheck(
+            forbidsNulls ? "not_null" : kind,
             rule.settings(),
             found.removalRowCount(),
-            check.maxViolationCount())
+            check.maxViolationCount());
+    return JoinJson.addReference(encoded, rule)
         .set("lhs", rule.lhs())
         .set("rhs", rule.rhs())
         .set("selected_row_count", found.rowCount())

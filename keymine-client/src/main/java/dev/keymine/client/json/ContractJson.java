@@ -56,16 +56,24 @@ public final class ContractJson {
     }
     throw new KeymineException(
         ErrorCode.INVALID_ARGUMENT,
-        "A contract is a mapping with min_rows, row_count_change, not_null, keys or dependencies");
+        "A contract is a mapping with min_rows, row_count_change, not_null, keys, dependencies or foreign_keys");
   }
 
   /**
    * Ignores the field {@code nulls}, which belongs to the job's options. {@code defaultNulls} is
-   * given to each key and dependency without a mode.
+   * given to each key and dependency without a mode. {@code tables} has the snapshot of each
+   * referenced table.
    */
   static Contract decodeContract(
-      JsonObject contract, RuleSettings.@Nullable NullMode defaultNulls) {
-    contract.allowOnly("min_rows", "row_count_change", "not_null", "keys", "dependencies", "nulls");
+      JsonObject contract, RuleSettings.@Nullable NullMode defaultNulls, JsonObject tables) {
+    contract.allowOnly(
+        "min_rows",
+        "row_count_change",
+        "not_null",
+        "keys",
+        "dependencies",
+        "foreign_keys",
+        "nulls");
     List<Rule> rules = new ArrayList<>();
     for (JsonObject key : contract.getObjects("keys")) {
       key.allowOnly("columns", "max_violations", "name", "severity", "where", "nulls");
@@ -109,7 +117,16 @@ public final class ContractJson {
         contract.hasValue("row_count_change")
             ? decodeChange(
                 expandScalar(contract, "row_count_change", "max_decrease", "max_increase"))
-            : null);
+            : null,
+        contract.getObjects("foreign_keys").stream()
+            .map(key -> decodeForeignKey(key, tables))
+            .toList());
+  }
+
+  private static Rule decodeForeignKey(JsonObject key, JsonObject tables) {
+    key.allowOnly("columns", "references", "max_violations", "name", "severity", "where");
+    return decodeRule(key, "columns", null)
+        .withReferences(JoinJson.decodeReference(key, "columns", tables));
   }
 
   private static Rule decodeRule(JsonObject rule, String lhsName, @Nullable String rhs) {
@@ -180,6 +197,10 @@ public final class ContractJson {
             .set("not_null", notNull)
             .set("keys", keys)
             .set("dependencies", dependencies);
+    if (!contract.foreignKeys().isEmpty()) {
+      encoded.set(
+          "foreign_keys", contract.foreignKeys().stream().map(ContractJson::encodeRule).toList());
+    }
     return contract.rowCountChange() == null
         ? encoded
         : encoded.set("row_count_change", encodeChange(contract.rowCountChange()));
@@ -191,7 +212,8 @@ public final class ContractJson {
             ? new JsonObject().set("columns", rule.lhs())
             : new JsonObject().set("lhs", rule.lhs()).set("rhs", List.of(rule.rhs()));
     return encodeSettings(
-        encoded.set("max_violations", rule.maxViolations().text()), rule.settings());
+        JoinJson.addReference(encoded, rule).set("max_violations", rule.maxViolations().text()),
+        rule.settings());
   }
 
   private static JsonObject encodeChange(RowCountChange change) {

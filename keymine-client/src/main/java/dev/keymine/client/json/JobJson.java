@@ -23,6 +23,9 @@ public final class JobJson {
         .set("kind", job.options().getType())
         .set("snapshot", job.snapshot())
         .set("snapshot_id", job.snapshotId())
+        .set(
+            "referenced_snapshots",
+            job.referencedSnapshots().stream().map(ReportJson::encodeRecord).toList())
         .set("state", job.state())
         .set("reason", job.reason())
         .set("message", job.message())
@@ -99,7 +102,10 @@ public final class JobJson {
             "previous",
             "contract",
             "violations",
-            "max_error");
+            "max_error",
+            "join",
+            "foreign_keys",
+            "tables");
     return new JobOptions(
             options.getInt("max_lhs", 0, -1),
             options.getLong("timeout_millis", 1, MAX_TIMEOUT_MILLIS, 0),

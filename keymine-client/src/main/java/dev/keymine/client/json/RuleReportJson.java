@@ -1,6 +1,8 @@
 package dev.keymine.client.json;
 
 import dev.keymine.api.JobType;
+import dev.keymine.api.result.ForeignKeyReport;
+import dev.keymine.api.result.JoinReport;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.report.model.ItemKind;
@@ -17,6 +19,9 @@ public final class RuleReportJson {
       case RuleReport.Check check -> CheckReportJson.encodeReport(check);
       case RuleReport.Violations violations -> encodeHeader(violations.header());
       case RuleReport.Approximate approximate -> encodeApproximate(approximate);
+      case JoinReport join -> ReportJson.encodeRecord(join).set("kind", JobType.JOIN);
+      case ForeignKeyReport found ->
+          ReportJson.encodeRecord(found).set("kind", JobType.FOREIGN_KEYS);
     };
   }
 

@@ -23,6 +23,10 @@ final class RuleTaskJson {
       return options.set("contract", ContractJson.encodeContract(task.contract()));
     } else if (task.listedRule() != null) {
       return addListing(options, task.listedRule(), task.listing());
+    } else if (task.join() != null) {
+      return options.set("join", JoinJson.encodeJoin(task.join()));
+    } else if (task.inclusions() != null) {
+      return JoinJson.addSearch(options, task.inclusions());
     }
     return options.set("max_error", Objects.requireNonNull(task.maxError()).text());
   }
@@ -48,39 +52,67 @@ final class RuleTaskJson {
   }
 
   static @Nullable RuleTask decodeTask(JsonObject options) {
-    if (Stream.of("contract", "violations", "max_error").noneMatch(options::hasValue)) {
+    JsonObject tables = options.getObject("tables");
+    if (Stream.of("contract", "violations", "max_error", "join", "foreign_keys")
+        .noneMatch(options::hasValue)) {
+      JoinJson.checkTablesUsed(tables, null);
       return null;
     }
     JsonObject listing =
         options
             .getObject("violations")
-            .allowOnly("lhs", "rhs", "not_null", "where", "minority_only", "limit", "keep_by");
+            .allowOnly(
+                "lhs",
+                "rhs",
+                "not_null",
+                "where",
+                "minority_only",
+                "limit",
+                "keep_by",
+                "references");
     boolean listsNulls = listing.hasValue("not_null");
     if (listsNulls && Stream.of("lhs", "rhs", "keep_by").anyMatch(listing::hasValue)) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "'not_null' excludes 'lhs', 'rhs' and 'keep_by'");
     }
+    if (listing.hasValue("references")
+        && Stream.of("not_null", "rhs", "keep_by").anyMatch(listing::hasValue)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT, "'references' excludes 'not_null', 'rhs' and 'keep_by'");
+    }
     // A job's own options have only the two modes that a search supports.
     RuleSettings.NullMode nulls = skipsNulls(options) ? RuleSettings.NullMode.SKIP : null;
-    return new RuleTask(
-        options.hasValue("contract")
-            ? ContractJson.decodeContract(options.getObject("contract"), nulls)
-            : null,
-        options.hasValue("violations")
-            ? new Rule(
-                ContractJson.decodeNames(listing, listsNulls ? "not_null" : "lhs"),
-                listing.findString("rhs"),
-                ErrorLimit.ZERO,
-                new RuleSettings(
-                    null, RuleSettings.Severity.FAIL, nulls, listing.findString("where")))
-            : null,
-        options.hasValue("max_error") ? ContractJson.decodeLimit(options, "max_error") : null,
-        new ListingOptions(
-            options.hasValue("violations") && !options.hasValue("nulls"),
-            listsNulls,
-            listing.getBoolean("minority_only"),
-            listing.getLong("limit", 1, Long.MAX_VALUE - 1, 0),
-            listing.findString("keep_by")));
+    RuleTask task =
+        new RuleTask(
+            options.hasValue("contract")
+                ? ContractJson.decodeContract(options.getObject("contract"), nulls, tables)
+                : null,
+            options.hasValue("violations")
+                ? new Rule(
+                    ContractJson.decodeNames(listing, listsNulls ? "not_null" : "lhs"),
+                    listing.findString("rhs"),
+                    ErrorLimit.ZERO,
+                    new RuleSettings(
+                        null, RuleSettings.Severity.FAIL, nulls, listing.findString("where")),
+                    listing.hasValue("references")
+                        ? JoinJson.decodeReference(listing, "lhs", tables)
+                        : null)
+                : null,
+            options.hasValue("max_error") ? ContractJson.decodeLimit(options, "max_error") : null,
+            new ListingOptions(
+                options.hasValue("violations") && !options.hasValue("nulls"),
+                listsNulls,
+                listing.getBoolean("minority_only"),
+                listing.getLong("limit", 1, Long.MAX_VALUE - 1, 0),
+                listing.findString("keep_by")),
+            options.hasValue("join")
+                ? JoinJson.decodeJoin(options.getObject("join"), tables)
+                : null,
+            options.hasValue("foreign_keys")
+                ? JoinJson.decodeSearch(options.getObject("foreign_keys"), tables)
+                : null);
+    JoinJson.checkTablesUsed(tables, task);
+    return task;
   }
 
   /** Returns whether the stated rules of a job have the mode {@code skip} by default. */
@@ -106,6 +138,6 @@ final class RuleTaskJson {
         "violations",
         listing.listsNulls()
             ? fields.set("not_null", rule.lhs())
-            : fields.set("lhs", rule.lhs()).set("rhs", rule.rhs()));
+            : JoinJson.addReference(fields.set("lhs", rule.lhs()).set("rhs", rule.rhs()), rule));
   }
 }

@@ -7,12 +7,14 @@ import dev.keymine.api.PartialReason;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
 import dev.keymine.engine.driver.SearchConfig;
@@ -20,6 +22,8 @@ import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.RuleOutcome;
+import dev.keymine.engine.join.driver.ForeignKeyFinder;
+import dev.keymine.engine.join.driver.TableJoiner;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.OutputStream;
@@ -66,17 +70,19 @@ public final class RuleJob implements JobKind<RuleOutcome> {
       boolean waitsForShards) {
     JobOptions options = specification.options();
     options.checkColumns(specification.snapshot().schema());
+    Objects.requireNonNull(options.task()).checkReferences(specification.getSnapshots());
     // Each stated rule has its own treatment of NULL, which RulePlan expresses in columns.
     JobOptions sessionOptions =
         options.getType() == JobType.APPROXIMATE ? options : options.withEqualNulls();
     return JobDriver.runJob(
         context,
         new JobSpecification(
-            specification.tag(),
-            specification.snapshot(),
-            sessionOptions,
-            specification.remainingMillis(),
-            specification.driverMemoryBytes()),
+                specification.tag(),
+                specification.snapshot(),
+                sessionOptions,
+                specification.remainingMillis(),
+                specification.driverMemoryBytes())
+            .withReferencedSnapshots(specification.referencedSnapshots()),
         listener,
         config,
         new RuleJob(rowOutput, waitsForShards, options.nullsDistinct()));
@@ -115,8 +121,12 @@ public final class RuleJob implements JobKind<RuleOutcome> {
   }
 
   @Override
-  public RuleOutcome computeResult(ClusterSession session, JobSpecification specification) {
-    RuleTask task = Objects.requireNonNull(session.options.task());
+  public RuleOutcome computeResult(ClusterSession jobSession, JobSpecification specification) {
+    RuleTask task = Objects.requireNonNull(jobSession.options.task());
+    ClusterSession session =
+        task.needsEncoding()
+            ? jobSession
+            : new ClusterSession(jobSession, new FileLocator(List.of(jobSession.snapshot)));
     long memoryBytes = specification.driverMemoryBytes();
     if (task.maxError() != null) {
       ApproximateSearch search = new ApproximateSearch(session, memoryBytes);
@@ -127,17 +137,33 @@ public final class RuleJob implements JobKind<RuleOutcome> {
               : fitted.get() ? null : PartialReason.RESULT_TOO_LARGE;
       return new RuleOutcome(reason, search.getReport(), session.statistics.getStatistics());
     }
-    Contract contract = task.contract();
-    Supplier<RuleReport> work =
-        contract != null
-            ? new ContractChecker(session, contract, defaultNulls, memoryBytes)::checkContract
-            : new ViolationLister(session, defaultNulls, memoryBytes, rowOutput)::writeViolations;
+    Supplier<RuleReport> work = planWork(session, task, specification);
     RuleReport report =
         runInTime(session, specification, "check", work)
             .orElseThrow(() ->
                 new KeymineException(
                     ErrorCode.LIMIT_EXCEEDED, "The timeout passed before all rows were checked"));
     return new RuleOutcome(null, report, session.statistics.getStatistics());
+  }
+
+  private Supplier<RuleReport> planWork(
+      ClusterSession session, RuleTask task, JobSpecification specification) {
+    long memoryBytes = specification.driverMemoryBytes();
+    JobSnapshots snapshots = specification.getSnapshots();
+    TableJoiner joiner = new TableJoiner(session, snapshots);
+    ForeignKeyChecker foreignKeys = new ForeignKeyChecker(session, joiner);
+    Rule join = task.join();
+    if (join != null) {
+      return () -> joiner.describeJoin(join);
+    } else if (task.inclusions() instanceof RuleTask.Inclusions(var search, var maxError)) {
+      return new ForeignKeyFinder(session, snapshots, search, maxError)::findInclusions;
+    } else if (task.contract() != null) {
+      ContractChecker checker =
+          new ContractChecker(session, task.contract(), defaultNulls, memoryBytes);
+      return () -> foreignKeys.addChecks(checker.checkContract());
+    }
+    return new ViolationLister(session, defaultNulls, memoryBytes, rowOutput, foreignKeys)
+        ::writeViolations;
   }
 
   /** Encodes the table and runs {@code work}. Returns nothing if the job's timeout passes first. */

@@ -50,6 +50,7 @@ final class ViolationLister {
   private final Rule rule;
   private final ListingOptions listing;
   private final RulePlan plan;
+  private final ForeignKeyChecker foreignKeys;
   private final RuleJob.RowOutput output;
   private final int[] columnIndexes;
   private final long shareBytes;
@@ -61,7 +62,9 @@ final class ViolationLister {
       ClusterSession session,
       RuleSettings.NullMode defaultNulls,
       long memoryBytes,
-      RuleJob.RowOutput output) {
+      RuleJob.RowOutput output,
+      ForeignKeyChecker foreignKeys) {
+    this.foreignKeys = foreignKeys;
     this.session = session;
     this.output = output;
     schema = session.snapshot.schema();
@@ -71,7 +74,8 @@ final class ViolationLister {
     plan =
         listing.listsNulls()
             ? new RulePlan(session, List.of(), List.of(rule))
-            : new RulePlan(session, List.of(rule), List.of());
+            : new RulePlan(
+                session, rule.references() == null ? List.of(rule) : List.of(), List.of());
     columnIndexes =
         Arrays.stream(session.options.matchColumns(schema))
             .filter(i -> !schema.columns().get(i).hasNestedValues())
@@ -125,6 +129,9 @@ final class ViolationLister {
   }
 
   private Tally selectRows(Consumer<ListedRow> consumer) throws IOException {
+    if (rule.references() != null) {
+      return foreignKeys.selectOrphans(rule, listing, shareBytes, this::checkMinSize, consumer);
+    }
     if (listing.listsNulls()) {
       // The rows with a NULL are one group, of which none is kept.
       Tally tally =
@@ -177,7 +184,7 @@ final class ViolationLister {
       IntFunction<List<CountViolations.Group>> listGroups,
       Consumer<ListedRow> consumer)
       throws IOException {
-    checkSize(listing.applyLimit(countListableRows(tally)) * estimateMinRowBytes(), tally);
+    checkMinSize(tally);
     GroupRowCollector collector = new GroupRowCollector(session, item, listing, shareBytes);
     try (ExternalSorter groupRows = createSorter()) {
       sortGroupRows(
@@ -254,8 +261,9 @@ final class ViolationLister {
     return listing.minorityOnly() ? tally.removalRowCount() : tally.violatingRowCount();
   }
 
-  private long estimateMinRowBytes() {
-    return rowHeaderBytes + (long) Integer.BYTES * columnIndexes.length;
+  private void checkMinSize(Tally tally) {
+    long minRowBytes = rowHeaderBytes + (long) Integer.BYTES * columnIndexes.length;
+    checkSize(listing.applyLimit(countListableRows(tally)) * minRowBytes, tally);
   }
 
   private void checkSize(long sizeBytes, Tally tally) {

@@ -1,6 +1,7 @@
 package dev.keymine.engine.job;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param driverMemoryBytes the memory for the negative cover, the candidates and the result
  * @param previousSnapshotIds the snapshots whose baselines the job may start from, best first
  * @param savesBaseline whether a later job may start from this one
+ * @param referencedSnapshots the other snapshots that the job's task names
  */
 public record JobSpecification(
     JobTag tag,
@@ -19,7 +21,28 @@ public record JobSpecification(
     long remainingMillis,
     long driverMemoryBytes,
     List<String> previousSnapshotIds,
-    boolean savesBaseline) {
+    boolean savesBaseline,
+    List<Snapshot> referencedSnapshots) {
+  /** Describes a job on one snapshot. */
+  public JobSpecification(
+      JobTag tag,
+      Snapshot snapshot,
+      JobOptions options,
+      long remainingMillis,
+      long driverMemoryBytes,
+      List<String> previousSnapshotIds,
+      boolean savesBaseline) {
+    this(
+        tag,
+        snapshot,
+        options,
+        remainingMillis,
+        driverMemoryBytes,
+        previousSnapshotIds,
+        savesBaseline,
+        List.of());
+  }
+
   /** Describes a job that neither uses a baseline nor leaves one. */
   public JobSpecification(
       JobTag tag,
@@ -28,5 +51,21 @@ public record JobSpecification(
       long remainingMillis,
       long driverMemoryBytes) {
     this(tag, snapshot, options, remainingMillis, driverMemoryBytes, List.of(), false);
+  }
+
+  public JobSpecification withReferencedSnapshots(List<Snapshot> snapshots) {
+    return new JobSpecification(
+        tag,
+        snapshot,
+        options,
+        remainingMillis,
+        driverMemoryBytes,
+        previousSnapshotIds,
+        savesBaseline,
+        snapshots);
+  }
+
+  public JobSnapshots getSnapshots() {
+    return new JobSnapshots(snapshot, referencedSnapshots);
   }
 }

@@ -54,7 +54,7 @@ final class DbtExport {
         + (modelTests.isEmpty() ? "" : "    data_tests:\n" + modelTests);
   }
 
-  private static boolean isUnsafe(String name) {
+  static boolean isUnsafe(String name) {
     return UNSAFE_NAME.matcher(name).find();
   }
 

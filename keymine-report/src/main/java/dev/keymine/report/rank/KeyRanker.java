@@ -129,6 +129,15 @@ public final class KeyRanker {
         .toList();
   }
 
+  /** Returns the columns of the best keys that chance does not explain. */
+  public static List<List<String>> listRealKeys(ResultReader reader, int count) {
+    return new KeyRanker(reader, _ -> true)
+        .findTopKeys(count).stream()
+            .filter(key -> !key.accidental())
+            .map(Summary.Key::columns)
+            .toList();
+  }
+
   /** Returns the classes of the best real keys. */
   List<int[]> findRealKeys(int count) {
     return findTopItems(count).stream()

@@ -24,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Serves the reports of checks and approximate searches, and the listings of violations. */
+/** Serves the reports of jobs other than profiles, and the listings of violations. */
 record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory memory) {
   /** The heap that a parsed report takes for each byte of its JSON text. */
   private static final int HEAP_BYTES_PER_BYTE = 16;
@@ -79,7 +79,14 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
 
   private void sendReport(Exchange exchange) throws IOException {
     JobView job =
-        requireType(service, exchange, exchange.pathVariable(), JobType.CHECK, JobType.APPROXIMATE);
+        requireType(
+            service,
+            exchange,
+            exchange.pathVariable(),
+            JobType.CHECK,
+            JobType.APPROXIMATE,
+            JobType.JOIN,
+            JobType.FOREIGN_KEYS);
     ReportFormat format =
         ReportFormat.parse(
             Objects.requireNonNullElse(exchange.query().findString("format"), "json"),

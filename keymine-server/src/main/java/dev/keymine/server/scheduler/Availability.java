@@ -1,5 +1,6 @@
 package dev.keymine.server.scheduler;
 
+import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.engine.encoding.SegmentLayout;
 import dev.keymine.engine.encoding.copy.PartInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
@@ -17,6 +18,19 @@ import java.util.stream.IntStream;
  * @param shardWorkerIds live workers that have rows, or none unless all rows are reachable
  */
 record Availability(List<String> unreachableShards, Set<String> shardWorkerIds) {
+  /** Returns whether the leader reaches all rows of all snapshots of a job. */
+  static Availability ofAll(JobSnapshots snapshots, WorkerDirectory directory, boolean usesCopies) {
+    List<Availability> parts =
+        snapshots.listSnapshots().stream()
+            .map(snapshot -> of(snapshot, directory, usesCopies))
+            .toList();
+    return new Availability(
+        parts.stream().flatMap(part -> part.unreachableShards.stream()).toList(),
+        parts.stream().anyMatch(part -> part.shardWorkerIds.isEmpty())
+            ? Set.of()
+            : parts.getFirst().shardWorkerIds);
+  }
+
   /** With {@code usesCopies}, a shard is also reachable if live workers have all its segments. */
   static Availability of(Snapshot snapshot, WorkerDirectory directory, boolean usesCopies) {
     Availability best = ofFiles(snapshot, directory);

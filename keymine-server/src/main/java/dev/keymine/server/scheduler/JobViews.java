@@ -6,6 +6,7 @@ import dev.keymine.api.JobStatistics;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
+import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.ResultSummary;
 import dev.keymine.server.state.ClusterState;
@@ -47,6 +48,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setId(job.getId())
         .setSnapshot(submission.snapshotName())
         .setSnapshotId(submission.snapshotId())
+        .setReferencedSnapshots(submission.referencedSnapshots())
         .setOwner(submission.owner())
         .setOptions(visibility.redactOptions())
         .setState(shownState)
@@ -98,13 +100,15 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
     if (shownState == JobState.RUNNING) {
       return describeLostShards(job);
     }
-    Snapshot snapshot = shownState == JobState.HELD ? state.findSnapshot(job.submission()) : null;
-    if (snapshot == null) {
+    JobSnapshots snapshots =
+        shownState == JobState.HELD ? state.findSnapshots(job.submission()) : null;
+    if (snapshots == null) {
       return job.message();
     }
     Set<String> heldIds = new HashSet<>(shardIds);
     List<String> causes =
-        snapshot.shards().stream()
+        snapshots.listSnapshots().stream()
+            .flatMap(snapshot -> snapshot.shards().stream())
             .filter(shard -> heldIds.contains(shard.id()))
             .flatMap(shard -> shard.locations().stream())
             .map(location ->

@@ -59,7 +59,7 @@ record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
 
   private boolean mayReadJob(String jobId) {
     JobRecord other = findJob(jobId);
-    return other != null && Permissions.allowsRead(viewer, state.getAccess(other.submission()));
+    return other != null && state.allowsRead(viewer, other.submission());
   }
 
   private @Nullable JobRecord findJob(String jobId) {

@@ -2,6 +2,8 @@ package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.MembershipVersion;
@@ -14,7 +16,6 @@ import dev.keymine.server.state.JobExecution.WithdrawalCause;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.WorkerRecord;
-import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ public final class Scheduler {
       long firstMillis,
       long sinceMillis) {}
 
-  private record AvailabilityKey(String snapshotId, boolean usesCopies) {}
+  private record AvailabilityKey(List<SnapshotBinding> snapshots, boolean usesCopies) {}
 
   private final ClusterState state;
   private final TermLog log;
@@ -264,13 +265,13 @@ public final class Scheduler {
   private Availability getAvailability(JobRecord job) {
     return availabilities.computeIfAbsent(
         new AvailabilityKey(
-            job.submission().snapshotId(), !job.submission().options().readsRowValues()),
+            job.submission().listSnapshots(), !job.submission().options().readsRowValues()),
         key -> {
           // The snapshot is absent if it was deleted, after the job ended, during this round.
-          Snapshot snapshot = state.findSnapshot(job.submission());
-          return snapshot == null
+          JobSnapshots snapshots = state.findSnapshots(job.submission());
+          return snapshots == null
               ? new Availability(List.of(), Set.of())
-              : Availability.of(snapshot, directory, key.usesCopies());
+              : Availability.ofAll(snapshots, directory, key.usesCopies());
         });
   }
 }

@@ -122,16 +122,22 @@ public final class WorkerRequests {
     JobSubmission submission = job.submission();
     JobOptions options = submission.options();
     Snapshot snapshot = state.getSnapshot(submission.snapshotName()).snapshot();
+    List<Snapshot> referenced =
+        submission.referencedSnapshots().stream()
+            .map(binding -> state.getSnapshot(binding.name(), binding.id()).snapshot())
+            .toList();
     return new JobSpecification(
         new JobTag(job.getId(), request.driver().epoch(), submission.owner(), options.priority()),
         snapshot,
-        PreviousSnapshots.addPreviousRowCount(state, submission),
+        PreviousSnapshots.addPreviousRowCount(state, submission)
+            .addProfiledKeys(submission.profiledKeys()),
         options.timeoutMillis() == 0
             ? 0
             : Math.max(1, submission.getRemainingMillis(System.currentTimeMillis())),
         job.getPlacement().memoryBytes(),
         PreviousSnapshots.listSnapshotIds(state, submission, snapshot),
-        /* savesBaseline= */ true);
+        /* savesBaseline= */ true,
+        referenced);
   }
 
   public Acknowledgement deliverResult(DeliverResult request) {

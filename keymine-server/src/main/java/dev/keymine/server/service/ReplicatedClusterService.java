@@ -11,6 +11,8 @@ import dev.keymine.api.RowCountChange;
 import dev.keymine.api.cluster.CoordinatorView;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.cluster.WorkerView;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotView;
@@ -220,14 +222,22 @@ public final class ReplicatedClusterService implements ClusterService {
     if (change != null && change.previousSnapshot() != null) {
       var _ = getReadableSnapshot(caller, change.previousSnapshot(), null);
     }
+    JobSnapshots snapshots =
+        new JobSnapshots(
+            getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
+            Stream.ofNullable(options.task())
+                .flatMap(task -> task.listSnapshotNames(snapshotName).stream())
+                .map(name -> getReadableSnapshot(caller, name, null).snapshot())
+                .toList());
     JobSubmission submission =
         JobSubmission.create(
-            Identifiers.generateId(),
-            caller.name(),
-            requestId,
-            getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
-            options,
-            submitTimeMillis);
+                Identifiers.generateId(),
+                caller.name(),
+                requestId,
+                snapshots.own(),
+                options,
+                submitTimeMillis)
+            .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
     String jobId =
         term.log()
             .submitCommand(new Command.SubmitJob(submission, findUnreadableResults(submission)));
@@ -319,6 +329,11 @@ public final class ReplicatedClusterService implements ClusterService {
     if (type == JobType.CHECK || type == JobType.VIOLATIONS) {
       recordRowAccess(
           caller, submission.snapshotName(), submission.snapshotId(), JsonObject.formatEnum(type));
+    } else if (type == JobType.JOIN) {
+      // Only the report of a join has values of the other snapshot.
+      for (SnapshotBinding snapshot : submission.listSnapshots()) {
+        recordRowAccess(caller, snapshot.name(), snapshot.id(), JsonObject.formatEnum(type));
+      }
     }
     return store.getFiles().getVerifiedPath(result.file());
   }
@@ -518,12 +533,15 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   private boolean isVisible(User caller, JobSubmission job) {
-    return job.owner().equals(caller.name())
-        || Permissions.allowsRead(caller, state.getAccess(job));
+    return job.owner().equals(caller.name()) || state.allowsRead(caller, job);
   }
 
   private void checkReader(User caller, JobSubmission job) {
-    Permissions.checkReader(caller, "the snapshot of job " + job.id(), state.getAccess(job));
+    String subject =
+        (job.referencedSnapshots().isEmpty() ? "the" : "every") + " snapshot of job " + job.id();
+    for (SnapshotBinding snapshot : job.listSnapshots()) {
+      Permissions.checkReader(caller, subject, state.getAccess(job, snapshot));
+    }
   }
 
   private JobView createJobView(User caller, LeaderTerm term, String jobId) {

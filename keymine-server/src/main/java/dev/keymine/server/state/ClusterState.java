@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.RowAccess;
 import dev.keymine.api.cluster.User;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -227,26 +229,59 @@ public final class ClusterState implements ReplicatedState {
     SnapshotRecord current = snapshots.get(snapshotName);
     String snapshotId =
         expectedId == null && current != null ? current.view().snapshot().id() : expectedId;
-    return jobs.findRepeatedRequest(owner, requestId, snapshotName, snapshotId, options);
+    return jobs.findRepeatedRequest(
+        owner,
+        requestId,
+        snapshotName,
+        snapshotId,
+        options,
+        job -> job.referencedSnapshots().stream().noneMatch(this::isRecreated));
   }
 
   /** Returns the snapshot of a job, which a final job may have outlived. */
   public synchronized @Nullable Snapshot findSnapshot(JobSubmission job) {
-    SnapshotRecord stored = snapshots.get(job.snapshotName());
-    return stored != null && stored.view().snapshot().id().equals(job.snapshotId())
+    return findSnapshot(job.listSnapshots().getFirst());
+  }
+
+  public synchronized @Nullable Snapshot findSnapshot(SnapshotBinding binding) {
+    SnapshotRecord stored = snapshots.get(binding.name());
+    return stored != null && stored.view().snapshot().id().equals(binding.id())
         ? stored.view().snapshot()
         : null;
   }
 
+  /** Returns all snapshots of a job, or null if it has outlived one of them. */
+  public synchronized @Nullable JobSnapshots findSnapshots(JobSubmission job) {
+    List<Snapshot> found =
+        job.listSnapshots().stream().map(this::findSnapshot).filter(Objects::nonNull).toList();
+    return found.size() < job.listSnapshots().size()
+        ? null
+        : new JobSnapshots(found.getFirst(), found.subList(1, found.size()));
+  }
+
+  private synchronized boolean isRecreated(SnapshotBinding binding) {
+    return snapshots.containsKey(binding.name()) && findSnapshot(binding) == null;
+  }
+
+  /** Returns whether {@code user} may read every snapshot of {@code job}, and thus its result. */
+  public synchronized boolean allowsRead(User user, JobSubmission job) {
+    return job.listSnapshots().stream()
+        .allMatch(binding -> Permissions.allowsRead(user, getAccess(job, binding)));
+  }
+
   /**
-   * Returns who may read the result of {@code job}. Release 0.1.0 retained no readers of a deleted
-   * snapshot, so such a result is limited to the job's owner.
+   * Returns who may read the own snapshot of {@code job}. Release 0.1.0 retained no readers of a
+   * deleted snapshot, so such a result is limited to the job's owner.
    */
   public synchronized SnapshotAccess getAccess(JobSubmission job) {
-    return findSnapshot(job) != null
-        ? SnapshotAccess.of(getSnapshot(job.snapshotName()))
-        : deletedSnapshots.getOrDefault(
-            job.snapshotId(), new SnapshotAccess(job.owner(), List.of()));
+    return getAccess(job, job.listSnapshots().getFirst());
+  }
+
+  /** The same for any of its snapshots. */
+  public synchronized SnapshotAccess getAccess(JobSubmission job, SnapshotBinding binding) {
+    return findSnapshot(binding) != null
+        ? SnapshotAccess.of(getSnapshot(binding.name()))
+        : deletedSnapshots.getOrDefault(binding.id(), new SnapshotAccess(job.owner(), List.of()));
   }
 
   /** Returns the snapshot that the same request created, or throws if another one has the name. */
@@ -468,7 +503,7 @@ public final class ClusterState implements ReplicatedState {
     SnapshotView view = getSnapshot(name, expectedId);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
     for (JobRecord job : jobs.listActiveJobs()) {
-      if (job.submission().snapshotName().equals(name)) {
+      if (job.submission().listSnapshots().stream().anyMatch(used -> used.name().equals(name))) {
         throw new KeymineException(
             ErrorCode.CONFLICT, "Snapshot '%s' is in use by job %s".formatted(name, job.getId()));
       }
@@ -479,15 +514,18 @@ public final class ClusterState implements ReplicatedState {
         .keySet()
         .retainAll(
             jobs.listJobs().stream()
-                .map(job -> job.submission().snapshotId())
+                .flatMap(job -> job.submission().listSnapshots().stream())
+                .map(SnapshotBinding::id)
                 .collect(Collectors.toSet()));
     return view.snapshot().id();
   }
 
   private String submitJob(JobSubmission submission, List<String> unreadableFileIds) {
-    if (findSnapshot(submission) == null) {
-      throw new KeymineException(
-          ErrorCode.NOT_FOUND, "Snapshot '" + submission.snapshotName() + "' has been deleted");
+    for (SnapshotBinding binding : submission.listSnapshots()) {
+      if (findSnapshot(binding) == null) {
+        throw new KeymineException(
+            ErrorCode.NOT_FOUND, "Snapshot '" + binding.name() + "' has been deleted");
+      }
     }
     return jobs.submitJob(submission, unreadableFileIds);
   }

@@ -2,6 +2,9 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobType;
+import dev.keymine.api.join.ForeignKeySearch;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
@@ -10,6 +13,9 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resultKey equal for two jobs whose finished searches have the same result
  * @param version of the leader that accepted the job; null before release 0.3.0
+ * @param referencedSnapshots the other snapshots that the job's task names
+ * @param profiledKeys of a search for foreign keys, those that its tables' profiles had at the
+ *     submit
  */
 public record JobSubmission(
     String id,
@@ -28,7 +37,15 @@ public record JobSubmission(
     int selectedColumnCount,
     String resultKey,
     long submitTimeMillis,
-    @Nullable String version) {
+    @Nullable String version,
+    List<SnapshotBinding> referencedSnapshots,
+    List<ForeignKeySearch.Key> profiledKeys) {
+  public JobSubmission {
+    // Absent from the jobs that release 0.2.0 stored.
+    referencedSnapshots = Objects.requireNonNullElse(referencedSnapshots, List.of());
+    profiledKeys = Objects.requireNonNullElse(profiledKeys, List.of());
+  }
+
   /** Throws {@code INVALID_ARGUMENT} if {@code options} do not fit {@code snapshot}. */
   public static JobSubmission create(
       String id,
@@ -84,7 +101,43 @@ public record JobSubmission(
         columns.length,
         resultKey,
         submitTimeMillis,
-        Version.CURRENT);
+        Version.CURRENT,
+        List.of(),
+        List.of());
+  }
+
+  /** Returns this job bound to its other snapshots, or throws if its task does not fit them. */
+  public JobSubmission bindSnapshots(JobSnapshots snapshots, List<ForeignKeySearch.Key> keys) {
+    if (options.task() == null) {
+      return this;
+    }
+    options.task().checkReferences(snapshots);
+    List<SnapshotBinding> bindings =
+        snapshots.referenced().stream()
+            .map(snapshot -> new SnapshotBinding(snapshot.name(), snapshot.id()))
+            .toList();
+    return new JobSubmission(
+        id,
+        owner,
+        requestId,
+        snapshotName,
+        snapshotId,
+        options,
+        selectedColumnCount,
+        resultKey
+            + "/"
+            + Identifiers.computeDigest(StateCodec.encodeValue(List.of(bindings, keys))),
+        submitTimeMillis,
+        version,
+        bindings,
+        keys);
+  }
+
+  /** Returns every snapshot that the job reads, with its own first. */
+  public List<SnapshotBinding> listSnapshots() {
+    return Stream.concat(
+            Stream.of(new SnapshotBinding(snapshotName, snapshotId)), referencedSnapshots.stream())
+        .toList();
   }
 
   /** Returns the {@link #resultKey} of the same options on another snapshot of the same schema. */

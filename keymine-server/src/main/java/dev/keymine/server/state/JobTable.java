@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of the replicated state, with their indexes. {@link ClusterState} guards it. */
@@ -72,13 +73,15 @@ public final class JobTable {
    * arguments differed. A job on a deleted snapshot never answers for a newer one of the same name.
    *
    * @param snapshotId null if no snapshot has the name any more, which selects the latest job
+   * @param hasCurrentReferences whether none of a job's other snapshots has been re-created
    */
   @Nullable JobRecord findRepeatedRequest(
       String owner,
       @Nullable String requestId,
       String snapshotName,
       @Nullable String snapshotId,
-      JobOptions options) {
+      JobOptions options,
+      Predicate<JobSubmission> hasCurrentReferences) {
     if (requestId == null) {
       return null;
     }
@@ -99,7 +102,7 @@ public final class JobTable {
           "Request id '%s' belongs to job %s, which has another snapshot or other options"
               .formatted(requestId, repeated.getId()));
     }
-    return repeated;
+    return repeated != null && hasCurrentReferences.test(repeated.submission()) ? repeated : null;
   }
 
   public List<JobRecord> listJobs() {
@@ -128,7 +131,8 @@ public final class JobTable {
                 submission.requestId(),
                 submission.snapshotName(),
                 submission.snapshotId(),
-                submission.options());
+                submission.options(),
+                other -> other.referencedSnapshots().equals(submission.referencedSnapshots()));
     if (existing != null) {
       return existing.getId();
     }

@@ -258,12 +258,12 @@ paths:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
       operationId: getReport
-      summary: Get the report of a job of kind check or approximate; 409 for any other
+      summary: Get the report of a job of kind check, approximate, join or foreign_keys; 409 for any other
       parameters:
         - name: format
           in: query
-          description: junit is only for a check; csv, jsonl and contract are only for an approximate search
-          schema: {enum: [json, summary, junit, csv, jsonl, contract], default: json}
+          description: junit is only for a check; csv, jsonl and contract are for approximate and foreign_keys; sql, dbt and mermaid are only for foreign_keys
+          schema: {enum: [json, summary, junit, csv, jsonl, contract, sql, dbt, mermaid], default: json}
         - {$ref: "#/components/parameters/Top"}
       responses:
         "200":
@@ -276,6 +276,9 @@ paths:
                 oneOf:
                   - {$ref: "#/components/schemas/CheckReport"}
                   - {$ref: "#/components/schemas/ApproximateReport"}
+                  - {$ref: "#/components/schemas/JoinReport"}
+                  - {$ref: "#/components/schemas/ForeignKeyReport"}
+            application/sql: {schema: {type: string}}
             text/plain: {schema: {type: string}}
             text/csv: {schema: {type: string}}
             application/xml: {schema: {type: string}}
@@ -819,10 +822,51 @@ components:
             rhs: {type: [string, "null"]}
             not_null: {$ref: "#/components/schemas/Names"}
             where: {$ref: "#/components/schemas/RowCondition"}
+            references: {$ref: "#/components/schemas/Reference", description: Lists the orphans of lhs}
             keep_by: {type: [string, "null"], description: "The order whose first row in each group is kept, such as `updated_at desc, id`"}
             minority_only: {type: boolean, default: false, description: Omits the rows to keep}
             limit: {type: [integer, "null"], format: int64, minimum: 1}
         max_error: {$ref: "#/components/schemas/ErrorLimit", description: "Makes the search approximate, with a default max_lhs of 3"}
+        join:
+          type: object
+          description: Makes the job a join, whose left table is the job's snapshot
+          additionalProperties: false
+          required: [columns, references]
+          properties:
+            columns: {$ref: "#/components/schemas/Names"}
+            references: {$ref: "#/components/schemas/Reference"}
+        foreign_keys:
+          type: object
+          description: Makes the job search for inclusions among its snapshot and other tables
+          additionalProperties: false
+          properties:
+            tables: {$ref: "#/components/schemas/Names"}
+            max_error: {$ref: "#/components/schemas/ErrorLimit", description: "The most orphan rows; by default 1%"}
+            profile_keys: {type: boolean, default: true, description: Whether the real keys of finished profiles are added to keys}
+            keys:
+              type: array
+              description: Composite keys in which inclusions are searched too
+              items:
+                type: object
+                additionalProperties: false
+                required: [table, columns]
+                properties:
+                  table: {type: string}
+                  columns: {$ref: "#/components/schemas/Names"}
+        tables:
+          type: object
+          description: The snapshot of each table that the other options name. By default, it has the table's name.
+          additionalProperties: {type: string}
+    Reference:
+      description: Columns of a table. A string is short for its table.
+      oneOf:
+        - {type: string}
+        - type: object
+          additionalProperties: false
+          properties:
+            table: {type: [string, "null"], description: "By default, the job's own"}
+            snapshot: {type: [string, "null"], description: "The table's snapshot, unless tables has one"}
+            columns: {$ref: "#/components/schemas/Names", description: "By default, the names of the referencing columns"}
     ErrorLimit:
       description: The most rows to remove, as a count or as a percentage such as "0.1%"
       oneOf: [{type: integer, format: int64, minimum: 0}, {type: string}]
@@ -900,6 +944,96 @@ components:
               severity: {$ref: "#/components/schemas/Severity"}
               where: {$ref: "#/components/schemas/RowCondition"}
               nulls: {$ref: "#/components/schemas/NullMode"}
+        foreign_keys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [columns, references]
+            properties:
+              columns: {$ref: "#/components/schemas/Names"}
+              references: {$ref: "#/components/schemas/Reference"}
+              max_violations: {$ref: "#/components/schemas/ErrorLimit"}
+              name: {type: string, maxLength: 128}
+              severity: {$ref: "#/components/schemas/Severity"}
+              where: {$ref: "#/components/schemas/RowCondition"}
+    JoinValues:
+      type: array
+      description: At most 10, the heaviest first
+      items:
+        type: object
+        additionalProperties: false
+        properties:
+          values: {type: array, items: {type: string}, description: One for each join column}
+          left_row_count: {type: integer, format: int64}
+          right_row_count: {type: integer, format: int64}
+    JoinSide:
+      type: object
+      additionalProperties: false
+      properties:
+        snapshot: {type: string}
+        columns: {$ref: "#/components/schemas/Names"}
+        row_count: {type: integer, format: int64}
+        matched_row_count: {type: integer, format: int64}
+        orphan_row_count: {type: integer, format: int64, description: "The rows without a NULL that match no row"}
+        null_row_count: {type: integer, format: int64}
+        matched_value_count: {type: integer, format: int64}
+        orphan_value_count: {type: integer, format: int64}
+        max_fan_out: {type: integer, format: int64, description: "The most rows of the other table that one row matches"}
+        heaviest_orphans: {$ref: "#/components/schemas/JoinValues"}
+    JoinReport:
+      type: object
+      additionalProperties: false
+      required: [kind, left, right, result_row_count, heaviest_values]
+      properties:
+        kind: {enum: [join]}
+        left: {$ref: "#/components/schemas/JoinSide"}
+        right: {$ref: "#/components/schemas/JoinSide"}
+        result_row_count: {type: number, description: "The rows of the inner join: an exact integer, which can exceed 2^63"}
+        heaviest_values: {$ref: "#/components/schemas/JoinValues"}
+    ForeignKeyReport:
+      type: object
+      additionalProperties: false
+      required: [kind, max_error, tables, keys, items]
+      properties:
+        kind: {enum: [foreign_keys]}
+        max_error: {type: string}
+        tables:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              snapshot: {type: string}
+              row_count: {type: integer, format: int64}
+              omitted_columns: {$ref: "#/components/schemas/Names"}
+        keys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              table: {type: string}
+              columns: {$ref: "#/components/schemas/Names"}
+              searched: {type: boolean, description: False if too many tuples may be included in the key}
+        items:
+          type: array
+          description: Every inclusion, the most plausible reference first
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              verdict: {enum: [reference, redundant, accidental, not_unique]}
+              table: {type: string}
+              columns: {$ref: "#/components/schemas/Names"}
+              referenced_table: {type: string}
+              referenced_columns: {$ref: "#/components/schemas/Names"}
+              checked_row_count: {type: integer, format: int64, description: "The rows without a NULL in columns"}
+              orphan_row_count: {type: integer, format: int64}
+              matched_value_count: {type: integer, format: int64}
+              referenced_value_count: {type: integer, format: int64}
+              referenced_duplicate_count: {type: integer, format: int64}
     CheckReport:
       type: object
       additionalProperties: false
@@ -916,7 +1050,8 @@ components:
             type: object
             additionalProperties: false
             properties:
-              kind: {enum: [min_rows, row_count_change, not_null, key, fd]}
+              kind: {enum: [min_rows, row_count_change, not_null, key, fd, foreign_key]}
+              references: {$ref: "#/components/schemas/Reference"}
               name: {type: [string, "null"]}
               severity: {$ref: "#/components/schemas/Severity"}
               nulls: {enum: [equal, distinct, skip, null]}
@@ -986,9 +1121,18 @@ components:
                  dependency_count, result_checksum, stats, owner, options, progress]
       properties:
         id: {type: string}
-        kind: {enum: [profile, check, violations, approximate]}
+        kind: {enum: [profile, check, violations, approximate, join, foreign_keys]}
         snapshot: {type: string}
         snapshot_id: {type: string, description: "Never reused, unlike the name"}
+        referenced_snapshots:
+          type: array
+          description: The other snapshots that the job reads
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              id: {type: string}
         state: {$ref: "#/components/schemas/JobState"}
         reason:
           type: [string, "null"]

@@ -1,0 +1,149 @@
+package dev.keymine.cli.profile;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.RuleTask;
+import dev.keymine.api.join.ForeignKeySearch;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.KeyRanker;
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.TableDirectories;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.LocalFile;
+import dev.keymine.storage.spi.CsvDialect;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Runs a task on one or more tables of local files, in an engine in this process. */
+record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReporter reporter) {
+  /**
+   * A longer key is rarely referenced, and each further level of a profile costs several times the
+   * time.
+   */
+  private static final int MAX_PROFILED_KEY_SIZE = 3;
+
+  /** Returns the name of the snapshot of {@code patterns}. */
+  static String getName(List<String> patterns) {
+    return String.join(" ", patterns);
+  }
+
+  /** Scans only the columns that {@code projection} leaves scanned. */
+  Snapshot scanFiles(
+      String name,
+      List<String> patterns,
+      InputOptions options,
+      UnaryOperator<TableSchema> projection) {
+    reporter.showActivity("scan");
+    Snapshot snapshot = engine.createSnapshot(name, patterns, options, projection);
+    CsvDialect dialect = snapshot.schema().csvDialect();
+    inputOptions.reportSkippedLines(dialect == null ? 0 : dialect.skipLineCount(), reporter);
+    return snapshot;
+  }
+
+  /**
+   * Runs the task of {@code options} on the files of {@code patterns}. The snapshots that it names
+   * are paths.
+   */
+  RuleReport runTask(List<String> patterns, JobOptions options, OutputStream rowOutput) {
+    RuleTask task = Objects.requireNonNull(options.task());
+    List<String> paths = task.listSnapshotNames(getName(patterns));
+    InputFiles.checkNoStreams(patterns);
+    InputFiles.checkNoStreams(paths);
+    InputOptions given = inputOptions.toInputOptions();
+    // A version or a filter on partitions belongs to one table.
+    TableOptions table = given.table();
+    InputOptions shared =
+        given.withTable(
+            new TableOptions(
+                table.partitionColumns(),
+                table.unionByName(),
+                null,
+                null,
+                table.s3Endpoint(),
+                null));
+    JobSnapshots snapshots =
+        new JobSnapshots(
+            scanFiles(
+                getName(patterns),
+                patterns,
+                paths.isEmpty() ? given : fitFormat(given, patterns),
+                task::projectSchema),
+            paths.stream()
+                .map(path ->
+                    scanFiles(
+                        path,
+                        List.of(path),
+                        fitFormat(shared, List.of(path)),
+                        schema -> task.projectReferencedSchema(path, schema)))
+                .toList());
+    long startNanos = System.nanoTime();
+    Supplier<JobOptions> remaining =
+        () -> options.reduceTimeout(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    List<ForeignKeySearch.Key> keys =
+        task.inclusions() == null
+            ? List.of()
+            : task.inclusions()
+                .search()
+                .collectProfiledKeys(
+                    snapshots, snapshot -> findRealKeys(snapshot, remaining.get().timeoutMillis()));
+    return engine
+        .runRuleJob(
+            snapshots,
+            remaining.get().addProfiledKeys(keys),
+            reporter::showProgress,
+            SearchConfig.DEFAULT,
+            rowOutput)
+        .report();
+  }
+
+  /** The CSV options of a job on several tables are meant for those that are CSV. */
+  private static InputOptions fitFormat(InputOptions options, List<String> patterns) {
+    boolean isParquet =
+        options.hasCsvOptions()
+            && (TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns)
+                || (!InputFiles.namesSharedTable(patterns)
+                    && ShardReaders.isParquet(
+                        new LocalFile(Path.of(InputFiles.listFiles(patterns).getFirst())))));
+    return isParquet ? InputOptions.DEFAULT.withTable(options.table()) : options;
+  }
+
+  private List<List<String>> findRealKeys(Snapshot snapshot, long timeoutMillis) {
+    List<String> columns =
+        snapshot.schema().columns().stream()
+            .filter(column -> column.unsupportedReason() == null)
+            .map(TableColumn::name)
+            .toList();
+    if (columns.size() < 2) {
+      return List.of();
+    }
+    JobOptions options =
+        new JobOptions(
+            MAX_PROFILED_KEY_SIZE,
+            timeoutMillis,
+            columns,
+            List.of(),
+            /* keysOnly= */ true,
+            /* nullsDistinct= */ false,
+            JobOptions.Priority.NORMAL,
+            0);
+    try (ResultReader reader =
+        ResultReader.of(engine.runJob(snapshot, options, reporter::showProgress).result())) {
+      return KeyRanker.listRealKeys(reader, ForeignKeySearch.PROFILED_KEY_COUNT);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.keymine.cli.profile;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.cli.client.ClientOptions;
+import dev.keymine.cli.client.RemoteJobs;
+import dev.keymine.cli.option.DurationConverter;
+import dev.keymine.cli.option.InputOptionsMixin;
+import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.cli.process.ProcessEnvironment;
+import dev.keymine.cli.terminal.JobReporter;
+import dev.keymine.client.ApiClient;
+import dev.keymine.client.json.JobJson;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.storage.spi.InputOptions;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a command that runs one job to its end, in this process or on a cluster. */
+final class SubmitOptions {
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Fail after this long, such as 90s or 3h.")
+  private @Nullable Duration timeout;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "low|normal|high",
+      description = "The job's share of a busy cluster.")
+  private JobOptions.@Nullable Priority priority;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "A repeated ID waits for the same job.")
+  private @Nullable String requestId;
+
+  @Mixin private final InputOptionsMixin inputOptions = new InputOptionsMixin();
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  /** A job on a cluster that has ended. Unless {@code exitStatus} is 0, it has no result. */
+  record FinishedJob(ApiClient client, String id, int exitStatus) {}
+
+  /** Returns the job's options, of which {@code task} has the command's own, as in the API. */
+  JobOptions toJobOptions(JsonObject task) {
+    return JobJson.decodeOptions(
+        task.set("priority", priority)
+            .set("timeout_millis", timeout == null ? null : timeout.toMillis()));
+  }
+
+  boolean hasConfigOption() {
+    return clientOptions.hasConfigOption();
+  }
+
+  /** Runs the job on the files of {@code patterns}. The snapshots that its task names are paths. */
+  RuleReport runLocally(
+      List<String> patterns,
+      JobOptions options,
+      OutputStream rowOutput,
+      ProcessEnvironment environment)
+      throws IOException {
+    try (JobReporter reporter = new JobReporter(environment);
+        ScratchDirectory scratchDirectory = ScratchDirectory.create();
+        LocalEngine engine = LocalEngine.create(scratchDirectory.getPath())) {
+      return new LocalTables(engine, inputOptions, reporter).runTask(patterns, options, rowOutput);
+    }
+  }
+
+  /** Queues the job, prints its id on standard error, and waits for it. */
+  FinishedJob runOnCluster(
+      String snapshotName,
+      @Nullable String snapshotId,
+      JobOptions options,
+      ProcessEnvironment environment)
+      throws IOException {
+    OptionChecks.require(
+        inputOptions.toInputOptions().equals(InputOptions.DEFAULT),
+        "Input options apply to PATH; a snapshot has recorded its own");
+    ApiClient client = clientOptions.createClient(environment);
+    RemoteJobs jobs = new RemoteJobs(client);
+    JsonObject job = jobs.submitJob(snapshotName, snapshotId, options, requestId);
+    environment.printMessage("Job " + job.getString("id"));
+    return new FinishedJob(
+        client, job.getString("id"), jobs.awaitExitStatus(job, clientOptions, environment));
+  }
+}

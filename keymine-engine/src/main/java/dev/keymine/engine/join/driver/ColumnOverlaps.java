@@ -1,0 +1,115 @@
+package dev.keymine.engine.join.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.join.protocol.CountOverlaps;
+import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ValueDomain;
+import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableColumn;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The common values of every pair of columns of some tables, from one shuffle of all columns. */
+final class ColumnOverlaps {
+  /** By table, the columns whose values can be compared. */
+  final List<List<SearchedColumn>> columnsByTable = new ArrayList<>();
+
+  private final List<CountOverlaps.KeyCounts> counts;
+
+  ColumnOverlaps(ClusterSession session, List<Snapshot> tables) {
+    for (Snapshot table : tables) {
+      List<SearchedColumn> columns = new ArrayList<>();
+      for (int index = 0; index < table.schema().columns().size(); index++) {
+        TableColumn column = table.schema().columns().get(index).markScanned();
+        if (column.unsupportedReason() == null) {
+          columns.add(
+              new SearchedColumn(
+                  columnsByTable.size(),
+                  index,
+                  column.name(),
+                  ValueType.parseName(column.type()),
+                  new EnumMap<>(ValueDomain.class)));
+        }
+      }
+      columnsByTable.add(columns);
+    }
+    List<ValueType> types = streamColumns().map(SearchedColumn::type).distinct().toList();
+    List<JoinKey> keys = new ArrayList<>();
+    for (SearchedColumn column : streamColumns().toList()) {
+      for (ValueType otherType : types) {
+        ValueDomain domain = ValueDomain.findCommonDomain(column.type(), otherType);
+        if (domain != null && column.keyIndexes().putIfAbsent(domain, keys.size()) == null) {
+          keys.add(
+              new JoinKey(
+                  column.tableIndex(),
+                  List.of(column.columnIndex()),
+                  List.of(domain),
+                  null,
+                  /* keepsInvalidText= */ false));
+        }
+      }
+    }
+    counts = countOverlaps(session, tables, keys);
+  }
+
+  /** Shuffles {@code keys}, and returns the counts of each. */
+  static List<CountOverlaps.KeyCounts> countOverlaps(
+      ClusterSession session, List<Snapshot> tables, List<JoinKey> keys) {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    ValueShuffle shuffle = new ValueShuffle(session, tables, keys);
+    List<CountOverlaps.KeyCounts> counts =
+        shuffle
+            .reduceValues(
+                values -> new CountOverlaps(session.tag, values),
+                CountOverlaps.Reply.createEmpty(keys.size()),
+                CountOverlaps.Reply::merge)
+            .keys();
+    for (int key = 0; key < keys.size(); key++) {
+      shuffle.checkRowCount(key, counts.get(key).rowCount());
+    }
+    return counts;
+  }
+
+  Stream<SearchedColumn> streamColumns() {
+    return columnsByTable.stream().flatMap(List::stream);
+  }
+
+  CountOverlaps.KeyCounts getCounts(SearchedColumn column) {
+    return counts.get(column.getOwnKeyIndex());
+  }
+
+  /**
+   * Returns the overlaps with {@code referenced} of the columns of a table that share a value with
+   * it.
+   */
+  List<Overlap> listOverlaps(int tableIndex, SearchedColumn referenced) {
+    List<Overlap> overlaps = new ArrayList<>();
+    for (SearchedColumn column : columnsByTable.get(tableIndex)) {
+      ValueDomain domain = ValueDomain.findCommonDomain(column.type(), referenced.type());
+      if (domain == null) {
+        continue;
+      }
+      CountOverlaps.KeyCounts converted = counts.get(column.getKeyIndex(domain));
+      int referencedKey = referenced.getKeyIndex(domain);
+      boolean isItself = column.getKeyIndex(domain) == referencedKey;
+      long matchedCount =
+          isItself ? converted.rowCount() : converted.getMatchedRowCount(referencedKey);
+      if (matchedCount > 0) {
+        overlaps.add(
+            new Overlap(
+                List.of(column),
+                List.of(referenced),
+                getCounts(column),
+                getCounts(referenced),
+                matchedCount,
+                isItself ? converted.valueCount() : converted.matchedValueCounts()[referencedKey]));
+      }
+    }
+    return overlaps;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.keymine.engine.join.driver;
+
+import dev.keymine.api.ErrorLimit;
+import dev.keymine.api.join.ForeignKeySearch;
+import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.api.result.ForeignKeyReport;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.join.protocol.CountOverlaps;
+import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ValueDomain;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds every inclusion of a column in another, and of a tuple of columns in a given composite key.
+ * An inclusion has at least one matched row, and at most {@code maxError} orphan rows.
+ */
+public final class ForeignKeyFinder {
+  /** The most tuples of one pass over the files, whose records share the workers' disks. */
+  private static final int BATCH_CANDIDATE_COUNT = 64;
+
+  private final ClusterSession session;
+  private final ForeignKeySearch search;
+  private final ErrorLimit maxError;
+  private final List<String> tableNames;
+  private final List<Snapshot> tables;
+
+  private record TuplePair(List<SearchedColumn> columns, List<SearchedColumn> referencedColumns) {
+    JoinKey createKey(List<SearchedColumn> side) {
+      return new JoinKey(
+          side.getFirst().tableIndex(),
+          side.stream().map(SearchedColumn::columnIndex).toList(),
+          IntStream.range(0, side.size())
+              .mapToObj(i ->
+                  Objects.requireNonNull(
+                      ValueDomain.findCommonDomain(
+                          columns.get(i).type(), referencedColumns.get(i).type())))
+              .toList(),
+          null,
+          /* keepsInvalidText= */ true);
+    }
+  }
+
+  public ForeignKeyFinder(
+      ClusterSession session,
+      JobSnapshots snapshots,
+      ForeignKeySearch search,
+      ErrorLimit maxError) {
+    this.session = session;
+    this.search = search;
+    this.maxError = maxError;
+    List<ForeignKeySearch.Table> named = search.listTables(snapshots.own().name());
+    tableNames = named.stream().map(ForeignKeySearch.Table::name).toList();
+    tables = named.stream().map(table -> snapshots.getSnapshot(table.snapshot())).toList();
+  }
+
+  public ForeignKeyReport findInclusions() {
+    ColumnOverlaps overlaps = new ColumnOverlaps(session, tables);
+    List<Overlap> inclusions = new ArrayList<>();
+    for (SearchedColumn referenced : overlaps.streamColumns().toList()) {
+      for (int table = 0; table < tables.size(); table++) {
+        overlaps.listOverlaps(table, referenced).stream()
+            .filter(this::isInclusion)
+            .forEach(inclusions::add);
+      }
+    }
+    List<ForeignKeyReport.Key> keys = new ArrayList<>();
+    List<TuplePair> candidates = new ArrayList<>();
+    for (ForeignKeySearch.Key key : search.keys().stream().distinct().toList()) {
+      keys.add(
+          new ForeignKeyReport.Key(
+              key.table(), key.columns(), addCandidates(overlaps, key, candidates)));
+    }
+    session.statistics.countCandidates(candidates.size());
+    for (List<TuplePair> batch :
+        candidates.stream().gather(Gatherers.windowFixed(BATCH_CANDIDATE_COUNT)).toList()) {
+      countTuples(batch).stream().filter(this::isInclusion).forEach(inclusions::add);
+    }
+    return new ForeignKeyReport(
+        maxError.text(),
+        IntStream.range(0, tables.size())
+            .mapToObj(table -> describeTable(overlaps, table))
+            .toList(),
+        keys,
+        new InclusionRanker(tableNames, overlaps).rankInclusions(inclusions));
+  }
+
+  private boolean isInclusion(Overlap overlap) {
+    return overlap.countOrphanRows() <= maxError.resolveRowCount(overlap.counts().rowCount())
+        && !overlap.columns().equals(overlap.referencedColumns());
+  }
+
+  /** Returns false, and adds none, if the candidates are too many. */
+  private boolean addCandidates(
+      ColumnOverlaps overlaps, ForeignKeySearch.Key key, List<TuplePair> candidates) {
+    List<SearchedColumn> tableColumns =
+        overlaps.columnsByTable.get(tableNames.indexOf(key.table()));
+    List<SearchedColumn> keyColumns =
+        key.columns().stream()
+            .flatMap(name -> tableColumns.stream().filter(column -> column.name().equals(name)))
+            .toList();
+    List<List<SearchedColumn>> tuples = new ArrayList<>();
+    for (int table = 0; table < tables.size(); table++) {
+      Deadlines.throwIfInterrupted();
+      int tableIndex = table;
+      List<List<SearchedColumn>> found =
+          TupleCandidates.listTuples(
+              keyColumns.stream().map(column -> overlaps.listOverlaps(tableIndex, column)).toList(),
+              tables.get(table).countRows(),
+              maxError);
+      if (found == null || tuples.size() + found.size() > TupleCandidates.MAX_CANDIDATE_COUNT) {
+        return false;
+      }
+      tuples.addAll(found);
+    }
+    tuples.remove(keyColumns);
+    tuples.forEach(tuple -> candidates.add(new TuplePair(tuple, keyColumns)));
+    return true;
+  }
+
+  private List<Overlap> countTuples(List<TuplePair> pairs) {
+    List<JoinKey> keys =
+        pairs.stream()
+            .flatMap(pair ->
+                Stream.of(pair.createKey(pair.columns), pair.createKey(pair.referencedColumns)))
+            .distinct()
+            .toList();
+    List<CountOverlaps.KeyCounts> counts = ColumnOverlaps.countOverlaps(session, tables, keys);
+    List<Overlap> overlaps = new ArrayList<>();
+    for (TuplePair pair : pairs) {
+      CountOverlaps.KeyCounts own = counts.get(keys.indexOf(pair.createKey(pair.columns)));
+      int referencedKey = keys.indexOf(pair.createKey(pair.referencedColumns));
+      if (own.getMatchedRowCount(referencedKey) > 0) {
+        overlaps.add(
+            new Overlap(
+                pair.columns,
+                pair.referencedColumns,
+                own,
+                counts.get(referencedKey),
+                own.getMatchedRowCount(referencedKey),
+                own.matchedValueCounts()[referencedKey]));
+      }
+    }
+    return overlaps;
+  }
+
+  private ForeignKeyReport.Table describeTable(ColumnOverlaps overlaps, int tableIndex) {
+    Snapshot table = tables.get(tableIndex);
+    List<String> omittedNames = new ArrayList<>(table.schema().listNames());
+    overlaps.columnsByTable.get(tableIndex).forEach(column -> omittedNames.remove(column.name()));
+    return new ForeignKeyReport.Table(
+        tableNames.get(tableIndex), table.name(), table.countRows(), omittedNames);
+  }
+}

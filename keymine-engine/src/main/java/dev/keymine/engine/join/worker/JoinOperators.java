@@ -1,0 +1,182 @@
+package dev.keymine.engine.join.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.values.PackedValues;
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.join.protocol.CombineValues;
+import dev.keymine.engine.join.protocol.CountJoins;
+import dev.keymine.engine.join.protocol.CountOverlaps;
+import dev.keymine.engine.join.protocol.FindValueRows;
+import dev.keymine.engine.join.protocol.ListOrphans;
+import dev.keymine.engine.join.protocol.SendValues;
+import dev.keymine.engine.join.protocol.ValueScan;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.worker.BatchSender;
+import dev.keymine.rpc.ByteSlice;
+import dev.keymine.rpc.RequestRouter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The worker's side of joins. */
+public record JoinOperators(WorkerContext context) {
+  private record StoreKey(long scanId) {}
+
+  /** Collects the values of key 0 that key 1 lacks. */
+  private static final class OrphanCollector implements Consumer<ValueGroup> {
+    final ValueBuffer values = new ValueBuffer(0, 0);
+    long rowCount;
+
+    @Override
+    public void accept(ValueGroup group) {
+      if (group.rowCounts[1] == 0) {
+        values.append(group.data, group.start, group.length);
+        rowCount += group.rowCounts[0];
+      }
+    }
+  }
+
+  public void registerHandlers(RequestRouter router) {
+    router.register(CombineValues.class, this::combineValues);
+    router.register(SendValues.class, this::sendValues);
+    router.register(CountJoins.class, this::countJoins);
+    router.register(CountOverlaps.class, this::countOverlaps);
+    router.register(ListOrphans.class, this::listOrphans);
+    router.register(FindValueRows.class, this::findValueRows);
+  }
+
+  private ScanStore openStore(JobTag tag, ValueScan scan) {
+    context
+        .jobs()
+        .releaseIf(tag, key -> key instanceof StoreKey earlier && earlier.scanId < scan.id());
+    return context
+        .jobs()
+        .getOrCreate(
+            tag,
+            new StoreKey(scan.id()),
+            ScanStore.class,
+            () -> new ScanStore(context.config().cacheDirectory()));
+  }
+
+  private static List<ScanStore.ShardRuns> listShards(ScanStore store, ValueScan scan) {
+    List<ScanStore.ShardRuns> shards = new ArrayList<>();
+    for (ValueScan.Source source : scan.shards()) {
+      ScanStore.ShardRuns shard = store.shards.get(source.shardIndex());
+      if (shard == null) {
+        throw new KeymineException(
+            ErrorCode.STATE_LOST, "This worker has no values of shard " + source.shard().id());
+      }
+      shards.add(shard);
+    }
+    return shards;
+  }
+
+  private CombineValues.Reply combineValues(CombineValues request) {
+    ValueScan scan = request.scan();
+    ScanStore store = openStore(request.tag(), scan);
+    Map<Integer, String> failures =
+        new ValueScanner(context, request.tag(), scan, store).storeShards();
+    long recordBytes = 0;
+    long[] selectedRowCounts = new long[scan.keys().size()];
+    long[] valueRowCounts = new long[scan.keys().size()];
+    if (failures.isEmpty()) {
+      for (ScanStore.ShardRuns shard : listShards(store, scan)) {
+        recordBytes += shard.runs.stream().mapToLong(ScanStore.Run::sizeBytes).sum();
+        shard.selectedRowCounts.forEach((key, count) -> selectedRowCounts[key] += count);
+        shard.valueRowCounts.forEach((key, count) -> valueRowCounts[key] += count);
+      }
+    }
+    return new CombineValues.Reply(
+        scan.countRows(), failures, recordBytes, selectedRowCounts, valueRowCounts);
+  }
+
+  private SendRows.Receipt sendValues(SendValues request) {
+    ScanStore store = openStore(request.tag(), request.scan());
+    // The backup of a straggler has not read its replicas yet.
+    var _ = new ValueScanner(context, request.tag(), request.scan(), store).storeShards();
+    List<ScanStore.Run> runs =
+        listShards(store, request.scan()).stream().flatMap(shard -> shard.runs.stream()).toList();
+    Queue<ValueRecords> idleRecords = new ConcurrentLinkedQueue<>();
+    List<Supplier<ByteSlice[]>> batches = new ArrayList<>();
+    for (List<ScanStore.Run> batch :
+        ValueGrouper.groupIntoBatches(context, runs, ScanStore.Run::sizeBytes)) {
+      batches.add(() -> {
+        ValueRecords records = Objects.requireNonNullElseGet(idleRecords.poll(), ValueRecords::new);
+        records.loadRecords(batch.stream().map(store::readRun).toList());
+        ByteSlice[] slices = routeRecords(records, request.routing());
+        idleRecords.add(records);
+        return slices;
+      });
+    }
+    return new BatchSender(context, request.routing())
+        .sendBatches(batches, request.scan().countRows());
+  }
+
+  private ByteSlice[] routeRecords(ValueRecords records, SendRows routing) {
+    short[] reducerByBucket = routing.reducerByBucket();
+    ByteSlice[] slices = new ByteSlice[routing.reducerIds().size()];
+    ValueRecords.Partitioned partitioned =
+        records.partitionRecords(
+            ValueHasher.withBits(context.config().hashBits()),
+            slices.length,
+            hash -> reducerByBucket[ValueGrouper.getBucket(hash, reducerByBucket.length)]);
+    Arrays.setAll(slices, partitioned::getSlice);
+    return slices;
+  }
+
+  private CountJoins.Reply countJoins(CountJoins request) {
+    return new ValueGrouper(context, request.tag(), request.values())
+        .groupValues(() -> new JoinCounter(request.values().keyCount())).stream()
+            .map(JoinCounter::getCounts)
+            .reduce(CountJoins.Reply::merge)
+            .orElseThrow();
+  }
+
+  private CountOverlaps.Reply countOverlaps(CountOverlaps request) {
+    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
+      return new ValueGrouper(context, request.tag(), request.values())
+          .groupValues(() -> new OverlapCounter(request.values().keyCount(), memory)).stream()
+              .map(OverlapCounter::getCounts)
+              .reduce(CountOverlaps.Reply::merge)
+              .orElseThrow();
+    }
+  }
+
+  private ListOrphans.Reply listOrphans(ListOrphans request) {
+    ValueGrouper grouper = new ValueGrouper(context, request.tag(), request.values());
+    int partitionCount = grouper.getPartitionCount();
+    long partitionBytes = request.values().sizeBytes() / partitionCount + 1;
+    List<PackedValues> pages = new ArrayList<>();
+    long rowCount = 0;
+    int partition = request.firstPartition();
+    for (long freeBytes = request.maxBytes(); freeBytes > 0 && partition < partitionCount; ) {
+      int end = partition + Math.clamp(freeBytes / partitionBytes, 1, partitionCount - partition);
+      for (OrphanCollector collector : grouper.groupValues(partition, end, OrphanCollector::new)) {
+        if (collector.values.getCount() > 0) {
+          pages.add(collector.values.pack());
+          rowCount += collector.rowCount;
+          freeBytes -= collector.values.getDataBytes();
+        }
+      }
+      partition = end;
+    }
+    return new ListOrphans.Reply(pages, rowCount, partition < partitionCount ? partition : -1);
+  }
+
+  private FindValueRows.Reply findValueRows(FindValueRows request) {
+    try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
+      return new ValueRowFinder(context, request, memory).findRows();
+    }
+  }
+}

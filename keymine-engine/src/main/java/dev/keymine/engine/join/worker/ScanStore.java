@@ -1,0 +1,111 @@
+package dev.keymine.engine.join.worker;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.runtime.JobRegistry;
+import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.rpc.ByteSlice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.CRC32C;
+
+/**
+ * The combined records of one scan on one worker, in a scratch file. Waves and retries read them
+ * instead of the shard files. Thread-safe.
+ */
+final class ScanStore implements JobRegistry.Resource {
+  /** By shard index, the shards that were read to their end and had the snapshot's checksum. */
+  final Map<Integer, ShardRuns> shards = new ConcurrentHashMap<>();
+
+  private final ScratchFile file;
+  private volatile boolean released;
+
+  record Run(long offset, int sizeBytes, long checksum) {}
+
+  /** The records of one shard. */
+  final class ShardRuns {
+    final Queue<Run> runs = new ConcurrentLinkedQueue<>();
+    final Map<Integer, Long> selectedRowCounts = new ConcurrentHashMap<>();
+    final Map<Integer, Long> valueRowCounts = new ConcurrentHashMap<>();
+    final Map<Integer, Long> nullRowCounts = new ConcurrentHashMap<>();
+
+    void addRun(int keyIndex, long rowCount, long nullCount, byte[] records) {
+      try {
+        if (records.length > 0) {
+          runs.add(new Run(file.appendBytes(records), records.length, computeChecksum(records)));
+        }
+      } catch (IOException e) {
+        throw createWriteError(e);
+      }
+      valueRowCounts.merge(keyIndex, rowCount, Long::sum);
+      nullRowCounts.merge(keyIndex, nullCount, Long::sum);
+    }
+
+    /** Throws {@code STATE_LOST} unless the runs of each key account for {@code rowCount} rows. */
+    void checkRowCount(long rowCount) {
+      for (int key : selectedRowCounts.keySet()) {
+        long storedCount =
+            valueRowCounts.getOrDefault(key, 0L) + nullRowCounts.getOrDefault(key, 0L);
+        if (storedCount != rowCount) {
+          throw new KeymineException(
+              ErrorCode.STATE_LOST,
+              "The runs of key %d have %d rows, but the shard has rowCount=%d"
+                  .formatted(key, storedCount, rowCount));
+        }
+      }
+    }
+  }
+
+  ScanStore(Path directory) {
+    try {
+      file = new ScratchFile(directory);
+    } catch (IOException e) {
+      throw createWriteError(e);
+    }
+  }
+
+  /** Returns the records of a run, without padding, or throws {@code STATE_LOST}. */
+  ByteSlice readRun(Run run) {
+    try {
+      byte[] records = file.readBytes(run.offset, run.sizeBytes);
+      if (computeChecksum(records) != run.checksum) {
+        throw new IOException("The CRC-32C differs at offset=" + run.offset);
+      }
+      return new ByteSlice(records, 0, records.length);
+    } catch (IOException e) {
+      shards.clear();
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "Cannot read the values of a join: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void release() {
+    released = true;
+    Thread.startVirtualThread(() -> {
+      try {
+        file.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  private KeymineException createWriteError(IOException cause) {
+    return new KeymineException(
+        released ? ErrorCode.STATE_LOST : ErrorCode.DISK_FULL,
+        "Cannot write the values of a join: " + cause.getMessage(),
+        cause);
+  }
+
+  private static long computeChecksum(byte[] records) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(records);
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.keymine.engine.join.worker;
+
+import dev.keymine.engine.encoding.values.ValueBuffer;
+import dev.keymine.engine.encoding.values.Words;
+import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.storage.expression.ValueDomain;
+import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.ColumnValues;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Converts the values of one column to the canonical form of a {@link ValueDomain}. Not
+ * thread-safe.
+ */
+final class ValueConverter {
+  /** A decimal of at most 15 digits is the shortest one that identifies its nearest double. */
+  private static final double MAX_EXACT_UNSCALED = 1e15;
+
+  private static final int DOUBLE_SCALE = 4;
+  private static final double DOUBLE_FACTOR = 1e4;
+  private static final long SECONDS_PER_DAY = 86_400;
+
+  /** A sign, a point and 20 digits. */
+  private static final int MAX_DECIMAL_LENGTH = 22;
+
+  private final ValueType type;
+  private final ValueDomain domain;
+  private final boolean keepsInvalidText;
+  private final byte[] digits = new byte[MAX_DECIMAL_LENGTH + Words.PADDING_BYTES];
+
+  ValueConverter(ValueType type, ValueDomain domain, boolean keepsInvalidText) {
+    this.type = type;
+    this.domain = domain;
+    this.keepsInvalidText = keepsInvalidText;
+  }
+
+  /** Returns the canonical values, which may be in {@code buffer}. */
+  ColumnValues.Bytes convertValues(ColumnValues values, int count, ValueBuffer buffer) {
+    buffer.clear();
+    switch (values) {
+      case ColumnValues.Bytes bytes when domain == ValueDomain.TEXT -> {
+        return bytes;
+      }
+      case ColumnValues.Bytes(byte[] data, int[] starts, int[] lengths) -> {
+        boolean isText = ValueDomain.ofType(type) == ValueDomain.TEXT;
+        for (int i = 0; i < count; i++) {
+          if (lengths[i] < 0) {
+            buffer.allocate(-1);
+          } else if (isText) {
+            appendText(data, starts[i], lengths[i], buffer);
+          } else {
+            appendRawValue(Arrays.copyOfRange(data, starts[i], starts[i] + lengths[i]), buffer);
+          }
+        }
+      }
+      case ColumnValues.Longs longs -> {
+        boolean[] nulls = longs.nulls();
+        for (int i = 0; i < count; i++) {
+          if (nulls != null && nulls[i]) {
+            buffer.allocate(-1);
+          } else {
+            appendLong(longs.values()[i], buffer);
+          }
+        }
+      }
+    }
+    return buffer.getValues();
+  }
+
+  private void appendLong(long value, ValueBuffer buffer) {
+    ValueType.Kind kind = type.kind();
+    if (kind == ValueType.Kind.DOUBLE) {
+      double number = Double.longBitsToDouble(value);
+      double unscaled = Math.rint(number * DOUBLE_FACTOR);
+      if (Math.abs(unscaled) < MAX_EXACT_UNSCALED && unscaled / DOUBLE_FACTOR == number) {
+        appendDecimal((long) unscaled, DOUBLE_SCALE, buffer);
+        return;
+      }
+    } else if (kind != ValueType.Kind.FLOAT
+        && value != Long.MIN_VALUE
+        && (value >= 0 || kind != ValueType.Kind.UINT64)) {
+      appendDecimal(
+          kind == ValueType.Kind.DATE ? value * SECONDS_PER_DAY : value, type.scale(), buffer);
+      return;
+    }
+    appendRawValue(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), buffer);
+  }
+
+  private void appendDecimal(long unscaled, int scale, ValueBuffer buffer) {
+    long remaining = Math.abs(unscaled);
+    int start = MAX_DECIMAL_LENGTH;
+    for (int i = 0; i < scale; i++, remaining /= 10) {
+      if (start < MAX_DECIMAL_LENGTH || remaining % 10 != 0) {
+        digits[--start] = (byte) ('0' + remaining % 10);
+      }
+    }
+    if (start < MAX_DECIMAL_LENGTH) {
+      digits[--start] = '.';
+    }
+    do {
+      digits[--start] = (byte) ('0' + remaining % 10);
+      remaining /= 10;
+    } while (remaining > 0);
+    if (unscaled < 0) {
+      digits[--start] = '-';
+    }
+    buffer.append(digits, start, MAX_DECIMAL_LENGTH - start);
+  }
+
+  private void appendText(byte[] data, int start, int length, ValueBuffer buffer) {
+    int canonicalLength =
+        domain == ValueDomain.NUMBER ? findCanonicalLength(data, start, length) : 0;
+    if (canonicalLength > 0) {
+      buffer.append(data, start, canonicalLength);
+    } else if (domain == ValueDomain.UUID
+        && type.kind() == ValueType.Kind.BINARY
+        && length == 2 * Long.BYTES) {
+      byte[] value = Arrays.copyOfRange(data, start, start + length);
+      appendString(ValueDomain.convertRawValue(ValueType.parseName("uuid"), value), buffer);
+    } else {
+      appendParsedText(data, start, length, buffer);
+    }
+  }
+
+  private void appendParsedText(byte[] data, int start, int length, ValueBuffer buffer) {
+    String canonical = domain.convertText(data, start, length);
+    if (canonical != null) {
+      appendString(canonical, buffer);
+    } else if (keepsInvalidText) {
+      int position = buffer.allocate(1 + length);
+      buffer.getData()[position] = JoinKey.INVALID_PREFIX;
+      System.arraycopy(data, start, buffer.getData(), position + 1, length);
+    } else {
+      buffer.allocate(-1);
+    }
+  }
+
+  /**
+   * Returns the length of the prefix that is the canonical form of an unsigned plain decimal
+   * without leading zeros, and 0 for any other text.
+   */
+  private static int findCanonicalLength(byte[] data, int start, int length) {
+    int pointIndex = length;
+    int significantLength = 0;
+    for (int i = 0; i < length; i++) {
+      byte next = data[start + i];
+      if (next == '.' && pointIndex == length) {
+        pointIndex = i;
+      } else if (next < '0' || next > '9') {
+        return 0;
+      } else if (i < pointIndex || next != '0') {
+        significantLength = i + 1;
+      }
+    }
+    return pointIndex == 0 || (pointIndex > 1 && data[start] == '0') ? 0 : significantLength;
+  }
+
+  private void appendRawValue(byte[] value, ValueBuffer buffer) {
+    appendString(ValueDomain.convertRawValue(type, value), buffer);
+  }
+
+  private static void appendString(String text, ValueBuffer buffer) {
+    byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+    int position = buffer.allocate(bytes.length);
+    System.arraycopy(bytes, 0, buffer.getData(), position, bytes.length);
+  }
+}
