@@ -3,6 +3,7 @@ package dev.keymine.lattice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.SequentialCompute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +15,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MaximalSetFilterTest {
   @AutoClose private final ComputePool pool = new ComputePool(4);
+
+  @Test
+  void keepsWhatIsMaximalWithinSomeColumns() {
+    for (int seed = 0; seed < 200; seed++) {
+      RandomSets random = new RandomSets(seed, 12);
+      List<ColumnSet> sets = random.drawDistinctSets(200, 0.4);
+      ColumnSet columns = random.drawSet(seed % 5 / 4.0);
+      ColumnSet rhs = random.drawRhs();
+      List<ColumnSet> expected = new ArrayList<>();
+      for (ColumnSet set : sets) {
+        ColumnSet lhs = set.intersect(columns);
+        ColumnSet refutedAlone =
+            sets.stream()
+                .filter(other -> other.containsAll(lhs) && !other.intersect(columns).equals(lhs))
+                .reduce(rhs.minus(set), ColumnSet::intersect);
+        if (!refutedAlone.isEmpty()) {
+          expected.add(set);
+        }
+      }
+
+      long[][] kept =
+          MaximalSetFilter.retainMaximalWithin(
+              random.toArrays(sets), columns, rhs, new SequentialCompute());
+
+      assertThat(IntStream.range(0, kept[0].length).mapToObj(i -> ColumnSet.read(kept, i)))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"300, 5, 20", "100, 10, 400", "6, 18, 6000"})

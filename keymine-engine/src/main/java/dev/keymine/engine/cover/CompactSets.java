@@ -24,9 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start the smallest set of the range, as an unsigned number
  * @param end the smallest set after the range, or null for none
+ * @param columns the only columns of the left-hand sides that matter, or null for all
  */
 public record CompactSets(
-    JobTag tag, PackedSets sets, ColumnSet start, @Nullable ColumnSet end, ColumnSet rhs)
+    JobTag tag,
+    PackedSets sets,
+    ColumnSet start,
+    @Nullable ColumnSet end,
+    @Nullable ColumnSet columns,
+    ColumnSet rhs)
     implements Request<PackedSets>, BulkRequest {
   /** The unpacked sets, the sort's copies, and the index of the kept ones. */
   static final int BYTES_PER_SET_WORD = 48;
@@ -63,14 +69,17 @@ public record CompactSets(
           sets.selectBlocks(block ->
               block.last().compareUnsigned(start) >= 0
                   && (end == null || block.first().compareUnsigned(end) < 0));
-      requests.add(new CompactSets(tag, overlapping, start, end, rhs));
+      requests.add(new CompactSets(tag, overlapping, start, end, null, rhs));
     }
     return requests;
   }
 
   private PackedSets computeReply(Compute compute) {
+    long[][] range = selectRange(compute).unpackSets(compute);
     return PackedSets.packSets(
-        MaximalSetFilter.retainMaximal(selectRange(compute).unpackSets(compute), rhs, compute),
+        columns == null
+            ? MaximalSetFilter.retainMaximal(range, rhs, compute)
+            : MaximalSetFilter.retainMaximalWithin(range, columns, rhs, compute),
         compute);
   }
 

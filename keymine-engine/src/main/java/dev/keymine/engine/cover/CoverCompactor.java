@@ -4,6 +4,8 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.WorkerClient;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.NegativeCover.Run;
 import dev.keymine.lattice.PackedSets;
@@ -74,6 +76,13 @@ public final class CoverCompactor {
       }
       compactGroups(runs -> !isFinal(runs), countFittingSets(FINAL_POOL_DIVISOR));
     }
+  }
+
+  /** Has a worker apply {@link MaximalSetFilter#retainMaximalWithin} to {@code sets}. */
+  PackedSets compactWithin(PackedSets sets, ColumnSet columns, ColumnSet rhs) {
+    return compactRange(
+        new CompactSets(session.tag, sets, rhs.retainBelow(0), null, columns, rhs),
+        listWorkerIds());
   }
 
   private long countFittingSets(int poolDivisor) {

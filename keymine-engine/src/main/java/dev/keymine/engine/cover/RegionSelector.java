@@ -11,7 +11,6 @@ import dev.keymine.lattice.SetSorter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Selects the packed agree sets that refute something in a region. Up to half of a cover does, but
@@ -26,15 +25,22 @@ public final class RegionSelector {
   private static final int TIE_BITS = 6;
 
   private final ColumnSet pathSet;
-  private final ColumnSet columns;
+
   private final long[] path;
   private final long[] rhs;
   private final Compute compute;
 
+  /** The columns that are neither in the path nor allowed, and their number. */
+  private final long[] outside;
+
+  private final int outsideCount;
+
   public RegionSelector(PairRegion region, Compute compute) {
     this.compute = compute;
     pathSet = region.path();
-    columns = pathSet.union(region.allowed());
+    outside = pathSet.union(region.allowed()).words();
+    Arrays.setAll(outside, w -> ~outside[w]);
+    outsideCount = new ColumnSet(outside).size();
     path = pathSet.words();
     rhs = region.rhs().words();
   }
@@ -45,32 +51,43 @@ public final class RegionSelector {
   }
 
   /**
-   * Returns the sets for a search: those of the region's own pivot, and about {@code
-   * inheritedCount} of the earlier pivots, whose highest column is not in the region.
+   * Returns the sets that have only columns of the region; the largest, if over {@code maxCount}.
    */
-  public PackedSets selectForSearch(PackedSets sets, long ownCount, long inheritedCount) {
-    Predicate<PackedSets.Block> isOwn =
-        block -> block.first().isEmpty() || columns.contains(block.first().findHighestBit());
-    return PackedSets.concatenate(
-        sets.wordCount(),
-        List.of(
-            selectLargest(sets.selectBlocks(isOwn), columns, ownCount),
-            selectLargest(sets.selectBlocks(isOwn.negate()), columns, inheritedCount)));
+  PackedSets selectOwn(PackedSets sets, ColumnSet columns, long maxCount) {
+    return selectLargest(
+        sets.selectBlocks(
+            block -> block.first().isEmpty() || columns.contains(block.first().findHighestBit())),
+        (words, i) -> SetList.countMissing(words, i, outside) == outsideCount,
+        columns,
+        maxCount);
+  }
+
+  /** Returns the largest of the other sets, which mostly come from earlier pivots. */
+  PackedSets selectInherited(PackedSets sets, ColumnSet columns, long maxCount) {
+    return selectLargest(
+        sets,
+        (words, i) -> SetList.countMissing(words, i, outside) < outsideCount,
+        columns,
+        maxCount);
   }
 
   /**
-   * Returns at most about {@code maxCount} sets: for each right-hand side, those that refute it and
-   * have the most members of {@code ranked}.
+   * Returns at most about {@code maxCount} sets that {@code filter} accepts: for each right-hand
+   * side, those that refute it and have the most members of {@code ranked}.
    */
-  public PackedSets selectLargest(PackedSets sets, ColumnSet ranked, long maxCount) {
+  PackedSets selectLargest(
+      PackedSets sets, PackedSets.Filter filter, ColumnSet ranked, long maxCount) {
     PackedSets candidates = selectBlocks(sets);
     if (candidates.countSets() <= maxCount) {
-      return selectAll(candidates);
+      return selectAll(candidates).selectSets(filter, compute);
     }
     long[] rankedWords = ranked.words();
-    long[][] rhsByRank = chooseThresholds(candidates, ranked, maxCount);
+    long[][] rhsByRank = chooseThresholds(candidates, filter, ranked, maxCount);
     return candidates.selectSets(
-        (words, i) -> refutes(words, i, rhsByRank[computeRank(words, i, rankedWords)]), compute);
+        (words, i) ->
+            refutes(words, i, rhsByRank[computeRank(words, i, rankedWords)])
+                && filter.acceptsSet(words, i),
+        compute);
   }
 
   private PackedSets selectBlocks(PackedSets sets) {
@@ -91,7 +108,8 @@ public final class RegionSelector {
   }
 
   /** Returns, by rank, the right-hand sides for which a set is selected. */
-  private long[][] chooseThresholds(PackedSets candidates, ColumnSet ranked, long maxCount) {
+  private long[][] chooseThresholds(
+      PackedSets candidates, PackedSets.Filter filter, ColumnSet ranked, long maxCount) {
     List<PackedSets.Block> blocks = new ArrayList<>();
     int stride = Math.ceilDiv(candidates.blocks().size(), SAMPLE_BLOCK_COUNT);
     for (int i = 0; i < candidates.blocks().size(); i += stride) {
@@ -99,7 +117,7 @@ public final class RegionSelector {
     }
     PackedSets sampled = new PackedSets(rhs.length, blocks);
     double maxSampleCount = (double) maxCount * sampled.countSets() / candidates.countSets();
-    long[][] sample = selectAll(sampled).unpackSets(compute);
+    long[][] sample = selectAll(sampled).selectSets(filter, compute).unpackSets(compute);
     long[] order = new long[sample[0].length];
     Arrays.setAll(order, i -> (long) computeRank(sample, i, ranked.words()) << Integer.SIZE | i);
     long[] sortedOrder = SetSorter.sortByHighBits(new SetList(new long[][] {order}), compute)[0];

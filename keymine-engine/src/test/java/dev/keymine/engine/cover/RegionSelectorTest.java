@@ -38,16 +38,17 @@ class RegionSelectorTest {
             toSet((COLUMNS | 1) & ~PIVOT),
             PairRegion.UNLIMITED);
 
-    long[] selected =
-        new RegionSelector(region, compute)
-            .selectForSearch(PackedSets.packSets(new long[][] {sets}, compute), sets.length, 4000)
-            .unpackSets(compute)[0];
+    RegionSelector selector = new RegionSelector(region, compute);
+    PackedSets packed = PackedSets.packSets(new long[][] {sets}, compute);
+    ColumnSet columns = region.path().union(region.allowed());
 
-    assertThat(selected).contains(RARE_SET);
-    assertThat(selected).contains(filterSets(set -> set < 2 * PIVOT));
-    assertThat(selected).contains(filterSets(set -> Long.bitCount(set % PIVOT) >= 24));
-    assertThat(LongStream.of(selected).filter(set -> set >= 2 * PIVOT).count())
-        .isBetween(1000L, 4400L);
+    long[] own = selector.selectOwn(packed, columns, sets.length).unpackSets(compute)[0];
+    long[] selected = selector.selectInherited(packed, columns, 4000).unpackSets(compute)[0];
+
+    assertThat(own).containsExactlyInAnyOrder(filterSets(set -> set < 2 * PIVOT));
+    assertThat(selected).contains(RARE_SET).hasSizeBetween(1000, 4400);
+    assertThat(selected)
+        .contains(filterSets(set -> set >= 2 * PIVOT && Long.bitCount(set % PIVOT) >= 24));
     assertThat(LongStream.of(selected)).allMatch(set -> (set & PIVOT) != 0);
   }
 

@@ -1,7 +1,7 @@
 package dev.keymine.engine.discovery.knowledge;
 
 import dev.keymine.engine.cover.CoverCompactor;
-import dev.keymine.engine.cover.RegionSelector;
+import dev.keymine.engine.cover.CoverReader;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
@@ -9,7 +9,6 @@ import dev.keymine.engine.result.ResultBuilder;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidateRows;
-import dev.keymine.engine.validation.region.BranchPlanner;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
 import dev.keymine.lattice.ClosureIndex;
 import dev.keymine.lattice.ColumnSet;
@@ -19,7 +18,6 @@ import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;
-import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -51,11 +49,9 @@ public final class SearchState {
   /** The share of the driver's memory for packed sets. */
   private static final double PACKED_MEMORY_SHARE = 0.6;
 
-  /** A plan or a task gets this multiple of {@link #maxListSize} from the sets of other pivots. */
-  private static final int SELECTION_FACTOR = 4;
-
   public final SearchSpace space;
   public final NegativeCover cover;
+  public final CoverReader reader;
   public final ColumnSet universe;
 
   /** Set by the search's history before any check, if the job leaves a baseline. */
@@ -96,6 +92,7 @@ public final class SearchState {
         new NegativeCover(
             reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
     compactor = new CoverCompactor(session, cover);
+    reader = new CoverReader(session, cover, compactor);
   }
 
   /** Runs {@code task} while no other thread uses this state. */
@@ -208,7 +205,7 @@ public final class SearchState {
   /** A packed cover also needs the memory to unpack a selection, and to be enumerated. */
   private boolean fitsMemory() {
     return canUnpackCover()
-        || (countUnpackedCapacity() >= (long) SELECTION_FACTOR * maxListSize
+        || (countUnpackedCapacity() >= reader.getMaxSelectionCount()
             && cover.getContents().getPackedSets().countBytes() <= PACKED_MEMORY_SHARE * memoryBytes
             && ResultBuilder.fitsPool(cover, session.context.config().memoryBytes()));
   }
@@ -226,73 +223,19 @@ public final class SearchState {
     return addedSetCount.get();
   }
 
-  /**
-   * Returns word-major agree sets that refute something in {@code region}: all of a small cover,
-   * and otherwise those that {@link RegionSelector#selectForSearch} chooses. Thread-safe.
-   */
+  /** See {@link CoverReader#selectSets}. Thread-safe. */
   public long[][] selectSets(PairRegion region) {
-    NegativeCover.Contents contents = cover.getContents();
-    return joinSets(contents, region, selectFromRuns(contents, region));
+    return reader.selectSets(region, countUnpackedCapacity());
   }
 
-  /** As {@link #selectSets}, but packed. Thread-safe. */
+  /** See {@link CoverReader#selectPackedSets}. Thread-safe. */
   public PackedSets selectPackedSets(PairRegion region) {
-    NegativeCover.Contents contents = cover.getContents();
-    PackedSets newest =
-        PackedSets.packSets(BranchPlanner.selectSets(contents.list(), region), session.compute);
-    return PackedSets.concatenate(
-        newest.wordCount(), List.of(newest, selectFromRuns(contents, region)));
+    return reader.selectPackedSets(region, countUnpackedCapacity());
   }
 
-  private PackedSets selectFromRuns(NegativeCover.Contents contents, PairRegion region) {
-    return new RegionSelector(region, session.compute)
-        .selectForSearch(
-            contents.getPackedSets(),
-            countUnpackedCapacity(),
-            (long) SELECTION_FACTOR * maxListSize);
-  }
-
-  /** Returns the sets of the list that refute something in {@code region}, and {@code selected}. */
-  private long[][] joinSets(
-      NegativeCover.Contents contents, PairRegion region, PackedSets selected) {
-    long[][] newest = BranchPlanner.selectSets(contents.list(), region);
-    return selected.blocks().isEmpty()
-        ? newest
-        : SetList.concatenate(
-            newest.length,
-            List.of(new SetList(newest), new SetList(selected.unpackSets(session.compute))));
-  }
-
-  /**
-   * See {@link BranchPlanner}. The plan for a large cover comes from a part of it, and so may have
-   * needless branches. It is repeated with the sets that have the most of its tail, for as long as
-   * that removes some. Thread-safe.
-   */
+  /** See {@link CoverReader#planBranches}. Thread-safe. */
   public List<Branch> planBranches(PairRegion region, int[] order) {
-    NegativeCover.Contents contents = cover.getContents();
-    PackedSets packed = contents.getPackedSets();
-    long maxCount = (long) SELECTION_FACTOR * maxListSize;
-    RegionSelector selector = new RegionSelector(region, session.compute);
-    List<PackedSets> selected = new ArrayList<>();
-    ColumnSet ranked = region.allowed();
-    for (int previousCount = Integer.MAX_VALUE; ; maxCount = Math.ceilDiv(maxCount, 2)) {
-      selected.add(selector.selectLargest(packed, ranked, maxCount));
-      long[][] sets =
-          joinSets(contents, region, PackedSets.concatenate(packed.wordCount(), selected));
-      List<Branch> branches =
-          session.compute.call(
-              () -> new BranchPlanner(space.closures()).planBranches(sets, region, order));
-      if (packed.countSets() <= maxCount
-          || branches.isEmpty()
-          || branches.size() >= previousCount) {
-        return branches;
-      }
-      previousCount = branches.size();
-      ranked = region.allowed();
-      for (Branch branch : branches.subList(1, branches.size())) {
-        ranked = ranked.without(branch.column());
-      }
-    }
+    return reader.planBranches(region, order, space.closures());
   }
 
   /** Counts work in the unit of {@link ValidateRows.Reply#workCount}. Thread-safe. */

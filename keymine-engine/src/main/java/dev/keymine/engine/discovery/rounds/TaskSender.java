@@ -39,7 +39,7 @@ public final class TaskSender {
 
   /**
    * What unfinished rounds have reported after {@link #MAX_PLAIN_REPEAT_COUNT} of them. A selection
-   * from a large cover may omit those sets, and the repetitions would then never end.
+   * from the cover may omit those sets, and the repetitions would then never end.
    */
   private final Queue<PackedSets> cappedSets = new ConcurrentLinkedQueue<>();
 
@@ -107,9 +107,7 @@ public final class TaskSender {
 
   private PackedSets selectSets(PairRegion region) {
     PackedSets selected = state.selectPackedSets(region);
-    if (state.cover.getContents().runs().isEmpty()) {
-      return selected;
-    }
+
     PackedSets capped = PackedSets.concatenate(selected.wordCount(), List.copyOf(cappedSets));
     return PackedSets.concatenate(
         selected.wordCount(),
@@ -163,7 +161,8 @@ public final class TaskSender {
       agreeSets.add(reply.agreeSets());
       workCount += reply.workCount();
     }
-    if (!replies.stream().allMatch(ValidateRows.Reply::isFinished)) {
+    boolean capped = !replies.stream().allMatch(ValidateRows.Reply::isFinished);
+    if (capped) {
       if (repeatCount.incrementAndGet() > MAX_PLAIN_REPEAT_COUNT) {
         cappedSets.addAll(agreeSets);
       }
@@ -178,6 +177,10 @@ public final class TaskSender {
                 roundWorkCount,
                 agreeSets.stream().mapToLong(PackedSets::countSets).sum()));
     state.addPackedSets(agreeSets);
+    // Under a limit, a region's own pairs also agree on the columns of other regions.
+    if (capped || part.region().isLimited()) {
+      state.reader.invalidateRegion(part.region());
+    }
     state.addWork(workCount);
     session.statistics.addCount("rounds", 1);
   }

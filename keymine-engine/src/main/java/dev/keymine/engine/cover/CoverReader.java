@@ -1,0 +1,159 @@
+package dev.keymine.engine.cover;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.region.BranchPlanner;
+import dev.keymine.engine.validation.region.BranchPlanner.Branch;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.NegativeCover;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from a cover the few agree sets that the plan or the search of a region needs. Thread-safe.
+ */
+public final class CoverReader {
+  /** A selection has at most this multiple of {@code maxUnpackedSetCount}. */
+  private static final int SELECTION_FACTOR = 4;
+
+  /** Reducing fewer sets than this fraction of {@code maxUnpackedSetCount} saves nothing. */
+  private static final int SMALL_SELECTION_DIVISOR = 64;
+
+  /**
+   * The largest inherited sets of a region, up to this fraction of the cover, contain the useful
+   * ones.
+   */
+  private static final int INHERITED_DIVISOR = 8;
+
+  /** The inherited sets of a region are selected again once the cover has grown by this factor. */
+  private static final double REFRESH_GROWTH = 1.25;
+
+  /** At least the number of regions that are searched at once. */
+  private static final int CACHED_REGION_COUNT = 12;
+
+  private final ClusterSession session;
+  private final NegativeCover cover;
+  private final CoverCompactor compactor;
+  private final int smallCount;
+
+  @GuardedBy("this")
+  private final SequencedMap<PairRegion, Inherited> cache = new LinkedHashMap<>();
+
+  /** {@code coverSize} is the size of the cover from which the sets were selected. */
+  private record Inherited(PackedSets sets, long coverSize) {}
+
+  public CoverReader(ClusterSession session, NegativeCover cover, CoverCompactor compactor) {
+    this.session = session;
+    this.cover = cover;
+    this.compactor = compactor;
+    smallCount = Math.ceilDiv(session.config.maxUnpackedSetCount(), SMALL_SELECTION_DIVISOR);
+  }
+
+  /** Returns the most sets that a plan unpacks at first. */
+  public long getMaxSelectionCount() {
+    return (long) SELECTION_FACTOR * session.config.maxUnpackedSetCount();
+  }
+
+  /** As {@link #selectPackedSets}, but word-major. */
+  public long[][] selectSets(PairRegion region, long maxOwnCount) {
+    NegativeCover.Contents contents = cover.getContents();
+    if (contents.runs().isEmpty()) {
+      long[][] sets = BranchPlanner.selectSets(contents.list(), region);
+      if (sets[0].length <= smallCount) {
+        return sets;
+      }
+    }
+    return selectPackedSets(region, maxOwnCount).unpackSets(session.compute);
+  }
+
+  /**
+   * Returns sets that refute something in {@code region}: those that have only its columns, and of
+   * the <em>inherited</em> others the largest that are maximal within its columns.
+   */
+  public PackedSets selectPackedSets(PairRegion region, long maxOwnCount) {
+    NegativeCover.Contents contents = cover.getContents();
+    PackedSets newest =
+        PackedSets.packSets(BranchPlanner.selectSets(contents.list(), region), session.compute);
+    PackedSets all =
+        PackedSets.concatenate(newest.wordCount(), List.of(newest, contents.getPackedSets()));
+    RegionSelector selector = new RegionSelector(region, session.compute);
+    ColumnSet columns = region.path().union(region.allowed());
+    long coverSize = cover.countSets();
+    PackedSets inherited = findCachedSets(region, coverSize);
+    if (inherited == null) {
+      long maxCount =
+          Math.clamp(coverSize / INHERITED_DIVISOR, 2L * smallCount, getMaxSelectionCount());
+      inherited = selector.selectInherited(all, columns, maxCount);
+      if (inherited.countSets() > smallCount) {
+        inherited = compactor.compactWithin(inherited, columns, region.rhs());
+        cacheSets(region, new Inherited(inherited, coverSize));
+      }
+    }
+    return PackedSets.concatenate(
+        all.wordCount(), List.of(selector.selectOwn(all, columns, maxOwnCount), inherited));
+  }
+
+  /** Makes the next selection for {@code region} consider all sets that were added. */
+  public synchronized void invalidateRegion(PairRegion region) {
+    cache.remove(region);
+  }
+
+  /**
+   * See {@link BranchPlanner}. The plan for a large cover comes from a part of it, and so may have
+   * needless branches. It is repeated with the sets that have the most of its tail, for as long as
+   * that removes some.
+   */
+  public List<Branch> planBranches(PairRegion region, int[] order, List<ColumnSet> closures) {
+    NegativeCover.Contents contents = cover.getContents();
+    PackedSets packed = contents.getPackedSets();
+    long maxCount = getMaxSelectionCount();
+    RegionSelector selector = new RegionSelector(region, session.compute);
+    List<PackedSets> selected = new ArrayList<>();
+    ColumnSet ranked = region.allowed();
+    for (int previousCount = Integer.MAX_VALUE; ; maxCount = Math.ceilDiv(maxCount, 2)) {
+      selected.add(selector.selectLargest(packed, (_, _) -> true, ranked, maxCount));
+      long[][] sets =
+          joinSets(
+              BranchPlanner.selectSets(contents.list(), region),
+              PackedSets.concatenate(packed.wordCount(), selected));
+      List<Branch> branches =
+          session.compute.call(() -> new BranchPlanner(closures).planBranches(sets, region, order));
+      if (packed.countSets() <= maxCount
+          || branches.isEmpty()
+          || branches.size() >= previousCount) {
+        return branches;
+      }
+      previousCount = branches.size();
+      ranked = region.allowed();
+      for (Branch branch : branches.subList(1, branches.size())) {
+        ranked = ranked.without(branch.column());
+      }
+    }
+  }
+
+  private long[][] joinSets(long[][] sets, PackedSets packed) {
+    return packed.blocks().isEmpty()
+        ? sets
+        : SetList.concatenate(
+            sets.length,
+            List.of(new SetList(sets), new SetList(packed.unpackSets(session.compute))));
+  }
+
+  private synchronized @Nullable PackedSets findCachedSets(PairRegion region, long coverSize) {
+    Inherited cached = cache.get(region);
+    return cached == null || coverSize > REFRESH_GROWTH * cached.coverSize ? null : cached.sets;
+  }
+
+  private synchronized void cacheSets(PairRegion region, Inherited inherited) {
+    cache.putLast(region, inherited);
+    if (cache.size() > CACHED_REGION_COUNT) {
+      cache.pollFirstEntry();
+    }
+  }
+}
