@@ -250,6 +250,12 @@ final class LatticeSearch {
             (double) session.config.shortJobWorkPerThread()
                 * session.workers.getMaxThreadCount()
                 * session.workers.listReducerIds().size());
+    if (timeoutNanos > 0
+        && getRemainingNanos() / 4 < SINGLE_LEVEL_TIME.toNanos()
+        && getCheckedLevel() == 1
+        && targetLevel > 2) {
+      runWithinTimeout(planner.planBand(2, "the timeout is short"), regions);
+    }
     while (!hasReachedTarget()) {
       reportInterimResult();
       int nextLevel = getCheckedLevel() + 1;
