@@ -14,8 +14,7 @@ import java.util.TreeMap;
 
 /** One wide stream of a wave, on which the reducers search regions. Thread-safe. */
 public final class WaveSearch {
-  /** Each partition repeats the plans of a region, so a reducer has few. */
-  private static final int MAX_PARTITION_COUNT = 16;
+  private static final int MAX_PARTITION_COUNT = 256;
 
   /** A partition has at least this many chunks. */
   private static final int CHUNKS_PER_PARTITION = 4;
@@ -56,7 +55,10 @@ public final class WaveSearch {
    */
   public void searchPart(RegionPart part, boolean sliced) {
     int start = 0;
-    for (int end = sliced && partitionCounts.length > 1 ? 1 : MAX_PARTITION_COUNT;
+    int firstEnd =
+        Math.ceilDiv(
+            Arrays.stream(partitionCounts).reduce(1, Math::max), SLICE_GROWTH * SLICE_GROWTH);
+    for (int end = sliced && partitionCounts.length > 1 ? firstEnd : MAX_PARTITION_COUNT;
         start < MAX_PARTITION_COUNT;
         end *= SLICE_GROWTH) {
       Map<Integer, boolean[]> pending = selectPartitions(start, end);

@@ -39,10 +39,15 @@ public record PairRegion(
    * matters here, because this part admits one more of the other columns.
    */
   public PairRegion removeColumn(int column) {
+    return removeColumns(allowed.retainBelow(0).with(column));
+  }
+
+  /** See {@link #removeColumn}. */
+  public PairRegion removeColumns(ColumnSet columns) {
     return new PairRegion(
         path,
-        allowed.without(column),
-        isLimited() ? excluded : excluded.with(column),
+        allowed.minus(columns),
+        isLimited() ? excluded : excluded.union(columns),
         rhs,
         extensionLimit);
   }

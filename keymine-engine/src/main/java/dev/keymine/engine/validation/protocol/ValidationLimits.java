@@ -3,10 +3,10 @@ package dev.keymine.engine.validation.protocol;
 /**
  * Thresholds of a reducer's search; journal/region-search.md has their measurements.
  *
- * @param chunkRowCount a larger group is cut into pieces before it is split
- * @param maxPairedGroupSize all pairs of a group of at most this many rows are compared; below 256
+ * @param chunkRowCount a larger group is cut into pieces before it is split; below 32,768
+ * @param maxPairedGroupSize all pairs of a group of at most this many rows are compared
  * @param planCost what planning a node costs beyond its agree sets, in scanned sets
  */
 public record ValidationLimits(int chunkRowCount, int maxPairedGroupSize, int planCost) {
-  public static final ValidationLimits DEFAULT = new ValidationLimits(8192, 20, 4096);
+  public static final ValidationLimits DEFAULT = new ValidationLimits(8192, 10, 4096);
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BranchPlanner {
   private final List<ColumnSet> closures;
-  private final int wordCount;
+  private final BooleanSupplier cancelled;
+private final int wordCount;
   private final long[] emptySet;
 
   /** Agree sets, each followed by what it refutes. */
@@ -32,9 +33,14 @@ public final class BranchPlanner {
   /** A column, and the right-hand sides that are open for it with the tail and earlier branches. */
   public record Branch(int column, ColumnSet rhs) {}
 
-  /** {@code closures} has, by bit, the column and those that it is verified to determine. */
-  public BranchPlanner(List<ColumnSet> closures) {
-    this.closures = closures;
+  /**
+   * Creates a planner.
+   *
+   * @param closures by bit, the column and those that it is verified to determine
+   * @param cancelled once it is true, long steps end early with more branches than needed
+   */
+  public BranchPlanner(List<ColumnSet> closures, BooleanSupplier cancelled) {
+    this.closures = closures; this.cancelled = cancelled;
     wordCount = closures.getFirst().words().length;
     emptySet = new long[wordCount];
     refuters = new SetBuffer(2 * wordCount);
@@ -47,7 +53,7 @@ public final class BranchPlanner {
   public static long[][] selectSets(SetList sets, PairRegion region) {
     int wordCount = sets.getWords().length;
     SetBuffer selected = new SetBuffer(wordCount);
-    selected.addRefuting(new SetBuffer(sets.getWords(), sets.size()), 0, region);
+    selected.addRefuting(new SetBuffer(sets.getWords(), sets.size()), 0, sets.size(), region);
     Arrays.setAll(selected.words, w -> Arrays.copyOf(selected.words[w], selected.size));
     return selected.words;
   }
@@ -58,7 +64,8 @@ public final class BranchPlanner {
   }
 
   /**
-   * Returns the branches of {@code region}, which are to be searched from the last to the first.
+   * Returns the branches of {@code region} by ascending column. They are to be searched from the
+   * last to the first.
    *
    * @param sets agree sets that contain the path, and refute every RHS for the path alone
    * @param order at least the allowed columns, those on which most pairs agree first
@@ -85,8 +92,7 @@ public final class BranchPlanner {
       }
       return false;
     }
-    PairRegion rest = region;
-    for (Branch branch :
+    if (cancelled.getAsBoolean()) { return true; } PairRegion rest = region; for (Branch branch :
         chooseBranches(sets, region, order, /* appliesLimit= */ false).reversed()) {
       if (hasCandidateInPart(
           sets, rest.requireColumn(closures.get(branch.column), branch.rhs), order)) {
@@ -97,23 +103,86 @@ public final class BranchPlanner {
     return false;
   }
 
+  /** Returns the allowed columns in {@code order} on which a pair of {@code region} can agree. */
+  int[] listUsableColumns(PairRegion region, int[] order) {
+    int[] columns = new int[order.length];
+    int count = 0;
+    for (int column : order) {
+      if (region.allowed().contains(column)
+          && !intersects(closures.get(column).words(), region.excluded().words())) {
+        columns[count++] = column;
+      }
+    }
+    return Arrays.copyOf(columns, count);
+  }
+
+  /**
+   * Returns, for each subset of {@code tableColumns}, the first word of the members of {@code rhs}
+   * that are open for some LHS within {@code columns} less that subset. The key bit also stands for
+   * the later words.
+   */
+  long[] tabulateOpenRhs(SetBuffer sets, ColumnSet rhs, int[] columns, int[] tableColumns) {
+    loadSets(sets, rhs.words());
+    ColumnSet tabulated = new ColumnSet(emptySet).with(tableColumns);
+    for (int i = columns.length - 1; i >= 0; i--) {
+      if (!tabulated.contains(columns[i])) {
+        addToTail(columns[i]);
+      }
+    }
+    long[] open = tabulateRefuted(tabulated.words(), tableColumns, 0);
+    for (int pattern = 0; pattern < open.length; pattern++) {
+      open[pattern] = rhs.words()[0] & ~open[pattern];
+    }
+    for (int w = 1; w < wordCount; w++) {
+      long[] refuted = tabulateRefuted(tabulated.words(), tableColumns, w);
+      for (int pattern = 0; pattern < open.length; pattern++) {
+        open[pattern] |= (rhs.words()[w] & ~refuted[pattern]) == 0 ? 0 : SetBuffer.KEY_SET;
+      }
+    }
+    return open;
+  }
+
+  /** Returns word {@code rhsWord} of what the refuters refute, by the missing table columns. */
+  private long[] tabulateRefuted(long[] tabulated, int[] tableColumns, int rhsWord) {
+    long[] refuted = new long[1 << tableColumns.length];
+    for (int i = 0; i < refuters.size; i++) {
+      int pattern = 0;
+      for (int w = wordCount - 1; w >= 0; w--) {
+        pattern <<= Long.bitCount(tabulated[w]);
+        pattern |= (int) Long.compress(~refuters.words[w][i], tabulated[w]);
+      }
+      refuted[pattern] |= refuters.words[wordCount + rhsWord][i];
+    }
+    for (int i = 0; i < tableColumns.length; i++) {
+      spreadRefuted(refuted, 1 << i, closures.get(tableColumns[i]).words()[rhsWord]);
+    }
+    return refuted;
+  }
+
+  private static void spreadRefuted(long[] refuted, int bit, long closure) {
+    for (int without = bit; without < refuted.length; without = (without + 1) | bit) {
+      long withColumn = refuted[without - bit];
+      long withoutColumn = refuted[without];
+      refuted[without - bit] = withColumn | (withoutColumn & closure);
+      refuted[without] = withColumn | withoutColumn;
+    }
+  }
+
   private List<Branch> chooseBranches(
       SetBuffer sets, PairRegion region, int[] order, boolean appliesLimit) {
     long[] rhs = region.rhs().words();
     loadSets(sets, rhs);
-    int[] columns = new int[order.length];
+    int[] columns = listUsableColumns(region, order);
     int count = 0;
     long[] open = new long[wordCount];
-    for (int column : order) {
-      if (region.allowed().contains(column)
-          && !intersects(closures.get(column).words(), region.excluded().words())) {
-        if (findUnrefuted(column, rhs, open)) {
-          columns[count++] = column;
-        } else {
-          addToTail(column);
-        }
+    for (int column : columns) {
+      if (findUnrefuted(column, rhs, open)) {
+        columns[count++] = column;
+      } else {
+        addToTail(column);
       }
     }
+    Arrays.sort(columns, 0, count);
     if (appliesLimit) {
       count = retainShortCandidates(sets, region, order, columns, count);
     }
@@ -157,10 +226,10 @@ public final class BranchPlanner {
 
   private boolean hasCandidateInPart(SetBuffer sets, PairRegion part, int[] order) {
     if (nested == null) {
-      nested = new BranchPlanner(closures);
+      nested = new BranchPlanner(closures, cancelled);
     }
     branchSets.size = 0;
-    branchSets.addRefuting(sets, 0, part);
+    branchSets.addRefuting(sets, 0, sets.size, part);
     return nested.hasCandidate(branchSets, part, order);
   }
 

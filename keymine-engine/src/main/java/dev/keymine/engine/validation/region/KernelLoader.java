@@ -90,6 +90,17 @@ final class KernelLoader {
     return minNanos;
   }
 
+  private static ObjIntConsumer<Kernels> createComparison(int wordCount, long[] rows) {
+    long[][] records = {new long[SET_COUNT], new long[RECORD_COUNT + wordCount - 1]};
+    int[] codeBits = new int[wordCount];
+    Arrays.fill(codeBits, Long.SIZE);
+    long columns = RecordLayout.createMask(wordCount);
+    FieldMasks masks =
+        new FieldMasks(RecordLayout.create(0, new int[wordCount], codeBits), 0, columns, columns);
+    long[] sets = new long[SET_COUNT];
+    return (kernel, i) -> kernel.comparePairs(records[i % 2], rows, 0, SET_COUNT, masks, sets);
+  }
+
   /** Returns a call of each kernel. Even indexes give equal work, and odd ones the other paths. */
   private static List<ObjIntConsumer<Kernels>> createCalls() {
     long[] sets = new long[SET_COUNT];
@@ -99,19 +110,20 @@ final class KernelLoader {
       rows[i] = i % RECORD_COUNT;
     }
     long[][] target = new long[2][SET_COUNT];
-    long[][] records = {sets, new long[RECORD_COUNT + FieldMasks.BLOCK_WORD_COUNT - 2]};
     long[][][] sources = {{sets}, {sets, rows}};
-    int[] codeBits = new int[FieldMasks.BLOCK_WORD_COUNT - 1];
-    Arrays.fill(codeBits, Long.SIZE);
-    long columns = RecordLayout.createMask(codeBits.length);
-    FieldMasks masks =
-        new FieldMasks(
-            RecordLayout.create(0, new int[codeBits.length], codeBits), 0, columns, columns);
-    Kernels.Filter filter = new Kernels.Filter(2, 2, 1, -1);
+    Signatures group = new Signatures(RECORD_COUNT);
+    System.arraycopy(sets, 0, group.words, 0, RECORD_COUNT);
+    Arrays.fill(group.distanceLimits, 0, 2, 1);
+    group.size = RECORD_COUNT;
+    long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
+    PairScreen screen =
+        new PairScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
+    Kernels.Filter filter = new Kernels.Filter(2, 2, 1);
     return new ArrayList<>(
         List.of(
-            (kernel, i) ->
-                kernel.comparePairs(records[i % 2], rows, 0, SET_COUNT, masks, target[0]),
+            createComparison(FieldMasks.BLOCK_WORD_COUNT - 1, rows),
+            createComparison(2 * FieldMasks.BLOCK_WORD_COUNT - 1, rows),
+            (kernel, _) -> kernel.screenPairs(screen, group, 0, RECORD_COUNT / 4, pairs),
             (kernel, i) ->
                 kernel.copyMatching(
                     sources[i % 2], 0, i % 4 == 3 ? i : SET_COUNT, filter, target, 0),

@@ -5,17 +5,16 @@ import java.util.Arrays;
 /** The inner loops of the search, on sets of one word. {@link VectorKernels} overrides them. */
 class Kernels {
   /**
-   * Accepts a set that has, of the {@code fixed} columns, exactly the {@code path}, lacks a member
-   * of {@code rhs}, and has a member of {@code anyOf}. Every set counts as having bit 0 there.
+   * Accepts a set that has, of the {@code fixed} columns, exactly the {@code path}, and lacks a
+   * member of {@code rhs}.
    */
-  record Filter(long path, long fixed, long rhs, long anyOf) {
+  record Filter(long path, long fixed, long rhs) {
     /** Returns 1 if {@code set} is accepted and otherwise 0, without a branch. */
     int countMatch(long set) {
       long mismatched = (set & fixed) ^ path;
       long differing = rhs & ~set;
-      long common = (set | 1) & anyOf;
-      return (int)
-          ((~(mismatched | -mismatched) & (differing | -differing) & (common | -common)) >>> 63);
+
+      return (int) ((~(mismatched | -mismatched) & (differing | -differing)) >>> 63);
     }
   }
 
@@ -32,6 +31,19 @@ class Kernels {
         sets[i] &= ~FieldMasks.findNonZero(difference, lowBits, highBits, columns);
       }
     }
+  }
+
+  /**
+   * Writes the pairs of a row from {@code start} to {@code end} and a later one that pass {@code
+   * screen}, each as two indexes in {@code group}, and returns their number. The range is a
+   * multiple of eight long, and {@code pairs} has room for its product with the group's size.
+   */
+  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      count = screen.addPassing(group.words, i, group.size, pairs, count);
+    }
+    return count;
   }
 
   /**

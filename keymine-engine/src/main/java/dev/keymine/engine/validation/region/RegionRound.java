@@ -4,23 +4,22 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.Memory;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.PackedSets;
-import dev.keymine.lattice.SetList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** One reducer's search of one region: the witnesses and the work that its threads share. */
+/** One reducer's search of one region: it divides the work among the threads. */
 public final class RegionRound {
   /** A search continues as a new task after this long, so that the pool can serve other jobs. */
   private static final long TIME_SLICE_NANOS = 4_000_000;
 
-  private static final int STEPS_PER_CLOCK_READ = 8;
+  /** The work between two looks at the clock, the memory and the idle threads, in chunks. */
+  private static final int CHUNKS_PER_STEP = 4;
 
   /** A search of fewer chunks of rows ends before the vector kernels would be compiled. */
   private static final int MIN_VECTOR_CHUNK_COUNT = 6;
@@ -28,24 +27,15 @@ public final class RegionRound {
   /** A round with at most this many rows starts on the calling thread. */
   private static final int MAX_SMALL_ROW_COUNT = 256;
 
-  final ValidateRows.Task task;
-  final long[][] partitions;
-  final RoundBudget budget;
-  final RowComparator comparator;
+  private final RoundState state;
+  private final RoundBudget budget;
   private final Compute.TaskGroup tasks;
-  private final Witnesses.Builder witnessRows;
-  private final int @Nullable [] digestFields;
-
-  @GuardedBy("witnesses")
-  private final SetList witnesses;
-
-  private volatile int witnessCount;
 
   @GuardedBy("this")
-  private final Deque<Work> queuedWork = new ArrayDeque<>();
+  private final Deque<GroupStack> queuedWork = new ArrayDeque<>();
 
   @GuardedBy("this")
-  private final Deque<NodeSearch> idleSearches = new ArrayDeque<>();
+  private final Deque<GroupSearch> idleSearches = new ArrayDeque<>();
 
   /** By partition, its work that is queued or running. */
   @GuardedBy("this")
@@ -56,23 +46,11 @@ public final class RegionRound {
 
   private volatile boolean idleThread;
 
-  /** A node of a partition, or the whole partition. */
-  private record Work(int partition, @Nullable Node node) {}
-
   private RegionRound(
       ValidateRows.Task task, long[][] partitions, RoundBudget budget, Compute compute) {
-    this.task = task;
-    this.partitions = partitions;
     this.budget = budget;
-    comparator = new RowComparator(task);
     tasks = compute.createGroup();
-    witnesses = new SetList(task.agreeSets().length);
-    witnessRows = new Witnesses.Builder(task.agreeSets().length);
-    int[] columnIndexes = task.digestColumnIndexes();
-    digestFields =
-        columnIndexes == null
-            ? null
-            : Arrays.stream(columnIndexes).map(task.input().layout()::findField).toArray();
+    state = compute.call(() -> new RoundState(task, partitions, budget, tasks::hasFailed));
     openWorkCounts = new int[partitions.length];
   }
 
@@ -105,7 +83,7 @@ public final class RegionRound {
     memory.reserve(budget.totalBytes());
     try {
       RegionRound round = new RegionRound(task, partitions, budget, compute);
-      round.queuePartitions(skipped);
+      round.tasks.submit(() -> round.queuePartitions(skipped));
       round.tasks.await();
       return round.createReply(compute);
     } finally {
@@ -113,122 +91,106 @@ public final class RegionRound {
     }
   }
 
-  int getWitnessCount() {
-    return witnessCount;
-  }
-
-  /** Returns the agree sets that have been reported so far. */
-  SetBuffer viewWitnesses() {
-    synchronized (witnesses) {
-      return new SetBuffer(witnesses.getWords(), witnesses.size());
-    }
-  }
-
-  /** Reports the agree set of a pair of {@code rows} that refutes something new. */
-  void reportWitness(long[] agreeSet, long[] records, long rows) {
-    synchronized (witnesses) {
-      witnesses.add(agreeSet);
-      witnessCount = witnesses.size();
-    }
-    if (digestFields != null) {
-      witnessRows.addWitness(
-          agreeSet,
-          computeDigest(records, (int) (rows >>> 32), digestFields),
-          computeDigest(records, (int) rows, digestFields));
-    }
-  }
-
-  boolean hasIdleThread() {
-    return idleThread;
-  }
-
-  synchronized void queueNode(int partition, Node node) {
-    openWorkCounts[partition]++;
-    queuedWork.addFirst(new Work(partition, node));
-    startSearches();
-  }
-
-  private synchronized void queuePartitions(boolean[] skipped) {
-    for (int i = 0; i < partitions.length; i++) {
-      if (!skipped[i] && partitions[i].length > 2 * comparator.recordWordCount) {
-        openWorkCounts[i]++;
-        queuedWork.addLast(new Work(i, null));
+  private void queuePartitions(boolean[] skipped) {
+    GroupSearch search = new GroupSearch(state);
+    PlanNode root = search.checker.addRouteNodes(null);
+    ColumnSet empty = state.task.route().retainBelow(0);
+    int shift = state.task.route().isEmpty() ? Long.SIZE : 0;
+    synchronized (this) {
+      idleSearches.add(search);
+      for (int i = 0; i < skipped.length; i++) {
+        if (!skipped[i] && state.countRows(i) > 1) {
+          openWorkCounts[i]++;
+          GroupStack stack = new GroupStack(i, new int[0]);
+          stack.push(new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift));
+          queuedWork.addLast(stack);
+        }
       }
+      startSearches();
     }
-    startSearches();
   }
 
   @GuardedBy("this")
   private void startSearches() {
-    for (; runningCount < budget.threadCount() && !queuedWork.isEmpty(); runningCount++) {
-      Work work = queuedWork.removeFirst();
-      NodeSearch idle = idleSearches.pollFirst();
+    if (state.isWitnessBudgetSpent()) {
+      queuedWork.clear();
+    }
+    if (runningCount == 0 && queuedWork.isEmpty()) {
+      state.queueWaitingNodes();
+    }
+    Iterator<PlanNode> due = state.dueNodes.iterator();
+    for (;
+        runningCount < budget.threadCount() && (!queuedWork.isEmpty() || due.hasNext());
+        runningCount++) {
+      GroupStack stack = queuedWork.pollFirst();
+      if (stack == null) {
+        due.next();
+      }
+      GroupSearch idle = idleSearches.pollFirst();
       tasks.submit(() -> {
-        NodeSearch search = idle == null ? new NodeSearch(this) : idle;
-        if (work.node == null) {
-          search.startPartition(work.partition);
-        } else {
-          search.startNode(work.partition, work.node);
+        GroupSearch search = idle == null ? new GroupSearch(state) : idle;
+        if (stack != null) {
+          search.startStack(stack);
         }
-        runTimeSlice(search);
+        runTimeSlice(search, stack);
       });
     }
     idleThread = runningCount < budget.threadCount();
   }
 
-  /** Once the witness budget is spent, the search is dropped, and its partition stays open. */
-  private void runTimeSlice(NodeSearch search) {
-    long startNanos = System.nanoTime();
-    for (int stepCount = 1; !search.isFinished(); stepCount++) {
-      if (witnessCount >= task.witnessBudget()) {
+  /** Once the witness budget is spent, {@code stack} is dropped, and its partition stays open. */
+  private void runTimeSlice(GroupSearch search, @Nullable GroupStack stack) {
+
+    for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < TIME_SLICE_NANOS; ) {
+      PlanNode node = state.dueNodes.poll();
+      if (node != null) {
+        search.checker.checkPendingPairs(node);
+      } else if (stack == null || stack.isEmpty() || state.isWitnessBudgetSpent()) {
+        finishSearch(search, stack);
         return;
+      } else {
+        int chunkRowCount = budget.limits().chunkRowCount();
+        state.countWork(search.advanceSearch(CHUNKS_PER_STEP * chunkRowCount));
+        finishStep(idleThread ? stack.splitOffHalf(chunkRowCount) : null);
       }
-      if (stepCount % STEPS_PER_CLOCK_READ == 0
-          && System.nanoTime() - startNanos > TIME_SLICE_NANOS) {
-        tasks.submit(() -> runTimeSlice(search));
-        return;
-      }
-      search.advanceSearch();
     }
-    finishSearch(search);
+    tasks.submit(() -> runTimeSlice(search, stack));
   }
 
-  private synchronized void finishSearch(NodeSearch search) {
-    openWorkCounts[search.getPartition()]--;
+  private synchronized void finishStep(@Nullable GroupStack sharedWork) {
+    if (sharedWork != null) {
+      openWorkCounts[sharedWork.partition]++;
+      queuedWork.addFirst(sharedWork);
+    }
+    startSearches();
+  }
+
+  private synchronized void finishSearch(GroupSearch search, @Nullable GroupStack stack) {
+    if (stack != null && stack.isEmpty()) {
+      openWorkCounts[stack.partition]--;
+    }
     runningCount--;
     idleSearches.addFirst(search);
-    if (witnessCount < task.witnessBudget()) {
-      startSearches();
-    }
-  }
-
-  private long computeDigest(long[] records, int row, int[] fields) {
-    RecordLayout layout = task.input().layout();
-    long digest = 0;
-    for (int field : fields) {
-      digest = Witnesses.extendDigest(digest, layout.readField(records, row, field));
-    }
-    return digest;
+    startSearches();
   }
 
   private synchronized ValidateRows.Reply createReply(Compute compute) {
-    boolean[] finished = new boolean[partitions.length];
+    boolean[] finished = new boolean[openWorkCounts.length];
     for (int i = 0; i < finished.length; i++) {
       finished[i] = openWorkCounts[i] == 0;
     }
     long workCount = 0;
-    for (NodeSearch search : idleSearches) {
+    for (GroupSearch search : idleSearches) {
       workCount += search.getWorkCount();
     }
 
-    synchronized (witnesses) {
-      return new ValidateRows.Reply(
-          PackedSets.packSets(
-              MaximalSetFilter.retainMaximal(witnesses.toArrays(), task.coverRhs(), compute),
-              compute),
-          finished,
-          witnessRows.build(),
-          workCount);
-    }
+    return new ValidateRows.Reply(
+        PackedSets.packSets(
+            MaximalSetFilter.retainMaximal(
+                state.sets.copyWitnesses(), state.task.coverRhs(), compute),
+            compute),
+        finished,
+        state.witnessRows.build(),
+        workCount);
   }
 }

@@ -4,33 +4,44 @@ import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
 
 /**
- * The resources of one round. A small memory pool gets smaller nodes, and then fewer threads.
+ * The resources of one round. A small memory pool gets smaller chunks, and then fewer threads.
  *
- * @param nodeCapacity the most rows, or pairs of the same size, that a node takes at once, unless
- *     they are one group
+ * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
-record RoundBudget(ValidationLimits limits, int threadCount, int nodeCapacity, long totalBytes) {
+record RoundBudget(
+    ValidationLimits limits,
+    int threadCount,
+    long treeBytes,
+    long maxPendingPairCount,
+    long totalBytes) {
   /** The threads of a round get this fraction of the pool. */
-  private static final int POOL_DIVISOR = 10;
+  private static final int THREAD_DIVISOR = 10;
+
+  /** Its plans get at most this fraction, and its pending pairs as much again. */
+  private static final int TREE_DIVISOR = 48;
 
   private static final int MIN_CHUNK_ROW_COUNT = 128;
-  private static final int MAX_NODE_CAPACITY = 1 << 20;
 
-  /** The splitter's arrays, and the pairs by which one chunk may overfill a node. */
-  private static final int BYTES_PER_CHUNK_ROW = 256;
+  /** The arrays of the splitter and of the filter. */
+  private static final int BYTES_PER_CHUNK_ROW = 128;
 
-  /** The splitter's slots, and the smallest buffers of the nodes of one path. */
-  private static final int FIXED_THREAD_BYTES = 192 << 10;
+  private static final int FIXED_THREAD_BYTES = 128 << 10;
 
   /**
-   * A group may exceed the capacity of a node. Its rows are listed a few times for each column of
-   * the path.
+   * The rows of a partition are listed once for each column of the path that keeps most of them.
    */
-  private static final int BYTES_PER_GROUP_ROW = 32;
+  private static final int BYTES_PER_PARTITION_ROW = 24;
 
-  /** Nodes shrink with depth, so those of one path hold about this many times the largest. */
-  private static final int PATH_FACTOR = 4;
+  /**
+   * A thread's copies of the agree sets shrink with each column of the path, and add up to this.
+   */
+  private static final int SET_COPIES_PER_THREAD = 1;
+
+  /** The index, and the plan of the whole region or the sort of the index. */
+  private static final int SHARED_SET_COPIES = 4;
+
+  private static final int MAX_TREE_BYTES_PER_ROW = 1 << 14;
 
   static RoundBudget create(
       ValidateRows.Task task,
@@ -40,34 +51,31 @@ record RoundBudget(ValidationLimits limits, int threadCount, int nodeCapacity, l
       int availableThreadCount) {
     long setBytes = (long) Long.BYTES * task.agreeSets().length;
     long coverBytes = setBytes * task.agreeSets()[0].length;
-    long entryBytes =
-        PATH_FACTOR
-            * Math.max(
-                GroupSplitter.PAIRS_PER_ROW * (setBytes + Long.BYTES),
-                Long.BYTES * (task.input().layout().getWordCount() + 2L));
-    long shareBytes = poolBytes / POOL_DIVISOR / availableThreadCount;
+    long shareBytes = poolBytes / THREAD_DIVISOR;
     ValidationLimits limits = task.limits();
     int chunkRowCount =
         (int)
             Math.min(
                 Math.min(limits.chunkRowCount(), Math.max(2, rowCount)),
-                Math.max(MIN_CHUNK_ROW_COUNT, shareBytes / 4 / BYTES_PER_CHUNK_ROW));
-    int nodeCapacity =
-        Math.clamp(
-            Math.min(shareBytes / 3 / entryBytes, rowCount * rowCount / 2),
-            chunkRowCount,
-            MAX_NODE_CAPACITY);
+                Math.max(
+                    MIN_CHUNK_ROW_COUNT,
+                    shareBytes / availableThreadCount / 2 / BYTES_PER_CHUNK_ROW));
     long threadBytes =
         FIXED_THREAD_BYTES
-            + Math.min((long) BYTES_PER_GROUP_ROW * maxPartitionRowCount, poolBytes / POOL_DIVISOR)
             + (long) BYTES_PER_CHUNK_ROW * chunkRowCount
-            + entryBytes * nodeCapacity
-            + PATH_FACTOR * coverBytes;
-    int threadCount = Math.clamp(poolBytes / POOL_DIVISOR / threadBytes, 1, availableThreadCount);
+            + SET_COPIES_PER_THREAD * coverBytes;
+    int threadCount = Math.clamp(shareBytes / threadBytes, 1, availableThreadCount);
+    long rowBytes =
+        Math.min(
+            shareBytes,
+            BYTES_PER_PARTITION_ROW
+                * Math.min(rowCount, (long) threadCount * maxPartitionRowCount));
+    long treeBytes = Math.min(poolBytes / TREE_DIVISOR, MAX_TREE_BYTES_PER_ROW * rowCount);
     return new RoundBudget(
         new ValidationLimits(chunkRowCount, limits.maxPairedGroupSize(), limits.planCost()),
         threadCount,
-        nodeCapacity,
-        threadCount * threadBytes);
+        treeBytes,
+        treeBytes / 2 / (setBytes + Long.BYTES),
+        threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
   }
 }

@@ -38,6 +38,10 @@ final class RowComparator {
     }
   }
 
+  int getOffset(int column) {
+    return offsets[column];
+  }
+
   int getCodeBits(int column) {
     return codeBits[column];
   }
@@ -72,13 +76,13 @@ final class RowComparator {
     }
   }
 
-  /** Writes the agree sets of {@code pairs} from {@code start} on, whose last array is the rows. */
-  void comparePairs(long[] records, SetBuffer pairs, int start) {
+  /** Writes the agree sets of {@code pairs}, whose last array is the rows. */
+  void comparePairs(long[] records, SetBuffer pairs) {
     long[] rows = pairs.words[setWordCount];
     for (int w = 0; w < setWordCount; w++) {
       long[] sets = pairs.words[w];
-      KernelLoader.getKernels().comparePairs(records, rows, start, pairs.size, masks[w], sets);
-      for (int i = start; nullsDistinct && i < pairs.size; i++) {
+      KernelLoader.getKernels().comparePairs(records, rows, 0, pairs.size, masks[w], sets);
+      for (int i = 0; nullsDistinct && i < pairs.size; i++) {
         sets[i] &= ~findNulls(records, (int) rows[i], masks[w]);
       }
     }

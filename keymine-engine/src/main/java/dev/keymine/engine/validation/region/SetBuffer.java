@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.Arrays;
 
@@ -9,8 +10,8 @@ import java.util.Arrays;
  * words of the sets, and are moved with them.
  */
 final class SetBuffer {
-  /** Stands for no condition, since every set counts as having the key bit. */
-  static final long[] ANY_SET = {1L << ItemBlock.KEY_BIT};
+  /** The first word of the set of the key bit, which no agree set has. */
+  static final long KEY_SET = 1L << ItemBlock.KEY_BIT;
 
   private static final int FILTER_STEP = 512;
 
@@ -40,12 +41,31 @@ final class SetBuffer {
     }
   }
 
-  void addSet(long[] set) {
+  void addSet(SetBuffer source, int index) {
     reserveSets(1);
-    for (int w = 0; w < set.length; w++) {
-      words[w][size] = set[w];
+    for (int w = 0; w < words.length; w++) {
+      words[w][size] = source.words[w][index];
     }
     size++;
+  }
+
+  /** Appends the sets of {@code source} from {@code start} on. */
+  void addAll(SetBuffer source, int start) {
+    reserveSets(source.size - start);
+    for (int w = 0; w < words.length; w++) {
+      System.arraycopy(source.words[w], start, words[w], size, source.size - start);
+    }
+    size += source.size - start;
+  }
+
+  ColumnSet computeUnion(int wordCount) {
+    long[] union = new long[wordCount];
+    for (int w = 0; w < wordCount; w++) {
+      for (int i = 0; i < size; i++) {
+        union[w] |= words[w][i];
+      }
+    }
+    return new ColumnSet(union);
   }
 
   void readSet(int index, long[] set) {
@@ -54,17 +74,14 @@ final class SetBuffer {
     }
   }
 
-  /** Appends the sets of {@code source} from {@code start} on that refute something in a region. */
-  void addRefuting(SetBuffer source, int start, PairRegion region) {
-    addMatching(source, start, region, /* excludedMask= */ 0, ANY_SET);
+  /** Appends the sets in a range of {@code source} that refute something in {@code region}. */
+  void addRefuting(SetBuffer source, int start, int end, PairRegion region) {
+    addMatching(source, start, end, region, /* excludedMask= */ 0);
   }
 
-  /**
-   * Appends the pairs of {@code source} that are in a region, and agree on a member of {@code
-   * anyOf}.
-   */
-  void addPairs(SetBuffer source, PairRegion region, long[] anyOf) {
-    addMatching(source, 0, region, /* excludedMask= */ -1, anyOf);
+  /** Appends the pairs of {@code source} that are in {@code region}. */
+  void addPairs(SetBuffer source, PairRegion region) {
+    addMatching(source, 0, source.size, region, /* excludedMask= */ -1);
   }
 
   /**
@@ -75,7 +92,7 @@ final class SetBuffer {
     long[] first = words[0];
     Kernels kernels = KernelLoader.getKernels();
     // Every set lacks the key bit, so with it the first word leaves the RHS to the loop.
-    long keyBit = lhs.length == 1 ? 0 : ANY_SET[0];
+    long keyBit = lhs.length == 1 ? 0 : KEY_SET;
     for (int i = kernels.findRefuter(first, 0, size, lhs[0], rhs[0] | keyBit);
         i < size;
         i = kernels.findRefuter(first, i + 1, size, lhs[0], rhs[0] | keyBit)) {
@@ -105,37 +122,32 @@ final class SetBuffer {
   }
 
   private void addMatching(
-      SetBuffer source, int start, PairRegion region, long excludedMask, long[] anyOf) {
+      SetBuffer source, int start, int end, PairRegion region, long excludedMask) {
     long[] path = region.path().words();
     long[] excluded = region.excluded().words();
     long[] rhs = region.rhs().words();
     if (path.length == 1) {
       Kernels.Filter filter =
-          new Kernels.Filter(path[0], path[0] | (excluded[0] & excludedMask), rhs[0], anyOf[0]);
+          new Kernels.Filter(path[0], path[0] | (excluded[0] & excludedMask), rhs[0]);
       // In steps, so that the buffer grows only with the accepted sets.
-      for (int from = start; from < source.size; from += FILTER_STEP) {
-        int to = Math.min(from + FILTER_STEP, source.size);
+      for (int from = start; from < end; from += FILTER_STEP) {
+        int to = Math.min(from + FILTER_STEP, end);
         reserveSets(to - from);
         size = KernelLoader.getKernels().copyMatching(source.words, from, to, filter, words, size);
       }
       return;
     }
-    for (int i = start; i < source.size; i++) {
+    for (int i = start; i < end; i++) {
       long mismatched = 0;
       long differing = 0;
-      long common = anyOf[0] & ANY_SET[0];
+
       for (int w = 0; w < path.length; w++) {
         long word = source.words[w][i];
         mismatched |= (path[w] & ~word) | (word & excluded[w] & excludedMask);
         differing |= rhs[w] & ~word;
-        common |= w < anyOf.length ? word & anyOf[w] : 0;
       }
-      if (mismatched == 0 && differing != 0 && common != 0) {
-        reserveSets(1);
-        for (int w = 0; w < words.length; w++) {
-          words[w][size] = source.words[w][i];
-        }
-        size++;
+      if (mismatched == 0 && differing != 0) {
+        addSet(source, i);
       }
     }
   }

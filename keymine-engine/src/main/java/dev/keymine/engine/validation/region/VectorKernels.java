@@ -13,6 +13,8 @@ final class VectorKernels extends Kernels {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
   private static final int LANE_COUNT = FieldMasks.BLOCK_WORD_COUNT;
 
+  private static final long[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7};
+
   /** A constructor call would make the verifier of the caller load this class. */
   static Kernels create() {
     return new VectorKernels();
@@ -27,14 +29,16 @@ final class VectorKernels extends Kernels {
   void comparePairs(
       long[] records, long[] rows, int start, int end, FieldMasks masks, long[] sets) {
     Arrays.fill(sets, start, end, masks.comparedColumns);
-    int lastRow = records.length - masks.startWord - masks.lowBits.length;
-    int excess = lastRow;
-    for (int word = 0; word < masks.lowBits.length && lastRow >= 0; word += LANE_COUNT) {
-      excess |= compareBlock(records, rows, start, end, masks, word, sets);
-    }
-    // A vector would reach beyond the array from one of its last records.
-    for (int i = start; excess < 0 && i < end; i++) {
-      if (Math.max((int) (rows[i] >>> 32), (int) rows[i]) > lastRow) {
+    for (int i = start; i < end; i++) {
+      int to = end;
+      for (int word = 0; word < masks.lowBits.length; word += 2 * LANE_COUNT) {
+        to =
+            word + LANE_COUNT < masks.lowBits.length
+                ? compareTwoBlocks(records, rows, i, to, masks, word, sets)
+                : compareBlock(records, rows, i, to, masks, word, sets);
+      }
+      i = to;
+      if (i < end) {
         super.comparePairs(records, rows, i, i + 1, masks, sets);
       }
     }
@@ -42,39 +46,124 @@ final class VectorKernels extends Kernels {
 
   /**
    * Removes the columns that differ in one block: a byte shuffle moves the high bit of each piece
-   * to the lane of its column. Returns a negative number if a row was too near the array's end.
+   * to the lane of its column. Returns {@code end}, or the first pair from whose rows a vector
+   * would reach beyond the array.
    */
   private static int compareBlock(
       long[] records, long[] rows, int start, int end, FieldMasks masks, int word, long[] sets) {
     int lane = word / LANE_COUNT * 2 * Long.SIZE;
     LongVector lowBits = LongVector.fromArray(WORDS, masks.lowBits, word);
-    ByteVector firstBytes = ByteVector.fromArray(BYTES, masks.flagBytes, lane);
-    ByteVector firstBits = ByteVector.fromArray(BYTES, masks.flagBits, lane);
-    ByteVector secondBytes = ByteVector.fromArray(BYTES, masks.flagBytes, lane + Long.SIZE);
-    ByteVector secondBits = ByteVector.fromArray(BYTES, masks.flagBits, lane + Long.SIZE);
+    ByteVector bytes0 = ByteVector.fromArray(BYTES, masks.flagBytes, lane);
+    ByteVector bits0 = ByteVector.fromArray(BYTES, masks.flagBits, lane);
+    ByteVector bytes1 = ByteVector.fromArray(BYTES, masks.flagBytes, lane + Long.SIZE);
+    ByteVector bits1 = ByteVector.fromArray(BYTES, masks.flagBits, lane + Long.SIZE);
     int lastRow = records.length - masks.startWord - masks.lowBits.length;
     int offset = masks.startWord + word;
-    int excess = 0;
     for (int i = start; i < end; i++) {
       int first = (int) (rows[i] >>> 32);
       int second = (int) rows[i];
-      int outside = ((lastRow - first) | (lastRow - second)) >> 31;
-      excess |= outside;
+      if (((lastRow - first) | (lastRow - second)) < 0) {
+        return i;
+      }
       LongVector difference =
-          LongVector.fromArray(WORDS, records, (first & ~outside) + offset)
-              .lanewise(
-                  VectorOperators.XOR,
-                  LongVector.fromArray(WORDS, records, (second & ~outside) + offset));
+          LongVector.fromArray(WORDS, records, first + offset)
+              .lanewise(VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + offset));
       ByteVector flags = difference.and(lowBits).add(lowBits).or(difference).reinterpretAsBytes();
       sets[i] &=
-          firstBytes
+          bytes0
               .selectFrom(flags)
-              .and(firstBits)
-              .or(secondBytes.selectFrom(flags).and(secondBits))
+              .and(bits0)
+              .or(bytes1.selectFrom(flags).and(bits1))
               .eq((byte) 0)
               .toLong();
     }
-    return excess;
+    return end;
+  }
+
+  /** Takes half the time of two calls of {@link #compareBlock}. A helper would box its vectors. */
+  private static int compareTwoBlocks(
+      long[] records, long[] rows, int start, int end, FieldMasks masks, int word, long[] sets) {
+    int lane = word / LANE_COUNT * 2 * Long.SIZE;
+    LongVector lowBits = LongVector.fromArray(WORDS, masks.lowBits, word);
+    LongVector nextLowBits = LongVector.fromArray(WORDS, masks.lowBits, word + LANE_COUNT);
+    ByteVector bytes0 = ByteVector.fromArray(BYTES, masks.flagBytes, lane);
+    ByteVector bits0 = ByteVector.fromArray(BYTES, masks.flagBits, lane);
+    ByteVector bytes1 = ByteVector.fromArray(BYTES, masks.flagBytes, lane + Long.SIZE);
+    ByteVector bits1 = ByteVector.fromArray(BYTES, masks.flagBits, lane + Long.SIZE);
+    ByteVector bytes2 = ByteVector.fromArray(BYTES, masks.flagBytes, lane + 2 * Long.SIZE);
+    ByteVector bits2 = ByteVector.fromArray(BYTES, masks.flagBits, lane + 2 * Long.SIZE);
+    ByteVector bytes3 = ByteVector.fromArray(BYTES, masks.flagBytes, lane + 3 * Long.SIZE);
+    ByteVector bits3 = ByteVector.fromArray(BYTES, masks.flagBits, lane + 3 * Long.SIZE);
+    int lastRow = records.length - masks.startWord - masks.lowBits.length;
+    int offset = masks.startWord + word;
+    int nextOffset = offset + LANE_COUNT;
+    for (int i = start; i < end; i++) {
+      int first = (int) (rows[i] >>> 32);
+      int second = (int) rows[i];
+      if (((lastRow - first) | (lastRow - second)) < 0) {
+        return i;
+      }
+      LongVector difference =
+          LongVector.fromArray(WORDS, records, first + offset)
+              .lanewise(VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + offset));
+      LongVector next =
+          LongVector.fromArray(WORDS, records, first + nextOffset)
+              .lanewise(
+                  VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + nextOffset));
+      ByteVector flags = difference.and(lowBits).add(lowBits).or(difference).reinterpretAsBytes();
+      ByteVector nextFlags = next.and(nextLowBits).add(nextLowBits).or(next).reinterpretAsBytes();
+      sets[i] &=
+          bytes0
+              .selectFrom(flags)
+              .and(bits0)
+              .or(bytes1.selectFrom(flags).and(bits1))
+              .or(bytes2.selectFrom(nextFlags).and(bits2))
+              .or(bytes3.selectFrom(nextFlags).and(bits3))
+              .eq((byte) 0)
+              .toLong();
+    }
+    return end;
+  }
+
+  /** Counts the differing fields first, which leaves a fifth of the pairs to the table. */
+  @Override
+  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
+    return screen.retainPassing(
+        group.words, pairs, listClosePairs(screen, group, start, end, pairs));
+  }
+
+  private static int listClosePairs(
+      PairScreen screen, Signatures group, int start, int end, long[] pairs) {
+    long[] signatures = group.words;
+    long[] limits = group.distanceLimits;
+    int size = group.size;
+    LongVector lowBits = LongVector.broadcast(WORDS, screen.lowBits);
+    LongVector highBits = LongVector.broadcast(WORDS, screen.highBits);
+    LongVector lanes = LongVector.fromArray(WORDS, LANE_INDEXES, 0);
+    int count = 0;
+    // The lanes are the earlier rows, so that the inner loop ends only once for eight of them.
+    for (int i = start; i < end; i += LANE_COUNT) {
+      LongVector rows = LongVector.fromArray(WORDS, signatures, i);
+      LongVector rowLimits = LongVector.fromArray(WORDS, limits, i);
+      for (int j = i + 1; j < size; j++) {
+        LongVector difference =
+            rows.lanewise(VectorOperators.XOR, LongVector.broadcast(WORDS, signatures[j]));
+        VectorMask<Long> close =
+            difference
+                .and(lowBits)
+                .add(lowBits)
+                .or(difference)
+                .and(highBits)
+                .lanewise(VectorOperators.BIT_COUNT)
+                .lt(rowLimits.max(LongVector.broadcast(WORDS, limits[j])));
+        lanes
+            .add(LongVector.broadcast(WORDS, (long) j << 32 | i))
+            .compress(close)
+            .intoArray(pairs, count);
+        count += close.trueCount();
+      }
+    }
+    return count;
   }
 
   @Override
@@ -88,17 +177,13 @@ final class VectorKernels extends Kernels {
     LongVector path = LongVector.broadcast(WORDS, filter.path());
     LongVector fixed = LongVector.broadcast(WORDS, filter.fixed());
     LongVector rhs = LongVector.broadcast(WORDS, filter.rhs());
-    LongVector anyOf = LongVector.broadcast(WORDS, filter.anyOf());
-    LongVector none = LongVector.broadcast(WORDS, filter.anyOf() & 1);
+
     int count = targetStart;
     int i = start;
     for (; i <= end - LANE_COUNT; i += LANE_COUNT) {
       LongVector set = LongVector.fromArray(WORDS, sets, i);
       VectorMask<Long> accepted =
-          set.and(fixed)
-              .eq(path)
-              .and(set.and(rhs).compare(VectorOperators.NE, rhs))
-              .and(set.and(anyOf).compare(VectorOperators.NE, none));
+          set.and(fixed).eq(path).and(set.and(rhs).compare(VectorOperators.NE, rhs));
       if (hasRows) {
         LongVector.fromArray(WORDS, rows, i).compress(accepted).intoArray(targetRows, count);
       }

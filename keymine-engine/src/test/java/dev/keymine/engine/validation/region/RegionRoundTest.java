@@ -124,7 +124,7 @@ class RegionRoundTest {
                         maxSize - 1)));
   }
 
-  private static ColumnSet findUnrefuted(List<ColumnSet> cover, ColumnSet lhs, ColumnSet rhs) {
+  static ColumnSet findUnrefuted(List<ColumnSet> cover, ColumnSet lhs, ColumnSet rhs) {
     ColumnSet unrefuted = rhs;
     for (ColumnSet set : cover) {
       if (set.containsAll(lhs) && !set.containsAll(unrefuted)) {

@@ -46,8 +46,7 @@ class VectorKernelsTest {
       long rhs = drawSet(random);
       long many = random.nextLong();
       int column = random.nextInt(1, Long.SIZE);
-      Kernels.Filter filter =
-          new Kernels.Filter(path, path | drawSet(random), rhs, drawSet(random) | i % 2);
+      Kernels.Filter filter = new Kernels.Filter(path, path | drawSet(random), rhs);
       long[][] source = random.nextBoolean() ? new long[][] {sets} : new long[][] {sets, others};
       assertSameResult(kernels -> {
         long[][] target = new long[source.length][end];

@@ -1,0 +1,32 @@
+package dev.keymine.engine.validation.region;
+
+import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.region.BranchPlanner.Branch;
+import dev.keymine.lattice.ColumnSet;
+import java.util.List;
+
+/**
+ * What is left to check in a region. A pair can refute something new only if it differs on an
+ * {@code open} RHS, or agrees on a branch and differs on an RHS of that branch. More agree sets
+ * never invalidate a plan.
+ *
+ * @param open the right-hand sides that are unrefuted for the path alone
+ * @param branches from the highest column to the lowest
+ */
+record Plan(PairRegion region, ColumnOrder order, ColumnSet open, List<Branch> branches) {
+  /** Returns the part of the region that has branch {@code index}, and no earlier one. */
+  PairRegion createPart(int index, List<ColumnSet> closures) {
+    Branch branch = branches.get(index);
+    return removeBranches(index)
+        .requireColumn(closures.get(branch.column()), branch.rhs().union(open));
+  }
+
+  /** Returns the part of the region without the first {@code index} branches. */
+  PairRegion removeBranches(int index) {
+    long[] earlier = new long[open.words().length];
+    for (int i = 0; i < index; i++) {
+      earlier[branches.get(i).column() >>> 6] |= 1L << branches.get(i).column();
+    }
+    return region.removeColumns(new ColumnSet(earlier));
+  }
+}
