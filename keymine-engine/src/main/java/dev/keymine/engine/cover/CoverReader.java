@@ -123,7 +123,7 @@ public final class CoverReader {
               BranchPlanner.selectSets(contents.list(), region),
               PackedSets.concatenate(packed.wordCount(), selected));
       List<Branch> branches =
-          session.compute.call(() -> new BranchPlanner(closures).planBranches(sets, region, order));
+          BranchPlanner.planBranches(sets, region, order, closures, session.compute);
       if (packed.countSets() <= maxCount
           || branches.isEmpty()
           || branches.size() >= previousCount) {

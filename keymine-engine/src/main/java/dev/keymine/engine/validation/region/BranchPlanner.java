@@ -1,11 +1,13 @@
 package dev.keymine.engine.validation.region;
 
+import dev.keymine.common.Compute;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchPlanner {
   private final List<ColumnSet> closures;
   private final BooleanSupplier cancelled;
-private final int wordCount;
+  private final int wordCount;
   private final long[] emptySet;
 
   /** Agree sets, each followed by what it refutes. */
@@ -39,8 +41,9 @@ private final int wordCount;
    * @param closures by bit, the column and those that it is verified to determine
    * @param cancelled once it is true, long steps end early with more branches than needed
    */
-  public BranchPlanner(List<ColumnSet> closures, BooleanSupplier cancelled) {
-    this.closures = closures; this.cancelled = cancelled;
+  BranchPlanner(List<ColumnSet> closures, BooleanSupplier cancelled) {
+    this.closures = closures;
+    this.cancelled = cancelled;
     wordCount = closures.getFirst().words().length;
     emptySet = new long[wordCount];
     refuters = new SetBuffer(2 * wordCount);
@@ -59,8 +62,15 @@ private final int wordCount;
   }
 
   /** As the other overload, for word-major {@code sets}. */
-  public List<Branch> planBranches(long[][] sets, PairRegion region, int[] order) {
-    return planBranches(new SetBuffer(sets, sets[0].length), region, order);
+  public static List<Branch> planBranches(
+      long[][] sets, PairRegion region, int[] order, List<ColumnSet> closures, Compute compute) {
+    Compute.TaskGroup tasks = compute.createGroup();
+    List<Branch> branches = new ArrayList<>();
+    BranchPlanner planner = new BranchPlanner(closures, tasks::hasFailed);
+    tasks.submit(() ->
+        branches.addAll(planner.planBranches(new SetBuffer(sets, sets[0].length), region, order)));
+    tasks.await();
+    return branches;
   }
 
   /**
@@ -92,7 +102,11 @@ private final int wordCount;
       }
       return false;
     }
-    if (cancelled.getAsBoolean()) { return true; } PairRegion rest = region; for (Branch branch :
+    if (cancelled.getAsBoolean()) {
+      return true;
+    }
+    PairRegion rest = region;
+    for (Branch branch :
         chooseBranches(sets, region, order, /* appliesLimit= */ false).reversed()) {
       if (hasCandidateInPart(
           sets, rest.requireColumn(closures.get(branch.column), branch.rhs), order)) {
