@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -140,6 +141,23 @@ final class ChangingTable {
       file.rows.forEach(row -> row.add("v" + random.nextInt(3)));
       writeFile(file);
     }
+  }
+
+  /**
+   * Rewrites all files but the largest as one, in another order and on any worker, with some rows
+   * deleted, updated and repeated.
+   */
+  void compactFiles() throws IOException {
+    files.sort(Comparator.comparingInt(file -> -file.rows.size()));
+    List<List<String>> rows = new ArrayList<>(takeRows(2));
+    rows.addAll(createNearDuplicates());
+    while (files.size() > 1) {
+      rows.addAll(files.removeLast().rows);
+    }
+    Collections.shuffle(rows, random);
+    rows.subList(0, Math.min(rows.size() - 1, random.nextInt(4))).clear();
+    rows.add(rows.getFirst());
+    addFile(rows);
   }
 
   void removeFile(List<List<String>> rows) {

@@ -82,7 +82,7 @@ record EngineScenario(
                 batchSize == 16 ? 0 : batchSize == 3 ? 20_000 : defaults.shortJobWorkPerThread())
             .setShuffleMode(mode)
             .setForcesNewRowChecks(sampleRowCount != 128)
-            .setBaselinePageWordCount(sampleRowCount)
+            .setBaselinePageSetCount(sampleRowCount)
             .setValidation(
                 new ValidationLimits(
                     chooseElement(random, 2, 16, 4096),

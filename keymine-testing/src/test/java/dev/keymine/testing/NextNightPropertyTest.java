@@ -263,7 +263,7 @@ class NextNightPropertyTest {
     }
   }
 
-  private static JobOutcome runDrivers(
+  static JobOutcome runDrivers(
       FaultyCluster cluster,
       Snapshot snapshot,
       JobOptions options,

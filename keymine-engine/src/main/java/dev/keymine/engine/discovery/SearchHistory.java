@@ -1,6 +1,7 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.api.JobStatistics;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.discovery.knowledge.PairScope;
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.discovery.knowledge.SearchState;
@@ -18,6 +19,7 @@ import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.SetList;
 import dev.keymine.storage.spi.Shard;
 import java.util.ArrayList;
@@ -38,8 +40,8 @@ final class SearchHistory {
   /** With a larger share of new rows, nearly every group has one. */
   private static final double MAX_NEW_ROW_SHARE = 0.2;
 
-  /** The rest of the cover's memory is left for new sets. */
-  private static final double MAX_INHERITED_MEMORY_SHARE = 0.9;
+  /** Each task carries the lost sets of its region, and more would leave no branch without one. */
+  private static final int MAX_LOST_SET_COUNT = 1 << 21;
 
   private final ClusterSession session;
   private final JobSpecification specification;
@@ -71,8 +73,9 @@ final class SearchHistory {
       try {
         inheritance =
             session.statistics.measureTime("baseline_load_microseconds", this::inheritBaseline);
-      } catch (ReuseException e) {
-        session.statistics.setNoReuseReason(Objects.requireNonNull(e.getMessage()));
+      } catch (RuntimeException e) {
+        session.statistics.setNoReuseReason(
+            Objects.requireNonNull(ReuseException.unwrapOrThrow(e).getMessage()));
       }
     }
     loaded = true;
@@ -80,23 +83,18 @@ final class SearchHistory {
   }
 
   private Inheritance inheritBaseline() {
-    long maxCoverBytes =
-        (long)
-            (MAX_INHERITED_MEMORY_SHARE
-                * specification.driverMemoryBytes()
-                / SearchState.COVER_COPY_COUNT);
-    Inheritance inherited =
-        Inheritance.create(session, specification, selectedColumns, baselines, maxCoverBytes);
+
+    Inheritance inherited = Inheritance.create(session, specification, selectedColumns, baselines);
     long newRowCount = inherited.newRows().countRows();
     session.statistics.setReuse(
         new JobStatistics.Reuse(
             inherited.jobId(),
             session.rowCount - newRowCount,
             newRowCount,
-            inherited.validSets()[0].length,
+            inherited.validSets().countSets(),
             inherited.deletedRowCount(),
-            (long) inherited.lostSets()[0].length));
-    session.statistics.addCount("lost_agree_sets", inherited.lostSets()[0].length);
+            (long) inherited.lostSets().countSets()));
+    session.statistics.addCount("lost_agree_sets", inherited.lostSets().countSets());
     return inherited;
   }
 
@@ -107,11 +105,25 @@ final class SearchHistory {
   void attachState(SearchState state, boolean reduced) {
     ColumnMapping mapping = createMapping(state.space);
     if (inheritance != null) {
-      long[][] validSets = mapping.projectSets(inheritance.validSets());
-      state.addAgreeSets(reduced ? validSets : selectLevelOneSets(validSets));
+      if (reduced) {
+        List<PackedSets> chunks =
+            inheritance
+                .validSets()
+                .mapChunks(
+                    mapping,
+                    session.compute,
+                    sets -> PackedSets.packSets(sets, new SequentialCompute()));
+        state.addPackedSets(List.of(PackedSets.concatenate(state.universe.words().length, chunks)));
+      } else {
+        state.addAgreeSets(
+            inheritance
+                .validSets()
+                .collectSets(mapping, session.compute, SearchHistory::selectLevelOneSets));
+      }
       // A limited cover is complete only for short left-hand sides, which is too little to reason
       // about lost sets.
-      if ((targetLevel == PairRegion.UNLIMITED || inheritance.lostSets()[0].length == 0)
+      if (inheritance.lostSets().countSets()
+              <= (targetLevel == PairRegion.UNLIMITED ? MAX_LOST_SET_COUNT : 0)
           && (inheritance.newRows().countRows() <= MAX_NEW_ROW_SHARE * session.rowCount
               || session.config.forcesNewRowChecks())) {
         state.pairScope = new PairScope(session, inheritance, mapping, targetLevel, reduced);
@@ -127,7 +139,7 @@ final class SearchHistory {
    * Saves the cover of the reduced {@code state}, which must be complete up to the target level.
    */
   void saveBaseline(SearchState state) {
-    if (specification.savesBaseline() && state.canUnpackCover()) {
+    if (specification.savesBaseline()) {
       long startNanos = System.nanoTime();
       baselines.saveBaseline(createBaseline(state));
       session.statistics.addCount(
@@ -139,12 +151,7 @@ final class SearchHistory {
     if (state.cover.countSets() <= MAX_COMPACTED_SET_COUNT) {
       state.cover.compactSets(session.compute);
     }
-    int[] classIds = new int[session.snapshot.schema().columns().size()];
-    for (int bit = 1; bit < state.space.getBitCount(); bit++) {
-      for (int column : state.space.classes().get(bit)) {
-        classIds[column] = bit;
-      }
-    }
+    state.cover.packList(session.compute);
     Map<List<Integer>, Long> distinctCounts = new HashMap<>();
     for (LhsStatistics statistics : state.getLhsStatistics().values()) {
       if (statistics.exact()) {
@@ -165,9 +172,13 @@ final class SearchHistory {
         encoding.columns().stream().mapToInt(Encoding.Column::codeBits).toArray(),
         shards.stream().map(ShardContent::computeRowsId).toList(),
         shards.stream().mapToLong(Shard::rowCount).toArray(),
-        createMapping(state.space).expandSets(state.cover.getSets().toArrays()),
+        state
+            .cover
+            .getContents()
+            .getPackedSets()
+            .splitBlocks(session.config.baselinePageSetCount()),
         List.copyOf(digestColumnIndexes),
-        classIds,
+        createMapping(state.space),
         distinctCounts);
   }
 

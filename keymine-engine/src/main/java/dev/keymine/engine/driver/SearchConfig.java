@@ -23,7 +23,7 @@ import java.time.Duration;
  * @param stragglerMargin how much longer than three median tasks a task may take before it is raced
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
  *     tests
- * @param baselinePageWordCount the words of agree sets in one file of a baseline
+ * @param baselinePageSetCount the agree sets in one file of a baseline
  */
 public record SearchConfig(
     int sampleRowCount,
@@ -43,7 +43,7 @@ public record SearchConfig(
     int maxUnpackedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
-    int baselinePageWordCount) {
+    int baselinePageSetCount) {
   public static final SearchConfig DEFAULT = builder().build();
 
   /** Returns a builder that starts with the default thresholds. */
@@ -83,7 +83,7 @@ public record SearchConfig(
     private Duration stragglerMargin = Duration.ofSeconds(3);
 
     private boolean forcesNewRowChecks;
-    private int baselinePageWordCount = 1 << 19;
+    private int baselinePageSetCount = 1 << 19;
 
     private Builder() {}
 
@@ -167,8 +167,8 @@ public record SearchConfig(
       return this;
     }
 
-    public Builder setBaselinePageWordCount(int baselinePageWordCount) {
-      this.baselinePageWordCount = baselinePageWordCount;
+    public Builder setBaselinePageSetCount(int baselinePageSetCount) {
+      this.baselinePageSetCount = baselinePageSetCount;
       return this;
     }
 
@@ -196,7 +196,7 @@ public record SearchConfig(
           maxUnpackedSetCount,
           stragglerMargin,
           forcesNewRowChecks,
-          baselinePageWordCount);
+          baselinePageSetCount);
     }
   }
 }

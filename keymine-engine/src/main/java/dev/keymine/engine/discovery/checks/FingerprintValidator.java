@@ -102,7 +102,7 @@ public final class FingerprintValidator {
    * Returns whether the cover is complete for all but a few new rows, so that most candidates hold.
    */
   boolean inheritsCover() {
-    return state.pairScope != null && !state.pairScope.hasLostSets();
+    return state.pairScope != null && state.pairScope.keepsMostSets();
   }
 
   public SampleEvidence getEvidence() {

@@ -35,6 +35,8 @@ public final class PairScope {
   /** The driver sends this much in a few hundredths of a second. */
   private static final double MIN_BROADCAST_BYTES = 8 << 20;
 
+  private static final double MAX_LOST_SET_SHARE = 0.05;
+
   private final ClusterSession session;
   private final Inheritance inheritance;
   private final NewKeyClient keys;
@@ -67,12 +69,13 @@ public final class PairScope {
     this.maxLhsSize = maxLhsSize;
     this.reduced = reduced;
     keys = new NewKeyClient(session, inheritance.newRows());
-    lostSets = mapping.projectSets(inheritance.lostSets());
+    lostSets = inheritance.lostSets().collectSets(mapping, session.compute, sets -> sets);
     newRowCount = inheritance.newRows().countRows();
   }
 
-  public boolean hasLostSets() {
-    return lostSets[0].length > 0;
+  /** Returns whether so few sets are lost that probes for near-duplicate rows would add nothing. */
+  public boolean keepsMostSets() {
+    return lostSets[0].length <= MAX_LOST_SET_SHARE * inheritance.validSets().countSets();
   }
 
   public boolean hasNewRows() {
@@ -97,7 +100,10 @@ public final class PairScope {
   /** Gives {@code state} the violations of {@code item} by old rows, which deciding it needs. */
   public void addOldViolations(Item item, SearchState state) {
     if (!reduced && !state.isUnrefuted(item)) {
-      state.addAgreeSets(selectRefutingSets(mapping.projectSets(inheritance.validSets()), item));
+      state.addAgreeSets(
+          inheritance
+              .validSets()
+              .collectSets(mapping, session.compute, sets -> selectRefutingSets(sets, item)));
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -77,9 +78,7 @@ final class EncodingInventory {
       Snapshot snapshot,
       List<WorkerCapacity> workers) {
     EncodingInventory inventory = new EncodingInventory(snapshot, workers);
-    Futures.runForEach(
-        inventory.listHolders(),
-        CALL_CONCURRENCY,
+    Consumer<String> askWorker =
         workerId -> {
           try {
             inventory.addColumns(
@@ -90,7 +89,15 @@ final class EncodingInventory {
             }
             inventory.excludeWorker(workerId);
           }
-        });
+        };
+    List<String> holderIds = inventory.listHolders();
+    Futures.runForEach(holderIds, CALL_CONCURRENCY, askWorker);
+    if (inventory.hasOnlyAdoptedColumns()) {
+      // The newest version of a donor may be on a worker that has no shard of this snapshot.
+      Set<String> otherIds = new TreeSet<>(inventory.liveWorkers.keySet());
+      holderIds.forEach(otherIds::remove);
+      Futures.runForEach(List.copyOf(otherIds), CALL_CONCURRENCY, askWorker);
+    }
     return inventory;
   }
 
@@ -149,6 +156,11 @@ final class EncodingInventory {
   /** Returns whether any shard has columns of an earlier snapshot. */
   boolean hasAdoptedColumns() {
     return listHeaders().stream().anyMatch(header -> !header.snapshotId().equals(snapshot.id()));
+  }
+
+  private boolean hasOnlyAdoptedColumns() {
+    return hasColumns()
+        && listHeaders().stream().noneMatch(header -> header.snapshotId().equals(snapshot.id()));
   }
 
   private List<ColumnHeader> listHeaders() {

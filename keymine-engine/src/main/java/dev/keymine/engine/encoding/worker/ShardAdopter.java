@@ -1,12 +1,12 @@
 package dev.keymine.engine.encoding.worker;
 
 import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptShards;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Contents;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.Donors;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.ListContents;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.encoding.store.ShardKey;
@@ -18,6 +18,7 @@ import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,17 +61,20 @@ final class ShardAdopter {
   }
 
   /**
-   * Returns the newest version of each column in the snapshots from which {@code snapshotId} has
+   * Returns the newest versions of each column in the snapshots from which {@code snapshotId} has
    * adopted. Its codes must grow from those even if it has none of their files, or its rows could
    * not be compared with those of rewritten files.
    */
   List<ColumnHeader> listDonorHeaders(String snapshotId) {
     List<ColumnHeader> headers = new ArrayList<>();
     for (String donorId : donorIdsBySnapshot.getOrDefault(snapshotId, Set.of())) {
-      caches.shards().listColumns(donorId).stream()
-          .map(EncodingProtocol.CachedColumn::header)
-          .filter(header -> header.snapshotId().equals(donorId))
-          .forEach(headers::add);
+      Map<ColumnVersion, ColumnHeader> leaves = new HashMap<>();
+      caches
+          .shards()
+          .listColumns(donorId)
+          .forEach(column -> leaves.put(column.header().version(), column.header()));
+      List.copyOf(leaves.keySet()).forEach(version -> leaves.remove(version.findParent()));
+      headers.addAll(leaves.values());
     }
     return headers;
   }

@@ -1,29 +1,33 @@
 package dev.keymine.engine.incremental.driver;
 
+import dev.keymine.common.Futures;
+import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.encoding.protocol.ShardContent;
+import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.incremental.protocol.Page;
+import dev.keymine.lattice.PackedSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a finished search leaves for the next job on the same table, besides the witnesses that the
- * workers have logged. It holds no value of the table. In its sets, bit {@code i + 1} stands for
- * the table column {@code i}.
+ * workers have logged. It holds no value of the table.
  *
  * @param codeBits by table column, the width of its codes under {@code encodingId}
  * @param shardRowsIds by shard index, {@link ShardContent#computeRowsId}
- * @param agreeSets the word-major negative cover: each item within the job's options that a pair of
- *     those shards' rows refutes, one of these sets refutes too
+ * @param chunks the negative cover, in the bits of {@code mapping}: each item within the job's
+ *     options that a pair of those shards' rows refutes, one of these sets refutes too
  * @param digestColumnIndexes the table columns of each kind of digest that its witnesses have
- * @param classIds by table column, a number that equivalent columns share; 0 for a constant
- * @param distinctCounts by the ascending class ids of a left-hand side, the number of its values
+ * @param distinctCounts by the ascending bits of a left-hand side, the number of its values
  */
 public record Baseline(
     String jobId,
@@ -31,21 +35,30 @@ public record Baseline(
     int[] codeBits,
     List<String> shardRowsIds,
     long[] shardRowCounts,
-    long[][] agreeSets,
+    List<PackedSets> chunks,
     List<int[]> digestColumnIndexes,
-    int[] classIds,
+    ColumnMapping mapping,
     Map<List<Integer>, Long> distinctCounts) {
 
   /** Returns the number of values of some table columns, or null if it is unknown. */
   @Nullable Long findDistinctCount(int[] columnIndexes) {
+    int[] bitsByColumn = mapping.listBitsByColumn();
     return distinctCounts.get(
         Arrays.stream(columnIndexes)
-            .map(column -> classIds[column])
-            .filter(id -> id > 0)
+            .map(column -> bitsByColumn[column])
+            .filter(bit -> bit > 0)
             .distinct()
             .sorted()
             .boxed()
             .toList());
+  }
+
+  /**
+   * Returns the word-major sets of a chunk, in which bit {@code i + 1} stands for the table column
+   * {@code i}.
+   */
+  long[][] unpackChunk(int chunkIndex) {
+    return mapping.expandSets(chunks.get(chunkIndex).unpackSets(new SequentialCompute()));
   }
 
   /** Returns all but the agree sets, whose pages have {@code coverId} as their text. */
@@ -55,10 +68,10 @@ public record Baseline(
     List<long[]> arrays =
         new ArrayList<>(
             List.of(
-                new long[] {agreeSets.length, agreeSets[0].length, digestColumnIndexes.size()},
+                new long[] {chunks.size(), digestColumnIndexes.size()},
                 Page.widenValues(codeBits),
                 shardRowCounts,
-                Page.widenValues(classIds)));
+                Page.widenValues(mapping.listBitsByColumn())));
     digestColumnIndexes.forEach(columnIndexes -> arrays.add(Page.widenValues(columnIndexes)));
     distinctCounts.forEach((lhs, count) ->
         arrays.add(
@@ -66,20 +79,16 @@ public record Baseline(
     return new Page(texts, arrays);
   }
 
-  /** Reads the agree sets that a manifest names. */
-  interface CoverReader {
-    long[][] readCover(String coverId, int wordCount, int setCount);
-  }
-
-  static Baseline fromManifest(Page manifest, CoverReader reader) {
+  /** {@code readChunk} is given the id of the cover, and the index of a chunk. */
+  static Baseline fromManifest(Page manifest, BiFunction<String, Integer, PackedSets> readChunk) {
     List<String> texts = manifest.texts();
     Iterator<long[]> arrays = manifest.arrays().iterator();
     int[] sizes = Page.narrowValues(arrays.next());
     int[] codeBits = Page.narrowValues(arrays.next());
     long[] shardRowCounts = arrays.next();
-    int[] classIds = Page.narrowValues(arrays.next());
+    ColumnMapping mapping = ColumnMapping.fromBitsByColumn(Page.narrowValues(arrays.next()));
     List<int[]> digestColumnIndexes =
-        Stream.generate(arrays::next).limit(sizes[2]).map(Page::narrowValues).toList();
+        Stream.generate(arrays::next).limit(sizes[1]).map(Page::narrowValues).toList();
     Map<List<Integer>, Long> distinctCounts = new HashMap<>();
     arrays.forEachRemaining(entry ->
         distinctCounts.put(
@@ -90,9 +99,12 @@ public record Baseline(
         codeBits,
         texts.subList(3, texts.size()),
         shardRowCounts,
-        reader.readCover(texts.get(0), sizes[0], sizes[1]),
+        Futures.mapConcurrently(
+            IntStream.range(0, sizes[0]).boxed().toList(),
+            BaselineClient.PAGE_CONCURRENCY,
+            chunkIndex -> readChunk.apply(texts.get(0), chunkIndex)),
         digestColumnIndexes,
-        classIds,
+        mapping,
         distinctCounts);
   }
 }

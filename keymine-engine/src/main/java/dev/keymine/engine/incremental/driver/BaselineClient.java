@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.Page;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
+import dev.keymine.lattice.PackedSets;
 import dev.keymine.rpc.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +18,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,29 +67,24 @@ public final class BaselineClient {
   }
 
   public void saveBaseline(Baseline baseline) {
-    long[][] sets = baseline.agreeSets();
-    int pageSetCount = Math.ceilDiv(session.config.baselinePageWordCount(), sets.length);
+
     // A replaced driver, or another job on the snapshot, writes the same files.
     String coverId = session.tag.jobId() + "/" + session.tag.epoch() + "/" + session.createTaskId();
     List<Runnable> writes = new ArrayList<>();
     writes.add(
         () -> writeCopies(MANIFEST_NAME, baseline.createManifest(coverId), 0, MANIFEST_COPY_COUNT));
-    for (int i = 0; i < Math.ceilDiv(sets[0].length, pageSetCount); i++) {
-      int pageIndex = i;
-      int start = i * pageSetCount;
-      int end = start + Math.min(pageSetCount, sets[0].length - start);
-      writes.add(() -> {
-        List<long[]> words =
-            Arrays.stream(sets).map(all -> Arrays.copyOfRange(all, start, end)).toList();
-        String name = formatCoverName(start);
-        writeCopies(
-            name,
-            new Page(List.of(coverId, name), words),
-            pageIndex * COVER_COPY_COUNT,
-            COVER_COPY_COUNT);
-      });
+    for (int chunkIndex : IntStream.range(0, baseline.chunks().size()).toArray()) {
+      String name = formatCoverName(chunkIndex);
+      writes.add(() ->
+          writeCopies(
+              name,
+              session.compute.call(() ->
+                  CoverPages.createPage(List.of(coverId, name), baseline.chunks().get(chunkIndex))),
+              chunkIndex * COVER_COPY_COUNT,
+              COVER_COPY_COUNT));
     }
-    long sentBytes = (long) COVER_COPY_COUNT * Long.BYTES * sets.length * sets[0].length;
+    long sentBytes =
+        COVER_COPY_COUNT * baseline.chunks().stream().mapToLong(PackedSets::countBytes).sum();
     Duration timeout = SAVE_TIMEOUT.plusMillis(1000 * sentBytes / MIN_BYTES_PER_SECOND);
     if (!Deadlines.runWithin(
         timeout, () -> Futures.runForEach(writes, PAGE_CONCURRENCY, Runnable::run))) {
@@ -121,21 +119,29 @@ public final class BaselineClient {
                   holderIdsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(workerId)));
       try {
         Page manifest = readPage(key, MANIFEST_NAME, holderIdsByName, _ -> true);
+        AtomicLong coverBytes = new AtomicLong();
         Baseline baseline =
             Baseline.fromManifest(
                 manifest,
-                (coverId, wordCount, setCount) -> {
-                  if ((long) wordCount * setCount * Long.BYTES > maxCoverBytes) {
+                (coverId, chunkIndex) -> {
+                  List<String> texts = List.of(coverId, formatCoverName(chunkIndex));
+                  Page page =
+                      readPage(
+                          key,
+                          texts.getLast(),
+                          holderIdsByName,
+                          found -> found.texts().equals(texts));
+                  PackedSets chunk = session.compute.call(() -> CoverPages.readSets(page));
+                  if (coverBytes.addAndGet(chunk.countBytes()) > maxCoverBytes) {
                     throw new ReuseException(
-                        "the %d agree sets of the earlier job do not fit the driver's memory"
-                            .formatted(setCount));
+                        "the agree sets of the earlier job do not fit the driver's memory");
                   }
-                  return readCover(key, coverId, holderIdsByName, new long[wordCount][setCount]);
+                  return chunk;
                 });
         return new Loaded(
             key, baseline, holderIdsByName.getOrDefault(WitnessPage.FILE_NAME, List.of()));
-      } catch (ReuseException e) {
-        failures.add(e);
+      } catch (RuntimeException e) {
+        failures.add(ReuseException.unwrapOrThrow(e));
       }
     }
     throw failures.getFirst();
@@ -157,25 +163,6 @@ public final class BaselineClient {
               .toList());
       offset = reply.nextOffset();
     }
-  }
-
-  /** Fills and returns {@code sets}. */
-  private long[][] readCover(
-      BaselineRequests.Key key,
-      String coverId,
-      Map<String, List<String>> holderIdsByName,
-      long[][] sets) {
-    for (int start = 0; start < sets[0].length; ) {
-      List<String> texts = List.of(coverId, formatCoverName(start));
-      List<long[]> words =
-          readPage(key, texts.getLast(), holderIdsByName, page -> page.texts().equals(texts))
-              .arrays();
-      for (int w = 0; w < sets.length; w++) {
-        System.arraycopy(words.get(w), 0, sets[w], start, words.get(w).length);
-      }
-      start += words.getFirst().length;
-    }
-    return sets;
   }
 
   private Page readPage(
@@ -206,8 +193,8 @@ public final class BaselineClient {
                 getKey(), name, List.of(page.encode(getKey())), /* appends= */ false));
   }
 
-  private static String formatCoverName(int firstSetIndex) {
-    return "cover-" + firstSetIndex;
+  private static String formatCoverName(int chunkIndex) {
+    return "cover-" + chunkIndex;
   }
 
   private <R> Map<String, R> queryWorkers(List<String> workerIds, Request<R> request) {

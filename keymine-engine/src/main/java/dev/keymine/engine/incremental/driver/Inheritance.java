@@ -24,8 +24,8 @@ public record Inheritance(
     String jobId,
     NewRows newRows,
     long deletedRowCount,
-    long[][] validSets,
-    long[][] lostSets,
+    InheritedSets validSets,
+    InheritedSets lostSets,
     List<int[]> digestColumnIndexes,
     Function<int[], @Nullable Long> oldDistinctCounts) {
   /**
@@ -37,30 +37,31 @@ public record Inheritance(
       ClusterSession session,
       JobSpecification specification,
       int[] selectedColumns,
-      BaselineClient client,
-      long maxCoverBytes) {
+      BaselineClient client) {
     if (specification.previousSnapshotIds().isEmpty()) {
       throw new ReuseException(explainMissingJob(session.options.previous()));
     }
+    // The packed cover, the deleted rows and the index of the witnesses exist together.
+    long memoryBytes = specification.driverMemoryBytes() / 3;
     BaselineClient.Loaded loaded =
-        client.loadBaseline(specification.previousSnapshotIds(), maxCoverBytes);
+        client.loadBaseline(specification.previousSnapshotIds(), memoryBytes);
     Baseline baseline = loaded.baseline();
     RowChanges changes =
-        new RowMatcher(session, selectedColumns, baseline, specification.driverMemoryBytes() / 2)
-            .findChanges();
-    WitnessFilter witnesses = new WitnessFilter(session, client, loaded, changes);
-    witnesses.scanWitnesses(
-        /* copiesWitnesses= */ specification.savesBaseline()
-            && !loaded.key().equals(client.getKey()));
+        new RowMatcher(session, selectedColumns, baseline, 2 * memoryBytes).findChanges();
+    boolean copiesWitnesses =
+        specification.savesBaseline() && !loaded.key().equals(client.getKey());
+    WitnessFilter witnesses = new WitnessFilter(session, client, loaded, changes, copiesWitnesses);
+    InheritedSets witnessedSets =
+        witnesses.findWitnessedSets(Math.min(memoryBytes, session.config.maxWaveBytes()));
     boolean hasAllRows = changes.deletedRowCount() == 0;
+    InheritedSets lostSets =
+        hasAllRows ? InheritedSets.selectNone(baseline) : witnessedSets.createComplement();
     return new Inheritance(
         baseline.jobId(),
         changes.newRows(),
         changes.deletedRowCount(),
-        hasAllRows ? baseline.agreeSets() : witnesses.selectSets(/* witnessed= */ true),
-        hasAllRows
-            ? new long[baseline.agreeSets().length][0]
-            : witnesses.selectSets(/* witnessed= */ false),
+        lostSets.createComplement(),
+        lostSets,
         witnesses.listDigestColumnIndexes(),
         hasAllRows ? baseline::findDistinctCount : _ -> null);
   }

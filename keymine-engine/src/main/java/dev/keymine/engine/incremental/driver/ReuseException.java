@@ -7,4 +7,14 @@ public final class ReuseException extends RuntimeException {
   ReuseException(String reason) {
     super(reason);
   }
+
+  /** Returns the instance that {@code failure} is, or that another thread has wrapped in it. */
+  public static ReuseException unwrapOrThrow(RuntimeException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ReuseException reuse) {
+        return reuse;
+      }
+    }
+    throw failure;
+  }
 }

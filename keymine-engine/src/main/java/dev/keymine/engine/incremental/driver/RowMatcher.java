@@ -1,6 +1,5 @@
 package dev.keymine.engine.incremental.driver;
 
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.PartIds;
@@ -131,11 +130,7 @@ final class RowMatcher {
     }
     reserveBytes(addedRowCount / Byte.SIZE);
     Shuffler shuffler = new Shuffler(session, () -> {});
-    try {
-      shuffler.shuffleRows(planShuffle(shuffler), this::matchWave);
-    } catch (KeymineException e) {
-      throw e.getCause() instanceof ReuseException cause ? cause : e;
-    }
+    shuffler.shuffleRows(planShuffle(shuffler), this::matchWave);
     if (comparedRowCount != addedRowCount + removedRowCount) {
       throw new ReuseException(
           "the cache has %d rows of the changed files, expected %d"
@@ -147,9 +142,8 @@ final class RowMatcher {
   private ShufflePlan planShuffle(Shuffler shuffler) {
     int[] codeBits = session.table.getCodeBits(selectedColumns);
     Arrays.setAll(codeBits, i -> Math.max(codeBits[i], baseline.codeBits()[selectedColumns[i]]));
-    int idBits =
-        Long.SIZE
-            - Long.numberOfLeadingZeros(NewRows.createRowId(session.snapshot.shards().size(), 0));
+    int shardCount = Math.max(session.snapshot.shards().size(), baseline.shardRowsIds().size());
+    int idBits = Long.SIZE - Long.numberOfLeadingZeros(NewRows.createRowId(shardCount, 0));
     RecordLayout layout =
         RecordLayout.create(0, selectedColumns, codeBits)
             .appendField(NewRows.ID_COLUMN, idBits)

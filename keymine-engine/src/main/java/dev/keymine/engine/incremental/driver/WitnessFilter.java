@@ -9,6 +9,7 @@ import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -21,42 +22,90 @@ import java.util.stream.IntStream;
  * collision can only lose a witness.
  */
 final class WitnessFilter {
+  /** A set and its slots in the index. */
+  private static final int INDEX_BYTES_PER_WORD = 2 * Long.BYTES;
+
   private final ClusterSession session;
   private final BaselineClient client;
   private final BaselineClient.Loaded source;
   private final Baseline baseline;
+  private final int wordCount;
   private final String encodingId;
-  private final SetIndex cover;
+  private final boolean copiesWitnesses;
 
   /** By kind of digest. */
   private final List<SetIndex> deletedRows;
 
-  /** A bit for each agree set of the baseline. */
-  private final AtomicLongArray witnessedSets;
-
   private final Set<Integer> copiedKinds = new ConcurrentSkipListSet<>();
 
+  /** The sets of some chunks, and a bit for each that has a witness. */
+  private record Slice(SetIndex sets, AtomicLongArray witnessed) {
+    /** Returns whether the set had no witness yet. */
+    boolean markWitnessed(int setIndex) {
+      long bit = 1L << setIndex;
+      return (witnessed.getAndAccumulate(setIndex >>> 6, bit, (word, added) -> word | added) & bit)
+          == 0;
+    }
+  }
+
+  /** If it {@code copiesWitnesses}, each stays on its worker. */
   WitnessFilter(
       ClusterSession session,
       BaselineClient client,
       BaselineClient.Loaded source,
-      RowChanges changes) {
+      RowChanges changes,
+      boolean copiesWitnesses) {
     this.session = session;
     this.client = client;
     this.source = source;
+    this.copiesWitnesses = copiesWitnesses;
     baseline = source.baseline();
+    wordCount = baseline.mapping().tableColumnCount() / Long.SIZE + 1;
     encodingId = session.table.getEncoding().id();
-    cover = session.compute.call(() -> new SetIndex(source.baseline().agreeSets()));
     deletedRows =
         session.compute.call(() ->
             changes.deletedDigests().stream()
                 .map(digests -> new SetIndex(new long[][] {digests}))
                 .toList());
-    witnessedSets = new AtomicLongArray(Math.ceilDiv(baseline.agreeSets()[0].length, Long.SIZE));
   }
 
-  /** Reads all witnesses. If it {@code copiesWitnesses}, each stays on its worker. */
-  void scanWitnesses(boolean copiesWitnesses) {
+  /** Reads all witnesses once for each slice of the sets whose index fits {@code memoryBytes}. */
+  InheritedSets findWitnessedSets(long memoryBytes) {
+
+    long maxSetCount =
+        Math.min(memoryBytes / INDEX_BYTES_PER_WORD / wordCount, Integer.MAX_VALUE / 4);
+    List<BitSet> selections = new ArrayList<>();
+    while (selections.size() < baseline.chunks().size()) {
+      int firstChunk = selections.size();
+      List<Integer> starts = new ArrayList<>(List.of(0));
+      for (int i = firstChunk;
+          i < baseline.chunks().size() && starts.getLast() <= maxSetCount;
+          i++) {
+        starts.add(starts.getLast() + Math.toIntExact(baseline.chunks().get(i).countSets()));
+      }
+      long[][] sets = new long[wordCount][starts.getLast()];
+      session.compute.runAll(
+          starts.size() - 1,
+          i -> {
+            long[][] chunk = baseline.unpackChunk(firstChunk + i);
+            for (int w = 0; w < wordCount; w++) {
+              System.arraycopy(chunk[w], 0, sets[w], starts.get(i), chunk[w].length);
+            }
+          });
+      BitSet witnessed = scanWitnesses(sets);
+      for (int i = 1; i < starts.size(); i++) {
+        selections.add(witnessed.get(starts.get(i - 1), starts.get(i)));
+      }
+    }
+    return new InheritedSets(baseline, selections);
+  }
+
+  /** Returns the indexes of those word-major {@code sets} that have a witness. */
+  private BitSet scanWitnesses(long[][] sets) {
+    Slice slice =
+        new Slice(
+            session.compute.call(() -> new SetIndex(sets)),
+            new AtomicLongArray(Math.ceilDiv(sets[0].length, Long.SIZE)));
     Futures.runForEach(
         source.witnessHolderIds(),
         BaselineClient.PAGE_CONCURRENCY,
@@ -66,23 +115,14 @@ final class WitnessFilter {
                 source.key(),
                 WitnessPage.FILE_NAME,
                 pages -> {
-                  List<WitnessPage> copies = session.compute.call(() -> filterPages(pages));
+                  List<WitnessPage> copies = session.compute.call(() -> filterPages(pages, slice));
                   if (copiesWitnesses && !copies.isEmpty()) {
                     client.writePages(
                         workerId, WitnessPage.createAppendRequest(client.getKey(), copies));
                   }
                 }));
-  }
-
-  /** Returns the baseline's word-major sets that have a witness, or else those that have none. */
-  long[][] selectSets(boolean witnessed) {
-    return Arrays.stream(baseline.agreeSets())
-        .map(words ->
-            IntStream.range(0, words.length)
-                .filter(i -> ((witnessedSets.getPlain(i >>> 6) >>> i & 1) != 0) == witnessed)
-                .mapToLong(i -> words[i])
-                .toArray())
-        .toArray(long[][]::new);
+    return BitSet.valueOf(
+        IntStream.range(0, slice.witnessed.length()).mapToLong(slice.witnessed::get).toArray());
   }
 
   /** Returns the table columns of each kind of digest among the witnesses that are passed on. */
@@ -90,7 +130,7 @@ final class WitnessFilter {
     return copiedKinds.stream().map(baseline.digestColumnIndexes()::get).toList();
   }
 
-  private List<WitnessPage> filterPages(List<Page> pages) {
+  private List<WitnessPage> filterPages(List<Page> pages, Slice slice) {
     EncodingId baselineEncoding = EncodingId.parse(baseline.encodingId());
     EncodingId encoding = EncodingId.parse(encodingId);
     List<int[]> kinds = baseline.digestColumnIndexes();
@@ -98,12 +138,12 @@ final class WitnessFilter {
     List<WitnessPage> copies = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
       int[] columnIndexes = kinds.get(kind);
-      Witnesses.Builder builder = new Witnesses.Builder(baseline.agreeSets().length);
+      Witnesses.Builder builder = new Witnesses.Builder(wordCount);
       for (WitnessPage page : decoded) {
         // The digests of the deleted rows cover the baseline's codes.
         if (Arrays.equals(page.digestColumnIndexes(), columnIndexes)
             && EncodingId.parse(page.encodingId()).sharesCodes(baselineEncoding, columnIndexes)) {
-          addOldWitnesses(page.witnesses(), deletedRows.get(kind), builder);
+          addOldWitnesses(page.witnesses(), slice, deletedRows.get(kind), builder);
         }
       }
       Witnesses witnesses = builder.build();
@@ -115,26 +155,19 @@ final class WitnessFilter {
     return copies;
   }
 
-  private void addOldWitnesses(Witnesses witnesses, SetIndex deleted, Witnesses.Builder target) {
+  private static void addOldWitnesses(
+      Witnesses witnesses, Slice slice, SetIndex deleted, Witnesses.Builder target) {
     long[][] firstRows = {witnesses.firstDigests()};
     long[][] secondRows = {witnesses.secondDigests()};
     for (int i = 0; i < witnesses.size(); i++) {
-      int setIndex = cover.findSet(witnesses.agreeSets(), i);
+      int setIndex = slice.sets.findSet(witnesses.agreeSets(), i);
       if (setIndex >= 0
           && deleted.findSet(firstRows, i) < 0
           && deleted.findSet(secondRows, i) < 0
-          && markWitnessed(setIndex)) {
+          && slice.markWitnessed(setIndex)) {
         target.addWitness(
             ColumnSet.read(witnesses.agreeSets(), i).words(), firstRows[0][i], secondRows[0][i]);
       }
     }
-  }
-
-  /** Returns whether the set had no witness yet. */
-  private boolean markWitnessed(int setIndex) {
-    long bit = 1L << setIndex;
-    return (witnessedSets.getAndAccumulate(setIndex >>> 6, bit, (word, added) -> word | added)
-            & bit)
-        == 0;
   }
 }

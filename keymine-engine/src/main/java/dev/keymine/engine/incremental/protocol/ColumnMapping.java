@@ -1,16 +1,47 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.lattice.ColumnSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Translates agree sets between the bits of a search and those of a baseline.
+ * Translates agree sets between the bits of a search and those of a baseline, in which bit {@code i
+ * + 1} stands for the table column {@code i}.
  *
  * @param classes by bit of the search, the table indexes of columns that agree on the same pairs
  * @param constantColumns table indexes of the columns on which all pairs agree
  */
 public record ColumnMapping(List<int[]> classes, int[] constantColumns, int tableColumnCount) {
+  /** The inverse of {@link #listBitsByColumn}. */
+  public static ColumnMapping fromBitsByColumn(int[] bitsByColumn) {
+    List<int[]> classes = new ArrayList<>();
+    for (int bit :
+        IntStream.rangeClosed(0, Arrays.stream(bitsByColumn).reduce(0, Math::max)).toArray()) {
+      classes.add(
+          IntStream.range(0, bitsByColumn.length)
+              .filter(column -> bitsByColumn[column] == bit)
+              .toArray());
+    }
+    int[] constantColumns = classes.set(0, new int[0]);
+    return new ColumnMapping(classes, constantColumns, bitsByColumn.length);
+  }
+
+  /**
+   * Returns each table column's bit of the search: 0 for a constant, and -1 if it is not selected.
+   */
+  public int[] listBitsByColumn() {
+    int[] bitsByColumn = new int[tableColumnCount];
+    Arrays.fill(bitsByColumn, -1);
+    for (int bit = 0; bit < classes.size(); bit++) {
+      for (int column : bit == 0 ? constantColumns : classes.get(bit)) {
+        bitsByColumn[column] = bit;
+      }
+    }
+    return bitsByColumn;
+  }
+
   /** Returns word-major {@code sets} of the search in the bits of a baseline. */
   public long[][] expandSets(long[][] sets) {
     long[][] expanded = new long[tableColumnCount / Long.SIZE + 1][sets[0].length];

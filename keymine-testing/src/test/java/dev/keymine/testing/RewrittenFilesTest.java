@@ -1,0 +1,284 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.EngineScenario.chooseElement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobStatistics;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol;
+import dev.keymine.engine.incremental.protocol.BaselineRequests;
+import dev.keymine.engine.incremental.protocol.KeyRequests;
+import dev.keymine.engine.incremental.protocol.RowRequests;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.validation.protocol.SortFingerprints;
+import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.engine.validation.protocol.ValidationLimits;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Routing;
+import dev.keymine.rpc.codec.RequestCodec;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Profiles a table whose files are compacted on most nights, also with a fault at each stage. */
+class RewrittenFilesTest {
+  private static final int WORKER_COUNT = 3;
+
+  private static final List<Class<?>> STAGES =
+      List.of(
+          BaselineRequests.ListFiles.class,
+          BaselineRequests.ReadPages.class,
+          BaselineRequests.WritePages.class,
+          SegmentProtocol.ListParts.class,
+          RowRequests.SendChangedShards.class,
+          PushBlock.class,
+          RowRequests.MatchRows.class,
+          KeyRequests.FindMaxOldCodes.class,
+          KeyRequests.ListKeys.class,
+          SortFingerprints.class,
+          RowRequests.SendScopedRows.class,
+          ValidateRows.class,
+          Checkpoint.Save.class);
+
+  @TempDir Path root;
+
+  private enum Fault {
+    LOST_REQUEST,
+    LOST_REPLY,
+    REPEATED_REQUEST,
+    REPLACED_DRIVER,
+    RESTARTED_WORKER,
+    EMPTIED_WORKER
+  }
+
+  @Test
+  void countsExactlyTheChangedRows() {
+    SeedRunner.checkSeeds(40, root, RewrittenFilesTest::checkRowCounts);
+  }
+
+  @Test
+  void matchesReferenceAfterAFaultAtEachStage() {
+
+    int faultCount = STAGES.size() * Fault.values().length;
+    SeedRunner.checkIndexedSeeds(
+        faultCount,
+        root,
+        (seed, directory) -> {
+          Class<?> stage = STAGES.get(seed % STAGES.size());
+          Fault fault = Fault.values()[seed % faultCount / STAGES.size()];
+          try (Nights nights =
+              new Nights(
+                  new SplittableRandom(seed),
+                  directory,
+                  stage == SortFingerprints.class
+                      ? SearchConfig.ShuffleMode.NARROW
+                      : SearchConfig.ShuffleMode.WIDE)) {
+            nights.profileNight();
+            nights.table.compactFiles();
+            CompletableFuture<Void> recovery = nights.injectFault(stage, fault);
+            nights.profileNight();
+            recovery.get(30, TimeUnit.SECONDS);
+
+            // This night depends on the baseline and the witnesses that the faulty one has left.
+            nights.table.compactFiles();
+            nights.profileNight();
+          }
+        });
+  }
+
+  @Test
+  void explainsThatTheCodesOfRewrittenFilesAreGone() throws IOException {
+    try (Nights nights =
+        new Nights(new SplittableRandom(0), root, SearchConfig.ShuffleMode.CHEAPEST)) {
+      assertThat(nights.profileNight().noReuseReason()).startsWith("no earlier job");
+      nights.table.compactFiles();
+      FaultyNetwork network = nights.cluster.network;
+      network.setInterceptor(message ->
+          message.request() instanceof SegmentProtocol.ListParts request
+                  && request.encodingId().startsWith("night-0/")
+              ? new SegmentProtocol.StoredParts(request.encodingId(), List.of())
+              : network.deliverMessage(message));
+      JobStatistics statistics = nights.profileNight();
+      assertThat(statistics.reuse()).isNull();
+      assertThat(statistics.noReuseReason()).startsWith("no reachable worker has the codes of");
+    }
+  }
+
+  static void checkRowCounts(SplittableRandom random, Path directory) throws IOException {
+
+    try (Nights nights =
+        new Nights(random, directory, chooseElement(random, SearchConfig.ShuffleMode.values()))) {
+      nights.profileNight();
+      for (int night = 1; night <= 4; night++) {
+        List<List<String>> deletedRows = new ArrayList<>();
+        nights.table.getTable().rows().forEach(row -> deletedRows.add(new ArrayList<>(row)));
+        if (night == 2) {
+          nights.table.applyChange(
+              chooseElement(
+                  random,
+                  ChangingTable.Change.APPEND_NEAR_DUPLICATE,
+                  ChangingTable.Change.COPY_FILE,
+                  ChangingTable.Change.EXCHANGE_VALUES));
+        } else {
+          nights.table.compactFiles();
+        }
+        List<List<String>> newRows = new ArrayList<>(nights.table.getTable().rows());
+        newRows.removeIf(deletedRows::remove);
+        JobStatistics statistics = nights.profileNight();
+        JobStatistics.Reuse reuse =
+            Objects.requireNonNull(statistics.reuse(), statistics.noReuseReason());
+        assertThat(reuse.newRowCount()).isEqualTo(newRows.size());
+        assertThat(reuse.deletedRowCount()).isEqualTo(deletedRows.size());
+      }
+    }
+  }
+
+  /** A table and a cluster, on which each job starts from the one before. */
+  private static final class Nights implements AutoCloseable {
+    final ChangingTable table;
+    final FaultyCluster cluster;
+    private final SplittableRandom random;
+    private final JobOptions options;
+    private final SearchConfig config;
+    private int nightIndex;
+
+    Nights(SplittableRandom random, Path directory, SearchConfig.ShuffleMode mode)
+        throws IOException {
+      this.random = random;
+      table = new ChangingTable(random, directory, WORKER_COUNT, createTable(random));
+      table.applyChange(ChangingTable.Change.APPEND_NEAR_DUPLICATE);
+      options =
+          new JobOptions(
+              -1,
+              0,
+              List.of(),
+              List.of(),
+              false,
+              random.nextInt(3) == 0,
+              JobOptions.Priority.NORMAL,
+              WORKER_COUNT);
+      config =
+          SearchConfig.builder()
+              .setSampleRowCount(16)
+              .setShuffleMode(mode)
+              .setValidation(
+                  new ValidationLimits(
+                      chooseElement(random, 8, 64, 8192), chooseElement(random, 2, 4, 20), 64))
+              .setMaxWaveBytes(chooseElement(random, 1 << 10, 1 << 30))
+              .setMaxUnpackedSetCount(chooseElement(random, 32, 1 << 19))
+              .setBaselinePageSetCount(chooseElement(random, 16, 1 << 19))
+              .setCheckpointInterval(Duration.ZERO)
+              .setForcesNewRowChecks(true)
+              .build();
+      cluster =
+          new FaultyCluster(
+              directory,
+              WORKER_COUNT,
+              FaultyCluster.Resources.DEFAULT,
+              Routing.DIRECT,
+              chooseElement(random, 4, 64));
+    }
+
+    /** Creates independent columns, so that many agree sets have a single witness. */
+    private static RandomTable createTable(SplittableRandom random) {
+      int[] valueCounts =
+          IntStream.generate(() -> chooseElement(random, 2, 3, 5, 12, 60, 5000)).limit(9).toArray();
+      List<List<String>> rows = new ArrayList<>();
+      for (int count = random.nextInt(100, 400); count > 0; count--) {
+        rows.add(
+            Arrays.stream(valueCounts)
+                .map(random::nextInt)
+                .mapToObj(value -> value == 0 ? null : "v" + value)
+                .toList());
+      }
+      return new RandomTable(valueCounts.length, rows);
+    }
+
+    /** Runs the next night's job, and compares its result with the reference. */
+    JobStatistics profileNight() throws IOException {
+      List<String> previousIds = nightIndex == 0 ? List.of() : List.of("night-" + (nightIndex - 1));
+      Snapshot snapshot = cluster.createSnapshot("night-" + nightIndex++, table.listShards());
+      JobOutcome outcome =
+          NextNightPropertyTest.runDrivers(cluster, snapshot, options, previousIds, config);
+      NextNightPropertyTest.assertMatchesReference(
+          outcome,
+          table.getTable(),
+          options,
+          "%s%n%s%n%s%n%s".formatted(snapshot.id(), options, config, outcome.statistics()));
+      return outcome.statistics();
+    }
+
+    /**
+     * Disturbs one of the first two requests of {@code stage}, and returns the end of the fault.
+     */
+    CompletableFuture<Void> injectFault(Class<?> stage, Fault fault) {
+      FaultyNetwork network = cluster.network;
+      AtomicInteger skipCount = new AtomicInteger(random.nextInt(2));
+      JobTag replacedTag = FaultyCluster.createTag("job-night-" + nightIndex, 1);
+      CompletableFuture<Void> recovery = new CompletableFuture<>();
+      network.setInterceptor(message -> {
+        Request<?> request = message.request();
+        if (fault == Fault.REPLACED_DRIVER
+            && recovery.isDone()
+            && replacedTag.equals(RequestCodec.forType(request.getClass()).findTag(request))) {
+          throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
+        }
+        if (!stage.isInstance(request) || skipCount.getAndDecrement() != 0) {
+          return network.deliverMessage(message);
+        }
+        if (fault == Fault.RESTARTED_WORKER || fault == Fault.EMPTIED_WORKER) {
+          String workerId =
+              message.targetId().equals(FaultyCluster.DRIVER_ID)
+                  ? FaultyCluster.getWorkerId(1)
+                  : message.targetId();
+          Thread.startVirtualThread(() -> {
+            restartWorker(workerId, fault == Fault.EMPTIED_WORKER);
+            recovery.complete(null);
+          });
+        } else {
+          recovery.complete(null);
+        }
+        if (fault == Fault.LOST_REPLY || fault == Fault.REPEATED_REQUEST) {
+          var _ = network.deliverMessage(message);
+        }
+        if (fault == Fault.REPEATED_REQUEST || fault == Fault.REPLACED_DRIVER) {
+          return network.deliverMessage(message);
+        }
+        throw FaultyNetwork.createFailure(message);
+      });
+      return recovery;
+    }
+
+    private void restartWorker(String workerId, boolean deletesCache) {
+      cluster.killWorker(workerId);
+      for (Path file : deletesCache ? cluster.listCacheFiles(workerId) : List.<Path>of()) {
+        assertThat(file.toFile().delete() || Files.notExists(file)).isTrue();
+      }
+      cluster.startWorker(workerId);
+    }
+
+    @Override
+    public void close() {
+      cluster.close();
+    }
+  }
+}
