@@ -144,7 +144,8 @@ record EngineScenario(
                     Long.MAX_VALUE,
                     persistCache,
                     hashBits,
-                    shardCount % 2 == 0 ? Routing.TWO_HOP : Routing.DIRECT))
+                    shardCount % 2 == 0 ? Routing.TWO_HOP : Routing.DIRECT,
+                    EngineConfig.DEFAULT_COPY_DELAY))
             .toList();
     return new LocalEngine(configs, driverMemoryBytes, (_, transport) -> transport);
   }

@@ -5,6 +5,7 @@ import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.rpc.Routing;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.server.config.WorkerConfig;
 import dev.keymine.server.node.WorkerNode;
@@ -137,11 +138,13 @@ public final class WorkerCommand extends NodeCommand {
                 ? cacheBytes
                 : measureCacheSpace(cacheDirectory) / 100 * CACHE_PERCENT,
             true,
-            Long.SIZE);
+            Long.SIZE,
+            Routing.DEFAULT,
+            copyDelay);
     WorkerNode node =
         WorkerNode.start(
             new WorkerConfig(
-                engine.withCopyDelay(copyDelay),
+                engine,
                 dataRoot,
                 createTransportConfig(port),
                 advertisedHost != null ? advertisedHost : findOwnHost(coordinators),

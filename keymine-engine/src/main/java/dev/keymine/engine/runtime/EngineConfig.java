@@ -47,41 +47,8 @@ public record EngineConfig(
         cacheBytes,
         persistCache,
         hashBits,
-        Routing.DEFAULT);
-  }
-
-  public EngineConfig(
-      String workerId,
-      int threadCount,
-      long memoryBytes,
-      Path cacheDirectory,
-      long cacheBytes,
-      boolean persistCache,
-      int hashBits,
-      Routing routing) {
-    this(
-        workerId,
-        threadCount,
-        memoryBytes,
-        cacheDirectory,
-        cacheBytes,
-        persistCache,
-        hashBits,
-        routing,
+        Routing.DEFAULT,
         DEFAULT_COPY_DELAY);
-  }
-
-  public EngineConfig withCopyDelay(Duration delay) {
-    return new EngineConfig(
-        workerId,
-        threadCount,
-        memoryBytes,
-        cacheDirectory,
-        cacheBytes,
-        persistCache,
-        hashBits,
-        routing,
-        delay);
   }
 
   /** Returns how many workers this one calls at a time in one step of a job that it leads. */
