@@ -10,7 +10,6 @@ import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Request;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -143,13 +142,7 @@ public final class EncodedTable {
 
   /** Sends each worker a request about its shards, until all have answered. */
   public <R> List<R> callShardHolders(Function<int[], Request<R>> createRequest) {
-    return retryAttempt(() -> {
-      Map<String, int[]> shardIndexesByWorker = holders.getShardIndexesByWorker();
-      return session.client.callAll(
-          List.copyOf(shardIndexesByWorker.keySet()),
-          workerId ->
-              createRequest.apply(Objects.requireNonNull(shardIndexesByWorker.get(workerId))));
-    });
+    return retryAttempt(() -> session.stages.queryTable(createRequest));
   }
 
   private void holdJob(ShardsUnreachableException failure) {

@@ -5,13 +5,16 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.copy.SenderSpeeds;
 import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.rpc.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -31,8 +34,9 @@ public final class StageRunner {
   }
 
   /**
-   * As {@link #runSenders}, but throws {@code STATE_LOST} unless the receipts account for exactly
-   * the snapshot's rows.
+   * Applies {@code call} to each of {@code partIdsByWorker}, and passes the receipts that count to
+   * {@code accept}, concurrently. Throws {@code STATE_LOST} unless they account for exactly the
+   * snapshot's rows.
    */
   public <R extends ScanReceipt> void scanTable(
       Map<String, int[]> partIdsByWorker,
@@ -40,8 +44,12 @@ public final class StageRunner {
       BiFunction<String, int[], R> call,
       Consumer<R> accept) {
     LongAdder rowCount = new LongAdder();
-    runSenders(
-        partIdsByWorker, ticket, call, accept.andThen(receipt -> rowCount.add(receipt.rowCount())));
+    session.table.holders.speeds.recordStep(
+        runSenders(
+            partIdsByWorker,
+            ticket,
+            call,
+            accept.andThen(receipt -> rowCount.add(receipt.rowCount()))));
     if (rowCount.sum() != session.rowCount) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,
@@ -51,10 +59,25 @@ public final class StageRunner {
   }
 
   /**
-   * Applies {@code call} to each of {@code partIdsByWorker}, and passes the results that count to
-   * {@code accept}, concurrently. Together they cover each part once.
+   * Sends the holders of all parts a request that need not read every row, and returns the replies
+   * in the order of the parts.
    */
-  public <R> void runSenders(
+  <R> List<R> queryTable(Function<int[], Request<R>> createRequest) {
+    Map<Integer, R> replies = new ConcurrentSkipListMap<>();
+    var _ =
+        runSenders(
+            session.table.holders.getShardIndexesByWorker(),
+            SendQueue.Ticket.UNQUEUED,
+            (workerId, partIds) ->
+                Map.entry(
+                    partIds[0],
+                    session.client.getTransport().call(workerId, createRequest.apply(partIds))),
+            reply -> replies.put(reply.getKey(), reply.getValue()));
+    return List.copyOf(replies.values());
+  }
+
+  /** Passes results to {@code accept} that together cover each part once, and returns the times. */
+  private <R> Queue<SenderSpeeds.Measurement> runSenders(
       Map<String, int[]> partIdsByWorker,
       SendQueue.Ticket ticket,
       BiFunction<String, int[], R> call,
@@ -80,7 +103,7 @@ public final class StageRunner {
                   session.table.holders.countRows(partIds),
                   System.nanoTime() - startNanos));
         });
-    session.table.holders.speeds.recordStep(measurements);
+    return measurements;
   }
 
   /**
