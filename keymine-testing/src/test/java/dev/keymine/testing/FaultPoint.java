@@ -1,6 +1,10 @@
 package dev.keymine.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
 import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddValues;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.CloseDictionaries;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeColumns;
@@ -10,6 +14,8 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.shuffle.protocol.OpenExchange;
@@ -27,13 +33,15 @@ import dev.keymine.engine.validation.protocol.StoreTask;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Routing;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The named points at which a fault is injected: a request type, in a stage of the work. A point's
  * ordinal is its random seed in {@link FaultMatrixTest}, so new points are appended.
  */
-enum FaultPoint {
+enum FaultPoint implements FaultSite {
   SCAN(ScanShard.class, ""),
   OPEN_ENCODING(OpenRun.class, "encode"),
   ENCODE_PLAN(PrepareShard.class, "encode"),
@@ -73,7 +81,7 @@ enum FaultPoint {
   NARROW_RELEASE(ReleaseFingerprints.class, "seed");
 
   final Routing routing;
-  private final Class<?> requestType;
+  final Class<?> requestType;
   private final String stagePrefix;
 
   FaultPoint(Class<?> requestType, String stagePrefix) {
@@ -99,7 +107,8 @@ enum FaultPoint {
     return phase + (stream.conflicts() != null ? "/suspects" : "/wide");
   }
 
-  boolean matches(Request<?> request, String stage) {
+  @Override
+  public boolean matches(Request<?> request, String stage) {
     if (this == NARROW_TAILS
         && request instanceof FetchFingerprints fetch
         && fetch.selections().isEmpty()) {
@@ -117,8 +126,30 @@ enum FaultPoint {
     return stagePrefix.endsWith("wide");
   }
 
-  /** Returns whether every job passes this point several times. */
-  boolean isRepeated() {
-    return stagePrefix.startsWith("search") && this != PROBE_SEND;
+  @Override
+  public Routing getRouting() {
+    return routing;
+  }
+
+  @Override
+  public int drawSkipCount(SplittableRandom random) {
+    return stagePrefix.startsWith("search") && this != PROBE_SEND ? random.nextInt(3) : 0;
+  }
+
+  @Override
+  public JobOutcome runJob(FaultyCluster cluster, Snapshot snapshot) {
+    JobTag tag = FaultyCluster.createTag("job", 1);
+    SearchConfig.ShuffleMode mode =
+        needsWideShuffles() ? SearchConfig.ShuffleMode.WIDE : SearchConfig.ShuffleMode.CHEAPEST;
+    if (!needsRetainedTable()) {
+      return cluster.runJob(
+          FaultyCluster.DRIVER_ID, tag, snapshot, 0, NearMissTable.createSearchConfig(mode));
+    }
+    SearchConfig config =
+        NearMissTable.createSearchConfig(mode, SearchConfig.DEFAULT.maxWaveBytes());
+    JobOutcome outcome =
+        cluster.runJob(FaultyCluster.DRIVER_ID, tag, snapshot, JobOptions.DEFAULT, config);
+    assertThat(outcome.statistics().counters()).containsKey("retained_tables");
+    return outcome;
   }
 }

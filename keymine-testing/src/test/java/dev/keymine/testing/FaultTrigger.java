@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Passes one message between a worker and its peers to a fault, and delivers all others. */
 final class FaultTrigger implements Interceptor {
   private final FaultyCluster cluster;
-  private final FaultPoint point;
+  private final FaultSite point;
   private final String workerId;
   private final Interceptor fault;
   private final AtomicInteger remainingCount;
   private volatile @Nullable StreamPlan lastStream;
 
   private FaultTrigger(
-      FaultyCluster cluster, FaultPoint point, String workerId, int skipCount, Interceptor fault) {
+      FaultyCluster cluster, FaultSite point, String workerId, int skipCount, Interceptor fault) {
     this.cluster = cluster;
     this.point = point;
     this.workerId = workerId;
@@ -29,7 +29,7 @@ final class FaultTrigger implements Interceptor {
    * Injects {@code fault} when {@code workerId} has passed {@code point} {@code skipCount} times.
    */
   static FaultTrigger installTrigger(
-      FaultyCluster cluster, FaultPoint point, String workerId, int skipCount, Interceptor fault) {
+      FaultyCluster cluster, FaultSite point, String workerId, int skipCount, Interceptor fault) {
     FaultTrigger trigger = new FaultTrigger(cluster, point, workerId, skipCount, fault);
     cluster.network.setInterceptor(trigger);
     return trigger;
@@ -37,6 +37,11 @@ final class FaultTrigger implements Interceptor {
 
   boolean hasFired() {
     return remainingCount.get() <= 0;
+  }
+
+  /** Returns whether the fault has fired, and keeps it from firing later. */
+  boolean disarmTrigger() {
+    return remainingCount.getAndSet(0) <= 0;
   }
 
   @Override

@@ -1,0 +1,212 @@
+package dev.keymine.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Derives fault sites from the stages of jobs: it records the types of request that each {@link
+ * Workload} sends, and injects faults at each. A new stage is thus covered, or fails a test.
+ */
+@ChecksThreadLeaks
+class StageFaultMatrixTest {
+  /** With four times the default seeds, every site gets every kind of fault. */
+  private static final int FAULTS_PER_SITE = 3;
+
+  /** Background requests depend on timing, so a job may end before it has reached its site. */
+  private static final int MAX_JOB_COUNT = 12;
+
+  private static final Pattern SEARCH_REQUEST =
+      Pattern.compile("engine\\.(cover|discovery|result|shuffle|validation)\\.|SegmentProtocol");
+
+  /**
+   * Requests that these jobs never send to a peer before a fault: those of rule jobs, of wide
+   * tables, of recovery, of waves of half a second, and to the driver's own worker.
+   */
+  private static final Pattern EXEMPT_REQUEST =
+      Pattern.compile(
+          "CountRemovals|FindGroupRows|FindWitnesses|Checkpoint\\$Load|ListCopiedEncodings"
+              + "|ReadReduceTime|RetainRows");
+
+  private static final List<Site> SITES = new ArrayList<>();
+
+  @TempDir static Path root;
+
+  /** A path of the search, and the counters that show that a job has taken it. */
+  private enum Workload {
+    LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
+    HEAVY_VALUES(Map.of("heavy_splits", 1L)),
+    LONG_JOB(Map.of("copied_segments", 1L, "later_waves", 1L));
+
+    @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
+    final Map<String, Long> minCounts;
+
+    Workload(Map<String, Long> minCounts) {
+      this.minCounts = minCounts;
+    }
+
+    SearchConfig createConfig() {
+      SearchConfig.Builder builder =
+          NearMissTable.createConfigBuilder(
+              SearchConfig.ShuffleMode.WIDE, this == LARGE_TABLE ? 2048 : 512);
+      return switch (this) {
+        case LARGE_TABLE ->
+            builder
+                .setShortJobWorkPerThread(0)
+                .setMaxUnpackedSetCount(8)
+                .setMaxRegionItemCount(1)
+                .build();
+        case HEAVY_VALUES -> builder.setSampleRowCount(128).setMinHeavyRowCount(16).build();
+        case LONG_JOB -> builder.build();
+      };
+    }
+  }
+
+  /** The requests of a workload that {@code filter} accepts, of which a job sent {@code count}. */
+  private record Site(Workload workload, String name, Predicate<Request<?>> filter, int count)
+      implements FaultSite {
+    @Override
+    public boolean matches(Request<?> request, String stage) {
+      return filter.test(request);
+    }
+
+    @Override
+    public int drawSkipCount(SplittableRandom random) {
+      return random.nextInt(count / 2 + 1);
+    }
+
+    @Override
+    public JobOutcome runJob(FaultyCluster cluster, Snapshot snapshot) {
+      JobOutcome outcome =
+          cluster.runJob(
+              FaultyCluster.DRIVER_ID,
+              FaultyCluster.createTag("job", 1),
+              snapshot,
+              0,
+              workload.createConfig());
+      if (name.isEmpty()) {
+        workload.minCounts.forEach((counter, minCount) ->
+            assertThat(outcome.statistics().counters().getOrDefault(counter, 0L))
+                .as("%s of %s", counter, workload)
+                .isGreaterThanOrEqualTo(minCount));
+      }
+      return outcome;
+    }
+
+    @Override
+    public Duration getCopyDelay() {
+      return workload == Workload.LONG_JOB ? Duration.ZERO : EngineConfig.DEFAULT_COPY_DELAY;
+    }
+
+    /** Adds columns, which give more items. For heavy values, a fifth of each column is zero. */
+    @Override
+    public RandomTable adaptTable(RandomTable table) {
+      SplittableRandom random = new SplittableRandom(1);
+      List<List<String>> rows = new ArrayList<>();
+      for (List<String> row : table.rows()) {
+        Stream<String> values =
+            random
+                .ints(2, workload == Workload.HEAVY_VALUES ? -10 : 0, 40)
+                .mapToObj(value -> Integer.toString(Math.max(0, value)));
+        rows.add(Stream.concat(row.stream(), values).toList());
+      }
+      return new RandomTable(rows.getFirst().size(), rows);
+    }
+  }
+
+  @BeforeAll
+  static void recordSites() throws IOException {
+    for (Workload workload : Workload.values()) {
+      Map<Class<?>, Integer> minCounts = new TreeMap<>(Comparator.comparing(Class::getName));
+      for (int seed = 0; seed < 4; seed++) {
+        Map<Class<?>, Integer> counts = new ConcurrentHashMap<>();
+        Site recorder =
+            new Site(
+                workload, "", request -> counts.merge(request.getClass(), 1, Integer::sum) < 0, 0);
+        var _ = runCase(FaultCase.Fault.LOST_REQUEST, recorder, seed, root);
+        counts.forEach((type, count) -> minCounts.merge(type, count, Math::min));
+      }
+      minCounts.keySet().removeIf(type -> !isSearchRequest(type));
+      minCounts.forEach(
+          (type, count) -> SITES.add(new Site(workload, type.getName(), type::isInstance, count)));
+    }
+  }
+
+  @Test
+  void hasASiteForEveryRequestOfTheSearch() {
+    RequestRouter router = new RequestRouter();
+    try (LocalEngine engine = LocalEngine.create(root.resolve("handlers"))) {
+      engine.getWorkers().getFirst().registerHandlers(router);
+    }
+    Set<String> names = new HashSet<>();
+    SITES.forEach(site -> names.add(site.name));
+    Stream.of(FaultPoint.values()).forEach(point -> names.add(point.requestType.getName()));
+
+    assertThat(router.getRequestTypes())
+        .filteredOn(type -> isSearchRequest(type) && !names.contains(type.getName()))
+        .as("the types of request that no workload sends")
+        .isEmpty();
+  }
+
+  @Test
+  void returnsTheReferenceResultAfterAFaultAtEverySite() {
+    FaultCase.Fault[] faults = FaultCase.Fault.values();
+    SeedRunner.checkIndexedSeeds(
+        SITES.size() * FAULTS_PER_SITE,
+        root,
+        (seed, directory) -> {
+          Site site = SITES.get(seed % SITES.size());
+          FaultCase.Fault fault =
+              faults[(seed % SITES.size() + 5 * (seed / SITES.size())) % faults.length];
+          try {
+            boolean fired = false;
+            for (int job = 0; job < MAX_JOB_COUNT && !fired; job++) {
+              Site earlier =
+                  new Site(site.workload, site.name, site.filter, site.count >> (2 * job));
+              fired = runCase(fault, earlier, seed * 100L + job, directory);
+            }
+            assertThat(fired).as("the fault fired").isTrue();
+          } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(
+                "%s at %s of %s: %s".formatted(fault, site.name, site.workload, e), e);
+          }
+        });
+  }
+
+  private static boolean runCase(FaultCase.Fault fault, Site site, long seed, Path parent)
+      throws IOException {
+    return new FaultCase(
+            fault, site, new SplittableRandom(seed), Files.createTempDirectory(parent, "case"))
+        .runCase();
+  }
+
+  private static boolean isSearchRequest(Class<?> type) {
+    return SEARCH_REQUEST.matcher(type.getName()).find()
+        && !EXEMPT_REQUEST.matcher(type.getName()).find();
+  }
+}
