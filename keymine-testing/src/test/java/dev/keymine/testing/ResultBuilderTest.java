@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.driver.ClusterSession;
@@ -106,6 +107,20 @@ class ResultBuilderTest {
 
     assertExpectedItems(buildItems(COVER, REGION_ITEM_COUNT));
     assertThat(requestCount).hasPositiveValue();
+  }
+
+  @Test
+  void finishesWhenAWorkerNeverAnswersARegion() {
+    AtomicBoolean blocked = new AtomicBoolean();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof EnumerateRegion && !blocked.getAndSet(true)) {
+        Futures.sleep(Duration.ofDays(1));
+      }
+      return cluster.network.deliverMessage(message);
+    });
+
+    assertExpectedItems(buildItems(COVER, REGION_ITEM_COUNT));
+    assertThat(blocked).isTrue();
   }
 
   @Test

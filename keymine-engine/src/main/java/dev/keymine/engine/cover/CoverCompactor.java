@@ -3,19 +3,23 @@ package dev.keymine.engine.cover;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.WorkerClient;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.NegativeCover.Run;
 import dev.keymine.lattice.PackedSets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /**
@@ -40,6 +44,11 @@ public final class CoverCompactor {
   private static final int SEARCH_POOL_DIVISOR = 16;
 
   private static final int FINAL_POOL_DIVISOR = 4;
+
+  /** About ten times what a worker of four idle cores needs. */
+  private static final Duration TIMEOUT_PER_WORD = Duration.ofNanos(5000);
+
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterSession session;
   private final NegativeCover cover;
@@ -168,13 +177,22 @@ public final class CoverCompactor {
       String workerId =
           workerIds.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), workerIds.size()));
       try {
-        return session.client.getTransport().call(workerId, request);
+        AtomicReference<PackedSets> reply = new AtomicReference<>();
+        Duration timeout =
+            workerIds.size() == 1
+                ? Duration.ofDays(1)
+                : MIN_TIMEOUT.plus(
+                    TIMEOUT_PER_WORD.multipliedBy(wordCount * request.sets().countSets()));
+        if (Deadlines.runWithin(
+            timeout, () -> reply.set(session.client.getTransport().call(workerId, request)))) {
+          return Objects.requireNonNull(reply.get());
+        }
       } catch (KeymineException e) {
         if (!WorkerClient.isWorkerFault(e)) {
           throw e;
         }
-        session.statistics.addCount("compaction_faults", 1);
       }
+      session.statistics.addCount("compaction_faults", 1);
     }
     return request.selectRange(session.compute);
   }

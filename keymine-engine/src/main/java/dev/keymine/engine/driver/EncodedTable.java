@@ -86,6 +86,12 @@ public final class EncodedTable {
         });
   }
 
+  /** Moves the rows of lost workers to other senders, or throws; it does not retry. */
+  public void reassignLostRows() {
+    confirmed = false;
+    Futures.runWithPermits(encodingPermit, 1, this::confirmEncoding);
+  }
+
   /** As {@link #retryAttempt}, for an attempt that reads no shard, and so waits for none. */
   public void retryWithoutShards(Runnable attempt) {
     retryPolicy.retryAttempt(

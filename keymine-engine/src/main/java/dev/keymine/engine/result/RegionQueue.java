@@ -3,43 +3,95 @@ package dev.keymine.engine.result;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.lattice.Region;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unfinished regions of a result. Each is either queued or held by the one thread that took it,
- * so its items are accepted exactly once. Thread-safe.
+ * The unfinished regions of a result. A region that takes long is also given to an idle worker, and
+ * only its first reply is accepted. Thread-safe.
  */
 final class RegionQueue {
+  /** A region gets a backup after this multiple of the mean time, plus the margin. */
+  private static final int MEAN_FACTOR = 2;
+
+  private static final long POLL_MILLIS = 200;
+
+  private final long marginNanos;
+
   @GuardedBy("this")
   private final Deque<Region> queued;
 
   @GuardedBy("this")
-  private int heldCount;
+  private final Map<Region, Attempts> running = new HashMap<>();
+
+  @GuardedBy("this")
+  private final LongSummaryStatistics finishedNanos = new LongSummaryStatistics();
 
   @GuardedBy("this")
   private @Nullable Throwable failure;
 
-  RegionQueue(List<Region> regions) {
+  private record Attempts(long startNanos, List<String> workerIds) {}
+
+  RegionQueue(List<Region> regions, Duration stragglerMargin) {
     queued = new ArrayDeque<>(regions);
+    marginNanos = stragglerMargin.toNanos();
   }
 
-  /** Waits for a region, which the caller must pass on through {@link #replaceRegion}. */
-  synchronized Region takeRegion() {
+  /** Waits for a region, which the caller must finish or abandon. */
+  synchronized Region takeRegion(String workerId) {
     while (queued.isEmpty()) {
+      double thresholdNanos = MEAN_FACTOR * finishedNanos.getAverage() + marginNanos;
+      long nowNanos = System.nanoTime();
+      for (Map.Entry<Region, Attempts> entry : running.entrySet()) {
+        List<String> workerIds = entry.getValue().workerIds;
+        if (workerIds.size() == 1
+            && !workerIds.contains(workerId)
+            && nowNanos - entry.getValue().startNanos > thresholdNanos) {
+          workerIds.add(workerId);
+          return entry.getKey();
+        }
+      }
       awaitChange();
     }
-    heldCount++;
-    return queued.removeFirst();
+    Region region = queued.removeFirst();
+    running.put(region, new Attempts(System.nanoTime(), new ArrayList<>(List.of(workerId))));
+    return region;
   }
 
-  /** Replaces the caller's region by its unfinished parts: by itself after a failed attempt. */
-  synchronized void replaceRegion(List<Region> unfinishedParts) {
-    queued.addAll(unfinishedParts);
-    heldCount--;
-    notifyAll();
+  /** Runs {@code acceptItems} and queues {@code unfinishedParts}, unless a backup was earlier. */
+  synchronized void finishRegion(
+      Region region, Runnable acceptItems, List<Region> unfinishedParts) {
+    Attempts attempts = running.get(region);
+    if (attempts != null && failure == null) {
+      try {
+        acceptItems.run();
+      } catch (RuntimeException | Error e) {
+        // No other worker can repair a failure of the driver's own disk or memory.
+        reportFailure(e);
+        throw e;
+      }
+      running.remove(region);
+      finishedNanos.accept(System.nanoTime() - attempts.startNanos);
+      queued.addAll(unfinishedParts);
+      notifyAll();
+    }
+  }
+
+  /** Queues {@code region} again, unless another worker has it or has finished it. */
+  synchronized void abandonRegion(Region region, String workerId) {
+    Attempts attempts = running.get(region);
+    if (attempts != null && attempts.workerIds.remove(workerId) && attempts.workerIds.isEmpty()) {
+      running.remove(region);
+      queued.add(region);
+      notifyAll();
+    }
   }
 
   synchronized void reportFailure(Throwable cause) {
@@ -49,7 +101,7 @@ final class RegionQueue {
 
   /** Waits until no region is left, or throws the first reported failure. */
   synchronized void awaitCompletion() {
-    while (heldCount > 0 || !queued.isEmpty()) {
+    while (!running.isEmpty() || !queued.isEmpty()) {
       if (failure != null) {
         throw KeymineException.from(failure);
       }
@@ -60,7 +112,7 @@ final class RegionQueue {
   @SuppressWarnings("WaitNotInLoop") // The callers loop.
   private synchronized void awaitChange() {
     try {
-      wait();
+      wait(POLL_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw KeymineException.from(e);

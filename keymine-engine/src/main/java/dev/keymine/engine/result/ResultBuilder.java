@@ -153,7 +153,8 @@ public final class ResultBuilder {
       EnumerateRegion.Reply first = enumerateRegion(driverId, lattice, itemCount);
       spool.addBlocks(lattice, first.blocks());
       if (!first.remainingRegions().isEmpty()) {
-        enumerateOnAllWorkers(new RegionQueue(first.remainingRegions()));
+        enumerateOnAllWorkers(
+            new RegionQueue(first.remainingRegions(), session.config.stragglerMargin()));
       }
       session.statistics.addCount("result_bytes", spool.getBlockBytes());
       return spool.toItems();
@@ -239,22 +240,16 @@ public final class ResultBuilder {
   }
 
   private void finishNextRegion(String workerId, RegionQueue queue) {
-    Region region = queue.takeRegion();
+    Region region = queue.takeRegion(workerId);
     EnumerateRegion.Reply reply;
     try {
       reply = enumerateRegion(workerId, region, maxItemCount);
     } catch (RuntimeException | Error e) {
-      queue.replaceRegion(List.of(region));
+      queue.abandonRegion(region, workerId);
       throw e;
     }
-    try {
-      spool.addBlocks(region, reply.blocks());
-      queue.replaceRegion(reply.remainingRegions());
-    } catch (RuntimeException | Error e) {
-      // No other worker can repair a failure of the driver's own disk or memory.
-      queue.reportFailure(e);
-      throw e;
-    }
+    queue.finishRegion(
+        region, () -> spool.addBlocks(region, reply.blocks()), reply.remainingRegions());
   }
 
   private EnumerateRegion.Reply enumerateRegion(String workerId, Region region, long itemCount) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -125,6 +126,7 @@ public final class Wave implements AutoCloseable {
   public <R> List<R> callReducers(
       List<Integer> reducerIndexes, BiFunction<Integer, Part, Request<R>> createRequest) {
     List<Part> parts = reducerIndexes.stream().map(this::getPart).toList();
+    List<String> workerIds = parts.stream().map(Part::getWorkerId).toList();
     BiFunction<Integer, Part, R> call =
         (i, part) ->
             session
@@ -134,8 +136,10 @@ public final class Wave implements AutoCloseable {
     List<R> replies = new ArrayList<>();
     for (StageRunner.TimedReply<R> timed :
         session.stages.runReducers(
-            parts.stream().map(Part::getWorkerId).toList(),
-            i -> call.apply(i, parts.get(i)),
+            workerIds,
+            i ->
+                callWithFailover(
+                    reducerIndexes.get(i), parts.get(i), workerIds, part -> call.apply(i, part)),
             (i, workerId) ->
                 callBackup(reducerIndexes.get(i), workerId, part -> call.apply(i, part)))) {
       elapsedNanos.addAndGet(reducerIndexes.get(replies.size()), timed.elapsedNanos());
@@ -197,6 +201,39 @@ public final class Wave implements AutoCloseable {
     delivery.close();
     for (Delivery open = openDeliveries.poll(); open != null; open = openDeliveries.poll()) {
       open.lease().close();
+    }
+  }
+
+  /**
+   * Moves a reducer that is lost in a long step to another of {@code workerIds}, so that the work
+   * of the others is kept. If that fails too, the caller repeats the wave.
+   */
+  private <R> R callWithFailover(
+      int reducerIndex, Part part, List<String> workerIds, Function<Part, R> call) {
+    long callNanos = System.nanoTime();
+    try {
+      return call.apply(part);
+    } catch (KeymineException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE
+          || System.nanoTime() - callNanos < session.config.stragglerMargin().toNanos()) {
+        throw failure;
+      }
+      List<String> otherIds = new ArrayList<>(session.workers.listReducerIds());
+      otherIds.retainAll(Set.copyOf(workerIds));
+      otherIds.remove(part.getWorkerId());
+      if (otherIds.isEmpty()) {
+        throw failure;
+      }
+      try {
+        session.table.reassignLostRows();
+        // The lanes lose the reducer together, and one worker could not hold all their rows.
+        R reply = callBackup(reducerIndex, otherIds.get(laneIndex % otherIds.size()), call);
+        session.statistics.addCount("reducer_failovers", 1);
+        return reply;
+      } catch (RuntimeException e) {
+        session.log.logDetail(() -> "the failover of " + part.getWorkerId() + " failed: " + e);
+        throw failure;
+      }
     }
   }
 

@@ -11,10 +11,13 @@ import java.util.PriorityQueue;
  */
 record WaveAssignment(
     List<String> reducerIds, short[] reducerByBucket, double[] reducerBytes, double capacityBytes) {
+  /** The smaller buckets go to the least loaded reducer, which needs no scan of all. */
+  private static final int LARGE_BUCKETS_PER_REDUCER = 16;
+
   /**
-   * Assigns the largest buckets first, each to the reducer that is least loaded for its share, so
-   * that the remaining buckets take equal waves of at most {@code capacityBytes} a reducer. Empty
-   * buckets are not assigned.
+   * Assigns the largest buckets first, each to the reducer that would finish it first, so that the
+   * remaining buckets take equal waves of at most {@code capacityBytes} a reducer. Empty buckets
+   * are not assigned.
    */
   static WaveAssignment create(
       double[] bucketBytes, List<String> reducerIds, double[] shares, double capacityBytes) {
@@ -43,15 +46,31 @@ record WaveAssignment(
     Arrays.fill(reducerByBucket, (short) -1);
     for (int i = order.length - 1; i >= 0; i--) {
       int bucket = (int) order[i];
-      double load = loads[reducers.element()] / shares[reducers.element()];
+      int reducer =
+          order.length - i <= LARGE_BUCKETS_PER_REDUCER * reducerCount
+              ? findEarliestReducer(loads, shares, bucketBytes[bucket])
+              : reducers.element();
+      double load = loads[reducer] / shares[reducer];
       if (bucketBytes[bucket] > 0 && (load == 0 || load + bucketBytes[bucket] / 2 <= limitBytes)) {
-        int reducer = reducers.remove();
+        reducers.remove(reducer);
         loads[reducer] += bucketBytes[bucket];
         reducerByBucket[bucket] = (short) reducer;
         reducers.add(reducer);
       }
     }
     return new WaveAssignment(reducerIds, reducerByBucket, loads, capacityBytes);
+  }
+
+  /** An idle but slow reducer must not get a bucket that is larger than its whole share. */
+  private static int findEarliestReducer(double[] loads, double[] shares, double bytes) {
+    int earliest = 0;
+    for (int reducer = 1; reducer < loads.length; reducer++) {
+      if ((loads[reducer] + bytes) * shares[earliest]
+          < (loads[earliest] + bytes) * shares[reducer]) {
+        earliest = reducer;
+      }
+    }
+    return earliest;
   }
 
   /** Returns the record bytes for which a reducer reserves memory before they are sent. */
