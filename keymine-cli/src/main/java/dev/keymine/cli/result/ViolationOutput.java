@@ -44,6 +44,9 @@ public final class ViolationOutput {
   public static void writeRows(
       OutputFile.ContentWriter source, @Nullable Path file, ProcessEnvironment environment)
       throws IOException {
+    if (file != null && isParquet(file)) {
+      ViolationParquet.preloadClasses();
+    }
     // The file is private to the user, and is deleted even if the process is killed.
     try (FileChannel listing =
         FileChannel.open(

@@ -20,9 +20,15 @@ import org.jspecify.annotations.Nullable;
  * One column of a row group. It shares no state with the others, so each can have its own thread.
  */
 final class ParquetChunk {
-  /** Zstandard costs less time than dictionaries do. */
+  /**
+   * Zstandard costs less time than dictionaries do. Ordered by group, rows have no useful ranges.
+   */
   static final ParquetProperties PROPERTIES =
-      ParquetProperties.builder().withDictionaryEncoding(false).build();
+      ParquetProperties.builder()
+          .withDictionaryEncoding(false)
+          .withStatisticsEnabled(false)
+          .withSizeStatisticsEnabled(false)
+          .build();
 
   private static final int INITIAL_BUFFER_BYTES = 1024;
 

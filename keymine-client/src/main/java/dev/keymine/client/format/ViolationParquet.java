@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a {@link ViolationFile} as Parquet, in the types of the table. */
 public final class ViolationParquet {
   /** Rows of this heap size are collected, and then written with one task for each column. */
-  private static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final long MAX_BATCH_BYTES = 1 << 20;
 
   private static final int VALUE_OVERHEAD_BYTES = 32;
 
@@ -57,9 +58,32 @@ public final class ViolationParquet {
       throws IOException {
     ViolationParquet parquet = new ViolationParquet(listFields(file), rowGroupBytes, output);
     rows.copyRows(file, parquet::addRow);
-    parquet.writeBatch();
-    parquet.writeRowGroup();
-    parquet.writer.end(Map.of());
+    parquet.finishFile();
+  }
+
+  /** Initializes the writer's classes in the background, which takes a tenth of a second. */
+  public static void preloadClasses() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("parquet-preload")
+        .start(
+            new FutureTask<>(() -> {
+              Field field =
+                  new Field(
+                      Types.optional(PrimitiveTypeName.INT64).named("row"), ViolationFile.Row::row);
+              ViolationParquet parquet =
+                  new ViolationParquet(
+                      List.of(field), MAX_BATCH_BYTES, OutputStream.nullOutputStream());
+              parquet.addRow(new ViolationFile.Row(1, "", 1, true, List.of()));
+              parquet.finishFile();
+              return parquet;
+            }));
+  }
+
+  private void finishFile() throws IOException {
+    writeBatch();
+    writeRowGroup();
+    writer.end(Map.of());
   }
 
   private static List<Field> listFields(ViolationFile file) {
