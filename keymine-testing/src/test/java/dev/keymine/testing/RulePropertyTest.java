@@ -8,8 +8,12 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.storage.spi.Snapshot;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,5 +61,43 @@ class RulePropertyTest {
             "later_group_parts",
             "later_row_pages",
             "keep_by");
+  }
+
+  @Test
+  void countsCandidatesThatOnlySomeValuesOfTheirPivotViolate(@TempDir Path root) {
+    Set<String> counterNames = ConcurrentHashMap.newKeySet();
+    SeedRunner.checkSeeds(
+        60,
+        root,
+        (random, directory) -> {
+          RandomTable table =
+              new RandomTable(
+                  7, Stream.generate(() -> drawNearlyDeterminedRow(random)).limit(500).toList());
+          EngineScenario scenario =
+              EngineScenario.drawScenario(random, SearchConfig.ShuffleMode.CHEAPEST, 16);
+          try (LocalEngine engine = scenario.startEngine(directory)) {
+            Snapshot snapshot = scenario.createSnapshot(engine, table, directory, random);
+            RuleOracle.Runner runner =
+                (options, rowOutput) -> {
+                  RuleOutcome outcome =
+                      engine.runRuleJob(snapshot, options, _ -> {}, scenario.search(), rowOutput);
+                  counterNames.addAll(outcome.statistics().counters().keySet());
+                  return outcome;
+                };
+            new RuleOracle(random, snapshot, runner).checkAllKinds();
+          }
+        });
+
+    assertThat(counterNames).contains("confined_candidates");
+  }
+
+  /** Column 0 determines column 1, except for its rare values, and now and then for the value 0. */
+  private static List<String> drawNearlyDeterminedRow(SplittableRandom random) {
+    int pivot = random.nextInt(50) == 0 ? random.nextInt(10, 14) : random.nextInt(10);
+    int dependent =
+        pivot >= 10 || (pivot == 0 && random.nextInt(60) == 0) ? random.nextInt(3) : pivot % 3;
+    return IntStream.concat(IntStream.of(pivot, dependent), random.ints(5, 0, 7))
+        .mapToObj(Integer::toString)
+        .toList();
   }
 }

@@ -4,14 +4,22 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.validation.protocol.Candidate;
 import dev.keymine.engine.validation.protocol.CountRemovals;
 import dev.keymine.engine.validation.protocol.CountViolations.Tally;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Refutes or counts the candidates of an approximate search, on ever more rows. The removals in any
@@ -35,6 +43,9 @@ final class CandidateCounter {
 
   /** What a row costs in a shuffle apart from its codes, as bytes of network. */
   private static final int ROW_OVERHEAD_BYTES = 6;
+
+  /** A filter costs one count on all rows, so it must serve at least this many candidates. */
+  private static final int MIN_CONFINED_COUNT = 3;
 
   private final ClusterSession session;
   private final RuleCounter rules;
@@ -95,7 +106,7 @@ final class CandidateCounter {
         rules.mapOnLanes(
             batches,
             (lane, batch) -> {
-              List<CandidateCounts> remaining = countByPivot(lane, batch);
+              List<CandidateCounts> remaining = countByPivot(lane, batch, List.of());
               reportBatch.run();
               return remaining;
             });
@@ -105,24 +116,46 @@ final class CandidateCounter {
   /**
    * Shuffles ever more buckets of the pivot, with only the columns that open items need. Returns
    * the candidates that are better counted by themselves.
+   *
+   * @param scope drops only values of the pivot that violate no candidate
    */
-  private List<CandidateCounts> countByPivot(Shuffler shuffler, List<CandidateCounts> candidates) {
-    ShuffleKey key =
-        GroupShuffler.createKey(
-            session, new int[] {candidates.getFirst().getCandidate().lhs()[0]}, 0);
+  private List<CandidateCounts> countByPivot(
+      Shuffler shuffler, List<CandidateCounts> candidates, List<BucketFilter> scope) {
+    int pivot = candidates.getFirst().getCandidate().lhs()[0];
+    ShuffleKey key = GroupShuffler.createKey(session, new int[] {pivot}, 0);
     int bucketCount = Math.clamp(session.rowCount / 1024, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
-    double[] rowCounts = rules.sample.estimateBucketRowCounts(key, List.of(), bucketCount);
+    double[] rowCounts = rules.sample.estimateBucketRowCounts(key, scope, bucketCount);
     double maxBucketRowCount = getMaxBucketRowCount(shuffler, candidates, bucketCount);
     boolean skewed = Arrays.stream(rowCounts).anyMatch(rowCount -> rowCount > maxBucketRowCount);
     List<CandidateCounts> open = candidates;
+    List<CandidateCounts> uncounted = new ArrayList<>();
+    boolean mayConfine = scope.isEmpty();
+    double scopeRowCount = Arrays.stream(rowCounts).sum();
     double countedRowCount = 0;
     for (int bucket = 0; bucket < bucketCount && !open.isEmpty(); ) {
-      double share = countedRowCount / session.rowCount;
-      boolean expectsRefutation =
-          open.stream().anyMatch(each -> each.getMaxCount() > share * limit);
-      boolean settled = share >= PILOT_SHARE && !expectsRefutation;
-      if (settled && (skewed || isNarrowCheaper(open, 1 - share))) {
-        return open;
+      double share = countedRowCount / scopeRowCount;
+      if (mayConfine && (skewed || share >= PILOT_SHARE) && open.size() >= MIN_CONFINED_COUNT) {
+        mayConfine = false;
+        open =
+            countConfined(
+                shuffler, new FrequentValues(session, rules.sample, pivot), open, uncounted);
+        continue;
+      }
+      Map<Boolean, List<CandidateCounts>> bySettled =
+          open.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      each -> share >= PILOT_SHARE && each.getMaxCount() <= share * limit));
+      List<CandidateCounts> unsettled = Objects.requireNonNull(bySettled.get(false));
+      boolean settled = unsettled.isEmpty();
+      if (settled && (skewed || (scope.isEmpty() && isNarrowCheaper(open, 1 - share)))) {
+        uncounted.addAll(open);
+        return uncounted;
+      }
+      if (skewed) {
+        // Without the heavy buckets, further steps can only refute.
+        uncounted.addAll(Objects.requireNonNull(bySettled.get(true)));
+        open = unsettled;
       }
       double targetRowCount =
           settled
@@ -133,10 +166,34 @@ final class CandidateCounter {
         stepRowCounts[bucket] = rowCounts[bucket] > maxBucketRowCount ? 0 : rowCounts[bucket];
         countedRowCount += stepRowCounts[bucket++];
       } while (bucket < bucketCount && countedRowCount < targetRowCount);
-      countBuckets(shuffler, open, key, stepRowCounts);
+      countBuckets(shuffler, open, key, scope, stepRowCounts);
       open = CandidateCounts.selectOpen(open);
     }
-    return skewed ? open : List.of();
+    uncounted.addAll(skewed ? open : List.of());
+    return uncounted;
+  }
+
+  /**
+   * Counts the candidates that most rows cannot violate on the other rows, or adds them to {@code
+   * uncounted}. Returns the others.
+   */
+  private List<CandidateCounts> countConfined(
+      Shuffler shuffler,
+      FrequentValues values,
+      List<CandidateCounts> candidates,
+      List<CandidateCounts> uncounted) {
+    List<CandidateCounts> confined = values.selectConfined(candidates);
+    Optional<BucketFilter> filter =
+        confined.size() < MIN_CONFINED_COUNT
+            ? Optional.empty()
+            : values.createFilter(shuffler, confined);
+    if (filter.isEmpty()) {
+      return candidates;
+    }
+    session.statistics.addCount("confined_candidates", confined.size());
+    confined.forEach(CandidateCounts::clearCounts);
+    uncounted.addAll(countByPivot(shuffler, confined, List.of(filter.get())));
+    return candidates.stream().filter(Predicate.not(Set.copyOf(confined)::contains)).toList();
   }
 
   /** Counts each candidate by itself on all rows, whatever their skew. */
@@ -184,14 +241,18 @@ final class CandidateCounter {
   }
 
   private void countBuckets(
-      Shuffler shuffler, List<CandidateCounts> candidates, ShuffleKey key, double[] rowCounts) {
+      Shuffler shuffler,
+      List<CandidateCounts> candidates,
+      ShuffleKey key,
+      List<BucketFilter> scope,
+      double[] rowCounts) {
     RecordLayout layout = createLayout(candidates);
     double rowCount = Arrays.stream(rowCounts).sum();
     boolean nullsDistinct = session.options.nullsDistinct();
     session.statistics.addCount("approximate_steps", 1);
     shuffler.shuffleRows(
         new ShufflePlan(
-            List.of(new StreamPlan(key, layout, List.of(), nullsDistinct, null)),
+            List.of(new StreamPlan(key, layout, scope, nullsDistinct, null)),
             Arrays.stream(rowCounts).map(count -> count * layout.getPlannedBytes()).toArray(),
             shuffler.chooseReducerCount(rowCount, rowCount * layout.getPlannedBytes())),
         wave -> {

@@ -48,7 +48,9 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
             partitions.length,
             i -> {
               try (MemoryAccount account = new MemoryAccount(memory)) {
-                account.reserve(RowPartition.countRecords(layout, partitions[i]) * bytesPerRecord);
+                account.reserve(
+                    new PartitionCodes.Records(layout, partitions[i]).getRecordCount()
+                        * bytesPerRecord);
                 tallies.set(i, ViolationCounter.countViolations(request, partitions[i]));
               }
             });
@@ -61,12 +63,9 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
 
   private long[][] countOnReducer(CountRemovals.OnReducer request) {
     RecordLayout layout = request.input().layout();
-    List<RemovalCounter.Rows> partitions = new ArrayList<>();
+    List<PartitionCodes> partitions = new ArrayList<>();
     for (long[] records : getPartitions(request.tag(), request.input(), request.recordCount())) {
-      partitions.add(
-          new RemovalCounter.Rows(
-              RowPartition.countRecords(layout, records),
-              column -> RowPartition.readField(layout, records, layout.findField(column))));
+      partitions.add(new PartitionCodes.Records(layout, records));
     }
     return countRemovals(request.tag(), request.task(), partitions);
   }
@@ -82,8 +81,7 @@ public record CountOperators(WorkerContext context, ShuffleOperators shuffles) {
             Math.clamp(threadBytes / POOL_BYTES_PER_SLICE_ROW, 1, MAX_SLICE_ROW_COUNT)));
   }
 
-  private long[][] countRemovals(
-      JobTag tag, CountRemovals task, List<RemovalCounter.Rows> partitions) {
+  private long[][] countRemovals(JobTag tag, CountRemovals task, List<PartitionCodes> partitions) {
     return RemovalCounter.countRemovals(
         task, partitions, context.getCompute(tag), context.getMemory(tag));
   }

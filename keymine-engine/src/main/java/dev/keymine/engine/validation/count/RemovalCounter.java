@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntFunction;
 
 /** Executes {@link CountRemovals}. Its tasks share the counts, so that all drop a refuted item. */
 final class RemovalCounter {
@@ -20,9 +19,6 @@ final class RemovalCounter {
   private final CountRemovals task;
   private final AtomicLongArray[] counts;
 
-  /** Rows that are grouped together. Each call of {@code readCodes} returns a new array. */
-  record Rows(int count, IntFunction<long[]> readCodes) {}
-
   private RemovalCounter(CountRemovals task) {
     this.task = task;
     counts = new AtomicLongArray[task.candidates().size()];
@@ -31,10 +27,10 @@ final class RemovalCounter {
 
   /** Returns the counts by candidate and RHS. */
   static long[][] countRemovals(
-      CountRemovals task, List<Rows> partitions, Compute compute, Memory memory) {
+      CountRemovals task, List<PartitionCodes> partitions, Compute compute, Memory memory) {
     RemovalCounter counter = new RemovalCounter(task);
     int candidateCount = task.candidates().size();
-    int maxRowCount = partitions.stream().mapToInt(Rows::count).max().orElse(0);
+    int maxRowCount = partitions.stream().mapToInt(PartitionCodes::getRecordCount).max().orElse(0);
     int blockSize = Math.max(MIN_BLOCK_SIZE, TASK_ROW_VISIT_COUNT / (maxRowCount + 1));
     int blockCount = Math.ceilDiv(candidateCount, blockSize);
     long columnCount =
@@ -45,11 +41,12 @@ final class RemovalCounter {
     compute.runAll(
         partitions.size() * blockCount,
         taskIndex -> {
-          Rows rows = partitions.get(taskIndex / blockCount);
+          PartitionCodes rows = partitions.get(taskIndex / blockCount);
           int start = taskIndex % blockCount * blockSize;
           try (MemoryAccount account = new MemoryAccount(memory)) {
             account.reserve(
-                rows.count * (CountRemovals.BYTES_PER_ROW + Integer.BYTES * columnCount));
+                rows.getRecordCount()
+                    * (CountRemovals.BYTES_PER_ROW + Integer.BYTES * columnCount));
             counter.countBlock(rows, start, Math.min(start + blockSize, candidateCount));
           }
         });
@@ -61,7 +58,7 @@ final class RemovalCounter {
     return totals;
   }
 
-  private void countBlock(Rows rows, int start, int end) {
+  private void countBlock(PartitionCodes rows, int start, int end) {
     RowPartition partition = null;
     // Element k has the groups of the first k columns of previousLhs.
     List<RowPartition.Groups> prefixes = new ArrayList<>();
@@ -71,16 +68,21 @@ final class RemovalCounter {
         continue;
       }
       if (partition == null) {
-        int[] weights = new int[rows.count];
+        int[] weights = new int[rows.getRecordCount()];
         Arrays.fill(weights, 1);
-        partition = new RowPartition(rows.readCodes, weights, task.nullsDistinct());
+        partition = new RowPartition(rows, weights, task.nullsDistinct());
         prefixes.add(partition.groupAll());
       }
       int[] lhs = task.candidates().get(index).lhs();
       int mismatch = Arrays.mismatch(previousLhs, lhs);
       for (int size = mismatch < 0 ? lhs.length : mismatch; size < lhs.length; size++) {
         prefixes.subList(size + 1, prefixes.size()).clear();
-        prefixes.add(partition.refineGroups(prefixes.get(size), lhs[size], false));
+        // Nearly all values of the first column repeat in a reducer's partition.
+        RowPartition.Groups groups =
+            size == 0
+                ? prefixes.getFirst()
+                : partition.dropUniqueRecords(prefixes.get(size), lhs[size]);
+        prefixes.add(partition.refineGroups(groups, lhs[size], false));
       }
       previousLhs = lhs;
       countCandidate(partition, prefixes.get(lhs.length), index);

@@ -1,13 +1,8 @@
 package dev.keymine.engine.validation.count;
 
-import dev.keymine.common.Hashes;
 import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.validation.protocol.Candidate;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowPartition {
   private final int recordCount;
-  private final IntFunction<long[]> readCodes;
+  private final PartitionCodes input;
   private final int[] weights;
   private final boolean nullsDistinct;
-  private final Map<Integer, int[]> idsByColumn = new HashMap<>();
+  private final long[] codes;
+  private final ColumnIds columnIds;
+  private @Nullable RepeatFilter filter;
 
   /** By id; all zero between calls. */
   private final long[] counters;
@@ -28,37 +25,22 @@ final class RowPartition {
   private int keptRecord;
 
   /** Group {@code g} is {@code records[starts[g]]} up to {@code records[starts[g + 1]]}. */
-  record Groups(int[] records, int[] starts, int count) {}
+  record Groups(int[] records, int[] starts, int count) {
+    int getRecordCount() {
+      return starts[count];
+    }
+  }
 
-  /**
-   * Creates a partition.
-   *
-   * @param readCodes returns an array that starts with the codes of a table column
-   * @param weights the rows that each record stands for
-   */
-  RowPartition(IntFunction<long[]> readCodes, int[] weights, boolean nullsDistinct) {
+  /** {@code weights} has the rows that each record stands for. */
+  RowPartition(PartitionCodes input, int[] weights, boolean nullsDistinct) {
     this.recordCount = weights.length;
-    this.readCodes = readCodes;
+    this.input = input;
+    codes = new long[recordCount];
+    columnIds = new ColumnIds(input, codes);
     this.weights = weights;
     this.nullsDistinct = nullsDistinct;
     counters = new long[recordCount + 1];
     seenIds = new int[recordCount];
-  }
-
-  /** Returns one field of word-aligned records, which are followed by a word of padding. */
-  static long[] readField(RecordLayout layout, long[] records, int field) {
-    int wordCount = layout.getWordCount();
-    int offset = layout.offsets()[field];
-    long mask = RecordLayout.createMask(layout.getCodeBits(field));
-    long[] codes = new long[countRecords(layout, records)];
-    for (int i = 0; i < codes.length; i++) {
-      codes[i] = RecordLayout.readBits(records, i * wordCount, offset) & mask;
-    }
-    return codes;
-  }
-
-  static int countRecords(RecordLayout layout, long[] records) {
-    return (records.length - 1) / layout.getWordCount();
   }
 
   /** Returns the groups of the empty LHS. */
@@ -69,12 +51,27 @@ final class RowPartition {
   }
 
   /**
+   * Returns {@code groups} without most of the records that {@code column} would leave alone, or
+   * unchanged if records cannot be read singly. All weights must be 1.
+   */
+  Groups dropUniqueRecords(Groups groups, int column) {
+    if (!(input instanceof PartitionCodes.Records records)) {
+      return groups;
+    }
+    if (filter == null) {
+      filter = new RepeatFilter(recordCount);
+    }
+    records.gatherCodes(column, groups.records, groups.getRecordCount(), codes);
+    return filter.filterGroups(groups, codes);
+  }
+
+  /**
    * Splits each group by {@code column}.
    *
    * @param keepsSingleRows whether a group of one row, which violates nothing, is retained
    */
   Groups refineGroups(Groups groups, int column, boolean keepsSingleRows) {
-    int[] ids = getIds(column);
+    int[] ids = columnIds.getIds(column, groups);
     int[] source = groups.records;
     int[] records = new int[groups.starts[groups.count]];
     int[] starts = new int[records.length + 1];
@@ -130,7 +127,7 @@ final class RowPartition {
 
   /** Returns the rows to remove from all groups, or some count above {@code limit}. */
   long countRemovals(Groups groups, int rhs, long limit) {
-    int[] ids = findRhsIds(rhs);
+    int[] ids = rhs == Candidate.KEY ? null : columnIds.getIds(rhs, groups);
     long removalCount = 0;
     for (int group = 0; group < groups.count && removalCount <= limit; group++) {
       removalCount += countRemovals(groups, group, ids);
@@ -138,21 +135,17 @@ final class RowPartition {
     return removalCount;
   }
 
-  /** Returns the argument {@code ids} for a right-hand side, which is null for a key. */
-  int @Nullable [] findRhsIds(int rhs) {
-    return rhs == Candidate.KEY ? null : getIds(rhs);
-  }
-
   /**
-   * The same for several columns as one right-hand side, which equals nothing if one of them does.
+   * Returns the argument {@code ids} for a right-hand side, which is null for a key. Several
+   * columns equal nothing if one of them does.
    */
   int @Nullable [] findRhsIds(int[] jointRhs) {
-    if (jointRhs.length == 1) {
-      return findRhsIds(jointRhs[0]);
+    if (jointRhs[0] == Candidate.KEY) {
+      return null;
     }
-    int[] ids = getIds(jointRhs[0]);
+    int[] ids = columnIds.getIds(jointRhs[0]);
     for (int i = 1; i < jointRhs.length; i++) {
-      int[] nextIds = getIds(jointRhs[i]);
+      int[] nextIds = columnIds.getIds(jointRhs[i]);
       long[] pairs = new long[recordCount];
       for (int record = 0; record < recordCount; record++) {
         pairs[record] =
@@ -160,7 +153,7 @@ final class RowPartition {
                 ? EncodedShard.NULL_CODE
                 : ids[record] * (recordCount + 1L) + nextIds[record];
       }
-      ids = renumberCodes(pairs);
+      ids = columnIds.renumberCodes(pairs, recordCount);
     }
     return ids;
   }
@@ -220,38 +213,5 @@ final class RowPartition {
 
   private boolean equalsNothing(int id) {
     return nullsDistinct && id == EncodedShard.NULL_CODE;
-  }
-
-  private int[] getIds(int column) {
-    return idsByColumn.computeIfAbsent(column, _ -> renumberCodes(readCodes.apply(column)));
-  }
-
-  /** Returns ids of at most {@code recordCount} that are equal where the codes are; NULL stays. */
-  private int[] renumberCodes(long[] codes) {
-    int[] ids = new int[recordCount];
-    long maxCode = 0;
-    for (int record = 0; record < recordCount; record++) {
-      ids[record] = (int) codes[record];
-      maxCode = Math.max(maxCode, codes[record]);
-    }
-    if (maxCode <= recordCount) {
-      return ids;
-    }
-    // An id is one more than the first record with its code.
-    int[] slots = new int[Integer.highestOneBit(recordCount) * 4];
-    for (int record = 0; record < recordCount; record++) {
-      long code = codes[record];
-      if (code != EncodedShard.NULL_CODE) {
-        int slot = (int) ((code * Hashes.MULTIPLIER) >>> 32) & (slots.length - 1);
-        while (slots[slot] != 0 && codes[slots[slot] - 1] != code) {
-          slot = (slot + 1) & (slots.length - 1);
-        }
-        if (slots[slot] == 0) {
-          slots[slot] = record + 1;
-        }
-        ids[record] = slots[slot];
-      }
-    }
-    return ids;
   }
 }

@@ -21,9 +21,8 @@ final class ShardSlices {
   private ShardSlices() {}
 
   /** Returns about {@code rowLimit} rows, in slices of about {@code maxSliceRowCount} at most. */
-  static List<RemovalCounter.Rows> cutSlices(
-      List<Chunk> chunks, long rowLimit, int maxSliceRowCount) {
-    List<RemovalCounter.Rows> slices = new ArrayList<>();
+  static List<PartitionCodes> cutSlices(List<Chunk> chunks, long rowLimit, int maxSliceRowCount) {
+    List<PartitionCodes> slices = new ArrayList<>();
     int[] nextRows = new int[chunks.size()];
     int stride = Math.ceilDiv(chunks.size(), RUNS_PER_SLICE);
     long rowCount = 0;
@@ -46,28 +45,32 @@ final class ShardSlices {
       if (sliceRowCount == 0) {
         firstChunk++;
       } else {
-        slices.add(
-            new RemovalCounter.Rows(
-                sliceRowCount, column -> readCodes(runs, sliceRowCount, column)));
+        slices.add(new Slice(runs, sliceRowCount));
         rowCount += sliceRowCount;
       }
     }
     return slices;
   }
 
-  private static long[] readCodes(List<Run> runs, int rowCount, int column) {
-    long[] codes = new long[rowCount];
-    int position = 0;
-    for (Run run : runs) {
-      int[] rowIndexes = new int[run.count];
-      Arrays.setAll(rowIndexes, i -> run.start + i);
-      long[] runCodes = new long[run.count];
-      run.chunk
-          .shard()
-          .gatherCodes(run.chunk.chunkIndex(), column, rowIndexes, run.count, runCodes);
-      System.arraycopy(runCodes, 0, codes, position, run.count);
-      position += run.count;
+  private record Slice(List<Run> runs, int rowCount) implements PartitionCodes {
+    @Override
+    public int getRecordCount() {
+      return rowCount;
     }
-    return codes;
+
+    @Override
+    public void readCodes(int column, long[] codes) {
+      int position = 0;
+      for (Run run : runs) {
+        int[] rowIndexes = new int[run.count];
+        Arrays.setAll(rowIndexes, i -> run.start + i);
+        long[] runCodes = new long[run.count];
+        run.chunk
+            .shard()
+            .gatherCodes(run.chunk.chunkIndex(), column, rowIndexes, run.count, runCodes);
+        System.arraycopy(runCodes, 0, codes, position, run.count);
+        position += run.count;
+      }
+    }
   }
 }

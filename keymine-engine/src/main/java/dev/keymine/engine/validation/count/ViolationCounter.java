@@ -20,14 +20,12 @@ final class ViolationCounter {
     this.request = request;
     this.records = records;
     layout = request.input().layout();
-    long[] rowCounts = RowPartition.readField(layout, records, 0);
+    PartitionCodes codes = new PartitionCodes.Records(layout, records);
+    long[] rowCounts = new long[codes.getRecordCount()];
+    codes.readCodes(RecordLayout.ROW_COUNT_COLUMN, rowCounts);
     int[] weights = new int[rowCounts.length];
     Arrays.setAll(weights, record -> (int) rowCounts[record]);
-    partition =
-        new RowPartition(
-            column -> RowPartition.readField(layout, records, layout.findField(column)),
-            weights,
-            request.nullsDistinct());
+    partition = new RowPartition(codes, weights, request.nullsDistinct());
     RowPartition.Groups refined = partition.groupAll();
     for (int column : request.candidate().lhs()) {
       refined = partition.refineGroups(refined, column, request.spread());

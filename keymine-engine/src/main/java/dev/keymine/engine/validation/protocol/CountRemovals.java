@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record CountRemovals(List<Candidate> candidates, long[][] limits, boolean nullsDistinct) {
   /** The working memory for each row of a partition, without its columns. */
-  public static final int BYTES_PER_ROW = 64;
+  public static final int BYTES_PER_ROW = 96;
 
   /** Counts in the records of a reducer. */
   public record OnReducer(JobTag tag, StreamInput input, long recordCount, CountRemovals task)
