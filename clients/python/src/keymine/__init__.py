@@ -2,6 +2,7 @@
 
 from keymine.client import Client, connect
 from keymine.errors import KeymineError
+from keymine.joins import ForeignKeys, Inclusion, JoinReport, JoinSide, JoinValue
 from keymine.results import Dependency, Profile
 from keymine.rules import CheckReport, Row, RuleCheck, ViolatingRow, Violations
 from keymine.tables import Snapshot, Table
@@ -10,6 +11,11 @@ __all__ = [
     "CheckReport",
     "Client",
     "Dependency",
+    "ForeignKeys",
+    "Inclusion",
+    "JoinReport",
+    "JoinSide",
+    "JoinValue",
     "KeymineError",
     "Profile",
     "Row",

@@ -5,13 +5,14 @@ import json
 import math
 import os
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import Literal
 
 from keymine.config import load_config
 from keymine.errors import KeymineError
+from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
 from keymine.results import ApproximateProfile, Profile
 from keymine.rules import CheckReport, Violations, fetch_check_report
 from keymine.tables import LocalTable, Snapshot, Table, open_table_file
@@ -23,6 +24,7 @@ Duration = float | timedelta
 """A number is in seconds."""
 
 _SOURCE_SCHEMES = ("s3://", "iceberg://")
+_RIGHT_TABLE = "right"
 _POLL_MILLIS = 30_000
 _ACTIVE_STATES = ("queued", "running", "held")
 
@@ -120,8 +122,7 @@ class Client:
         A search that stops early, other than at ``max_lhs``, raises unless ``allow_partial``.
         With ``max_error``, such as ``10`` or ``"0.1%"``, items hold after removing that many rows.
         """
-        if isinstance(max_error, float):
-            raise TypeError(f"max_error must be a row count, or text such as '0.1%': {max_error}")
+        _check_max_error(max_error)
         options = {
             "columns": _list_names(columns),
             "exclude_columns": _list_names(exclude_columns),
@@ -139,18 +140,21 @@ class Client:
         table: Table,
         contract: Mapping[str, object] | str | os.PathLike[str],
         *,
+        tables: Mapping[str, Table] | None = None,
         timeout: Duration | None = None,
         priority: Priority = "normal",
     ) -> CheckReport:
-        """Checks every rule of ``contract``, a mapping or the path of a YAML file, on all rows."""
+        """Checks every rule of ``contract``, a mapping or the path of a YAML file, on all rows.
+
+        ``tables`` has those that its foreign keys name. The default is the snapshot of that name.
+        """
         rules = (
             dict(contract)
             if isinstance(contract, Mapping)
             else Path(contract).read_text(encoding="utf-8-sig")
         )
-        job = self._run_job(
-            table, {"contract": rules, **_create_scheduling_options(timeout, priority)}
-        )
+        options = {"contract": rules, **_create_scheduling_options(timeout, priority)}
+        job = self._run_job(table, options, tables=tables)
         return fetch_check_report(self._transport, job["id"])
 
     def violations(
@@ -160,6 +164,8 @@ class Client:
         rhs: str | None = None,
         *,
         not_null: Sequence[str] | None = None,
+        references: Table | None = None,
+        referenced_columns: Sequence[str] | None = None,
         where: str | None = None,
         nulls: Nulls | Literal["skip"] | None = None,
         keep_by: str | None = None,
@@ -173,9 +179,11 @@ class Client:
         """Lists the rows that violate the key ``lhs``, or the dependency of ``rhs`` on it.
 
         With ``not_null`` instead, it lists the rows that have a NULL in those columns.
+        With ``references`` or ``referenced_columns``, it lists the orphans of the foreign key
+        ``lhs``; their defaults are ``table`` and ``lhs``.
         ``nulls`` is required if a violating group has a NULL in ``lhs``.
         """
-        rule = {
+        rule: JsonObject = {
             "lhs": None if lhs is None else _list_names(lhs),
             "rhs": rhs,
             "not_null": None if not_null is None else _list_names(not_null),
@@ -184,6 +192,10 @@ class Client:
             "minority_only": minority_only,
             "limit": limit,
         }
+        tables = {}
+        if references is not None or referenced_columns is not None:
+            tables[_RIGHT_TABLE] = table if references is None else references
+            rule["references"] = _create_reference(referenced_columns)
         options = {
             "violations": {name: value for name, value in rule.items() if value is not None},
             "columns": _list_names(columns),
@@ -191,20 +203,79 @@ class Client:
             "nulls": nulls,
             **_create_scheduling_options(timeout, priority),
         }
-        return Violations(self._transport, self._run_job(table, options)["id"])
+        return Violations(self._transport, self._run_job(table, options, tables=tables)["id"])
+
+    def join(
+        self,
+        left: Table,
+        right: Table,
+        on: Sequence[str],
+        right_on: Sequence[str] | None = None,
+        *,
+        timeout: Duration | None = None,
+        priority: Priority = "normal",
+    ) -> JoinReport:
+        """Counts the result rows and orphans of a join. ``right_on`` defaults to ``on``."""
+        options = {
+            "join": {"columns": _list_names(on), "references": _create_reference(right_on)},
+            **_create_scheduling_options(timeout, priority),
+        }
+        job = self._run_job(left, options, tables={_RIGHT_TABLE: right})
+        return fetch_join_report(self._transport, job["id"])
+
+    def find_foreign_keys(
+        self,
+        tables: Mapping[str, Table],
+        *,
+        max_error: int | str = "1%",
+        keys: Mapping[str, Sequence[Sequence[str]]] | None = None,
+        profile_keys: bool = True,
+        timeout: Duration | None = None,
+        priority: Priority = "normal",
+    ) -> ForeignKeys:
+        """Finds the inclusions among ``tables`` that have at most ``max_error`` orphan rows.
+
+        The composite keys searched are ``keys``, by table, and unless ``profile_keys`` is false
+        those of each snapshot's finished profile.
+        """
+        if not isinstance(tables, Mapping) or not tables:
+            raise TypeError("tables must map at least one name to a table")
+        _check_max_error(max_error)
+        key_list = [(name, key) for name, table_keys in (keys or {}).items() for key in table_keys]
+        if any(isinstance(key, str) for _, key in key_list):
+            raise TypeError(f"keys must map a table to a list such as [('a', 'b')]: {keys!r}")
+        search = {
+            "tables": list(tables),
+            "max_error": max_error,
+            "keys": [{"table": name, "columns": list(key)} for name, key in key_list],
+            "profile_keys": profile_keys,
+        }
+        options = {"foreign_keys": search, **_create_scheduling_options(timeout, priority)}
+        job = self._run_job(next(iter(tables.values())), options, tables=tables)
+        return ForeignKeys(self._transport, job["id"])
 
     def _run_job(
-        self, table: Table, options: JsonObject, allow_partial: bool = False
+        self,
+        table: Table,
+        options: JsonObject,
+        allow_partial: bool = False,
+        tables: Mapping[str, Table] | None = None,
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
-        with self._open_snapshot(table) as snapshot:
+        with contextlib.ExitStack() as stack:
+            snapshot = stack.enter_context(self._open_snapshot(table))
+            others = {
+                name: snapshot if each is table else stack.enter_context(self._open_snapshot(each))
+                for name, each in (tables or {}).items()
+            }
             body = {
-                "options": options,
+                "options": options | {"tables": {name: each.name for name, each in others.items()}},
                 "snapshot": snapshot.name,
                 "snapshot_id": snapshot.id,
                 "request_id": uuid.uuid4().hex,
             }
             job = self._transport.fetch_json(Request("POST", ("jobs",), body=body))
+            self._check_snapshot_ids(job, others.values())
             poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
             try:
                 while job["state"] in _ACTIVE_STATES:
@@ -222,6 +293,17 @@ class Client:
             raise KeymineError(job["reason"], f"Job {job['id']} is partial ({job['reason']})")
         return job
 
+    def _check_snapshot_ids(self, job: JsonObject, snapshots: Iterable[Snapshot]) -> None:
+        """Cancels a job that the cluster has bound to another snapshot of an expected name."""
+        ids_by_name = {each["name"]: each["id"] for each in job["referenced_snapshots"]}
+        for snapshot in snapshots:
+            if snapshot.id not in (None, ids_by_name.get(snapshot.name, job["snapshot_id"])):
+                with contextlib.suppress(KeymineError):
+                    self._transport.fetch_json(Request("POST", ("jobs", job["id"], "cancel")))
+                raise KeymineError(
+                    "not_found", f"Snapshot '{snapshot.name}' no longer has id {snapshot.id}"
+                )
+
     @contextlib.contextmanager
     def _open_snapshot(self, table: Table) -> Iterator[Snapshot]:
         if isinstance(table, Snapshot):
@@ -238,6 +320,15 @@ class Client:
             # A failed deletion must not discard the result. An upload expires anyway.
             with contextlib.suppress(KeymineError):
                 self.delete_snapshot(snapshot)
+
+
+def _check_max_error(max_error: object) -> None:
+    if isinstance(max_error, float):
+        raise TypeError(f"max_error must be a row count, or text such as '0.1%': {max_error}")
+
+
+def _create_reference(columns: Sequence[str] | None) -> JsonObject:
+    return {"table": _RIGHT_TABLE, "columns": None if columns is None else _list_names(columns)}
 
 
 def _create_scheduling_options(timeout: Duration | None, priority: Priority) -> JsonObject:

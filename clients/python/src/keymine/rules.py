@@ -21,7 +21,7 @@ class Row:
 class RuleCheck:
     """One rule. ``violation_count`` is the missing rows, the NULLs, or the rows to remove."""
 
-    kind: Literal["min_rows", "row_count_change", "not_null", "key", "fd"]
+    kind: Literal["min_rows", "row_count_change", "not_null", "key", "fd", "foreign_key"]
     lhs: tuple[str, ...]
     rhs: str | None
     passed: bool
@@ -29,6 +29,8 @@ class RuleCheck:
     witness: tuple[Row, ...]
     name: str | None
     verdict: Literal["passed", "skipped", "warned", "failed"]
+    referenced_table: str | None = None
+    referenced_columns: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -61,7 +63,7 @@ class ViolatingRow(Row):
 
 
 class Violations:
-    """The rows that violate a key or a dependency. They stay on the cluster until they are read."""
+    """The rows that violate a rule. They stay on the cluster until they are read."""
 
     def __init__(self, transport: Transport, job_id: str) -> None:
         self._transport = transport
@@ -106,17 +108,21 @@ class Violations:
 
 def fetch_check_report(transport: Transport, job_id: str) -> CheckReport:
     report = transport.fetch_json(Request("GET", ("jobs", job_id, "report")))
-    checks = tuple(
-        RuleCheck(
-            check["kind"],
-            tuple(check["lhs"]),
-            check["rhs"],
-            check["passed"],
-            check["violation_count"],
-            tuple(Row(row["shard"], row["row"], row["values"]) for row in check["witness"]),
-            check["name"],
-            check["verdict"],
-        )
-        for check in report["checks"]
-    )
+    checks = tuple(_parse_check(check) for check in report["checks"])
     return CheckReport(job_id, report["passed"], report["row_count"], checks)
+
+
+def _parse_check(check: JsonObject) -> RuleCheck:
+    reference = check.get("references") or {}
+    return RuleCheck(
+        check["kind"],
+        tuple(check["lhs"]),
+        check["rhs"],
+        check["passed"],
+        check["violation_count"],
+        tuple(Row(row["shard"], row["row"], row["values"]) for row in check["witness"]),
+        check["name"],
+        check["verdict"],
+        reference.get("table"),
+        tuple(reference.get("columns", ())),
+    )
