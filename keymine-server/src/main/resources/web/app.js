@@ -7,6 +7,7 @@ import {getCredential, hasToken, signIn, signOut, storeSession} from './session.
 import {clearError, createActionListener, setCoordinatorUrls, showError, startPolling} from './tasks.js';
 import {showJob} from './views/job.js';
 import {showJobs} from './views/jobs.js';
+import {showJoinForms} from './views/join-forms.js';
 import {showSnapshot, showSnapshots} from './views/snapshots.js';
 import {showSubmitForm} from './views/submit.js';
 import {showUploadForm} from './views/upload.js';
@@ -15,6 +16,7 @@ import {showWorkers} from './views/workers.js';
 const SECTIONS = new Map([
   ['jobs', {label: 'Jobs', showList: showJobs, showDetails: showJob}],
   ['snapshots', {label: 'Snapshots', showList: showSnapshots, showDetails: showSnapshot}],
+  ['joins', {label: 'Joins', showList: showJoinForms}],
   ['workers', {label: 'Workers', showList: showWorkers}],
   ['upload', {label: 'Upload', showList: showUploadForm}],
   ['submit', {label: 'New job', showList: showSubmitForm}],

@@ -3,6 +3,8 @@
 import {html, setChildren} from './dom.js';
 import {escapeInvisible} from './format.js';
 
+const PAGE_SIZE = 100;
+
 export function createHeading(title, ...actions) {
   return html('div', {class: 'heading'}, html('h1', {}, title), html('div', {class: 'actions'}, actions));
 }
@@ -33,10 +35,16 @@ export function createItemLabel({lhs, rhs}) {
   return [rhs === null && 'Key ', lhs.length > 0 ? createColumnList(lhs) : '(no columns)', rhs !== null && [' → ', createColumnList([rhs])]];
 }
 
-/** Names a key, a dependency or a rule against NULLs, with its condition. */
-export function createRuleLabel({lhs, rhs, not_null: notNullNames, where}) {
+export function createTableColumns(tableName, columnNames) {
+  return [html('bdi', {}, escapeInvisible(tableName)), ' ', createColumnList(columnNames)];
+}
+
+/** Names a key, a dependency, a foreign key or a rule against NULLs, with its condition. */
+export function createRuleLabel({lhs, rhs, not_null: notNullNames, references, where}) {
   return [
-    notNullNames?.length > 0 ? ['Not NULL ', createColumnList(notNullNames)] : createItemLabel({lhs, rhs}),
+    references
+      ? [createColumnList(lhs), ' references ', createTableColumns(references.snapshot ?? references.table ?? '', references.columns)]
+      : notNullNames?.length > 0 ? ['Not NULL ', createColumnList(notNullNames)] : createItemLabel({lhs, rhs}),
     where && [' where ', html('code', {}, escapeInvisible(where))],
   ];
 }
@@ -49,6 +57,16 @@ export function createLinks(links) {
 /** Creates a button that is disabled without `href`. */
 export function createPageLink(label, href) {
   return html('a', {class: 'button', href: href || null, 'aria-disabled': !href && 'true'}, label);
+}
+
+/** As createTable, with pages of rows. `query` has the offset, and `linkToOffset` returns the link of another page. */
+export function createPagedTable(query, linkToOffset, columns, rows, ...tableOptions) {
+  const offset = Number(query.get('offset')) || 0;
+  const createLink = (label, pageOffset) => createPageLink(label, pageOffset >= 0 && pageOffset < rows.length && linkToOffset(pageOffset));
+  return [
+    rows.length > PAGE_SIZE && html('div', {class: 'pager'}, createLink('Previous', offset - PAGE_SIZE), createLink('Next', offset + PAGE_SIZE)),
+    createTable(columns, rows.slice(offset, offset + PAGE_SIZE), ...tableOptions),
+  ];
 }
 
 /** Takes [label, value] pairs. */
@@ -96,11 +114,11 @@ export function createSubmitButton(label) {
  * Creates a field for a set of columns. Its getSelection() returns them in table order, including
  * the one that the list shows. Typing passes through other columns, so only Enter adds a typed one.
  */
-export function createColumnPicker(name, label, columnNames, initialNames = []) {
+export function createColumnPicker(name, label, columnNames, initialNames = [], prompt = 'Add a column…') {
   const selection = new Set(initialNames);
   const listAdded = () => columnNames.filter((columnName) => selection.has(columnName));
   const buttons = html('span', {class: 'columns'});
-  const select = createSelect(name, [['', 'Add a column…'], ...listNameOptions(columnNames)]);
+  const select = createSelect(name, [['', prompt], ...listNameOptions(columnNames)]);
   const renderSelection = () => setChildren(buttons, listAdded().map((columnName) => html('button', {
     type: 'button',
     class: 'column',

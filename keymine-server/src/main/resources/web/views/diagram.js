@@ -1,4 +1,4 @@
-// The top dependencies as a tree, drawn left to right from the table's best key.
+// Trees of boxes, drawn left to right, such as the top dependencies from the table's best key.
 
 import {svg} from '../dom.js';
 import {escapeInvisible, formatCount, formatEstimate} from '../format.js';
@@ -15,11 +15,14 @@ const MAX_LINE_LENGTH = 32;
 const MIN_SCALE = 0.8;
 
 export function createDiagram(summary, linkToGroup) {
-  const root = buildTree(summary, linkToGroup);
+  return drawTrees([buildTree(summary, linkToGroup)], 'Top dependencies');
+}
+
+export function drawTrees(roots, label) {
   const boxes = [];
-  const height = layOutSubtree(root, 1, 1, boxes) + 1;
+  const height = roots.reduce((y, root) => layOutSubtree(root, 1, y, boxes) + ROW_GAP, 1) - ROW_GAP + 1;
   const width = Math.max(...boxes.map((box) => box.x)) + BOX_WIDTH + 1;
-  const diagram = svg('svg', {class: 'diagram', viewBox: `0 0 ${width} ${height}`, width, 'aria-label': 'Top dependencies'},
+  const diagram = svg('svg', {class: 'diagram', viewBox: `0 0 ${width} ${height}`, width, 'aria-label': label},
       boxes.flatMap((box) => box.children.map((child) => drawEdge(box, child))),
       boxes.map(drawBox));
   diagram.style.minWidth = `${width * MIN_SCALE}px`;
@@ -44,7 +47,7 @@ function buildTree(summary, linkToGroup) {
   return root;
 }
 
-function createBox(titleNames, subtitle, bodyNames, link, kind) {
+export function createBox(titleNames, subtitle, bodyNames, link, kind) {
   const lines = [
     ...wrapNames(titleNames, Infinity).map((text) => ({text, cssClass: 'title'})),
     {text: subtitle, cssClass: 'subtitle'},

@@ -83,8 +83,9 @@ function createInterimCard(job) {
       createDownloadButton(job, 'Download CSV', () => ({format: 'csv', interim: true})));
 }
 
-function describeOptions({options, previous, no_previous_reason: noPreviousReason, reused_job: reusedJob}) {
+function describeOptions({options, previous, no_previous_reason: noPreviousReason, reused_job: reusedJob, referenced_snapshots: others}) {
   return [
+    others.length > 0 && `with ${others.map(({name}) => name).join(', ')}`,
     options.max_error && `up to ${options.max_error} of the rows removed`,
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
     options.timeout_millis && `timeout ${formatDuration(options.timeout_millis / 1000)}`,

@@ -16,7 +16,9 @@ keys:
   - {columns: [order_id, line_number], name: order line}
 dependencies:
   - {lhs: [postcode], rhs: [city, country], max_violations: 10}
-  - {lhs: [invoice_id], rhs: [customer_id], nulls: skip, severity: warn}`;
+  - {lhs: [invoice_id], rhs: [customer_id], nulls: skip, severity: warn}
+foreign_keys:
+  - {columns: [customer_id], references: {table: customers, columns: [id]}}`;
 
 /** Returns a function that submits a job and opens it. After a lost response, it finds the same job. */
 export function createJobSubmitter() {
@@ -31,21 +33,44 @@ export function createJobSubmitter() {
 
 export function createContractCard(snapshot, user) {
   const submitJob = createJobSubmitter();
-  const input = html('textarea', {name: 'contract', rows: 9, required: true, spellcheck: 'false', placeholder: CONTRACT_EXAMPLE});
-  const draftKey = `keymine.contract/${user.name}/${snapshot.name}`;
-  input.value = sessionStorage.getItem(draftKey);
-  input.addEventListener('input', () => sessionStorage.setItem(draftKey, input.value));
-  const onsubmit = createActionListener(() =>
-    submitJob({snapshot: snapshot.name, snapshot_id: snapshot.id, options: {contract: input.value}}));
+  const input = html('textarea', {name: 'contract', rows: 11, required: true, spellcheck: 'false', placeholder: CONTRACT_EXAMPLE});
+  const tablesInput = html('input', {name: 'tables', pattern: '\\s*([^=,]+=[^=,]+(,\\s*|$))*', placeholder: 'customers=customers-2027-01-07, …', size: 40});
+  for (const field of [input, tablesInput]) {
+    const draftKey = `keymine.${field.name}/${user.name}/${snapshot.name}`;
+    field.value = sessionStorage.getItem(draftKey);
+    field.addEventListener('input', () => sessionStorage.setItem(draftKey, field.value));
+  }
+  const onsubmit = createActionListener(() => {
+    const bindings = tablesInput.value.split(',').filter((text) => text.trim()).map((text) => text.split('=').map((name) => name.trim()));
+    return submitJob({snapshot: snapshot.name, snapshot_id: snapshot.id, options: {contract: input.value, tables: Object.fromEntries(bindings)}});
+  });
   return createCard('Contract',
       createHint('Checks all rules together on all rows. The Export tab of a profile writes a first contract.'),
-      html('form', {onsubmit}, createField('YAML', input), html('p', {}, createSubmitButton('Run contract'))));
+      html('form', {onsubmit}, createField('YAML', input),
+          html('p', {}, createField('Snapshots of referenced tables, if their names differ', tablesInput)),
+          createSubmitButton('Run contract')));
 }
 
-/** Creates a button that submits a listing with `options`. `target` has `snapshot` and `snapshot_id`, as a job has. */
-export function createListingButton(target, options) {
+/**
+ * Returns a function that submits a listing with given options, on one of the snapshots of `target`. That has
+ * `snapshot`, `snapshot_id` and optionally `referenced_snapshots`, as a job has.
+ */
+export function createListingSubmitter(target, snapshotName = target.snapshot) {
   const submitJob = createJobSubmitter();
-  const onclick = createActionListener(() => submitJob({snapshot: target.snapshot, snapshot_id: target.snapshot_id, options}));
+  const findId = (name) => target.referenced_snapshots?.find((snapshot) => snapshot.name === name)?.id ?? target.snapshot_id;
+  return async (options) => {
+    const {references} = options.violations;
+    const otherName = references?.snapshot ?? references?.table;
+    if (otherName && (await fetchJson(['snapshots', otherName])).id !== findId(otherName)) {
+      throw new Error(`The snapshot of this job was deleted. '${otherName}' now names another one.`);
+    }
+    await submitJob({snapshot: snapshotName, snapshot_id: findId(snapshotName), options});
+  };
+}
+
+export function createListingButton(target, options, snapshotName) {
+  const submitListing = createListingSubmitter(target, snapshotName);
+  const onclick = createActionListener(() => submitListing(options));
   return html('button', {type: 'button', onclick}, 'List rows');
 }
 

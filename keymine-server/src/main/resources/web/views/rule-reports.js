@@ -1,15 +1,15 @@
 // The results of checks and approximate searches.
 
 import {fetchJson} from '../api.js';
-import {createBadge, createCard, createHint, createItemLabel, createNotice, createPageLink, createRuleLabel, createTable} from '../components.js';
+import {createBadge, createCard, createHint, createItemLabel, createNotice, createPagedTable, createRuleLabel, createTable} from '../components.js';
 import {html} from '../dom.js';
 import {createDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
+import {createForeignKeyPanel, createJoinPanel} from './join-reports.js';
 import {createListingButton, createListRowsButton} from './rule-forms.js';
 import {createValue, findRuleColumns} from './values.js';
 import {createViolationsPanel} from './violations.js';
 
-const PAGE_SIZE = 100;
 const VERDICTS = ['failed', 'warned', 'skipped', 'passed'];
 
 /** The function that creates the result panel, by the job's kind. */
@@ -17,6 +17,8 @@ export const RULE_PANELS = new Map([
   ['check', createCheckPanel],
   ['violations', createViolationsPanel],
   ['approximate', createApproximatePanel],
+  ['join', createJoinPanel],
+  ['foreign_keys', createForeignKeyPanel],
 ]);
 
 async function createCheckPanel(job, _query, signal) {
@@ -75,17 +77,13 @@ async function createApproximatePanel(job, query, signal) {
   const items = report.items
       .filter((item) => item.violation_count > 0 && (item.rhs === null || !keyColumns.has(JSON.stringify(item.lhs))))
       .sort((left, right) => left.lhs.length - right.lhs.length || left.violation_count - right.violation_count);
-  const offset = Number(query.get('offset')) || 0;
-  const linkToPage = (pageOffset) => pageOffset >= 0 && pageOffset < items.length && formatLink(['jobs', job.id], {offset: pageOffset});
   return createCard('Broken by a few rows',
       createHint(`Each holds after removing at most ${formatQuantity(report.max_violations, 'row')}. `,
           'The downloads also have the items that hold on all rows, and the dependencies of keys.'),
-      items.length > PAGE_SIZE && html('div', {class: 'pager'},
-          createPageLink('Previous', linkToPage(offset - PAGE_SIZE)), createPageLink('Next', linkToPage(offset + PAGE_SIZE))),
-      createTable([
+      createPagedTable(query, (offset) => formatLink(['jobs', job.id], {offset}), [
         ['Item', createItemLabel],
         ['Rows to remove', (item) => formatCount(item.violation_count), 'number'],
         ['', (item) => (item.rhs !== null || item.lhs.length > 0) && createListRowsButton(job, item, report.nulls), 'number'],
-      ], items.slice(offset, offset + PAGE_SIZE), 'No item found has a violation.'),
+      ], items, 'No item found has a violation.'),
       createDownloads(job, 'report', [['CSV', 'csv', 'csv'], ['JSON Lines', 'jsonl', 'jsonl'], ['Contract', 'contract', 'yml']]));
 }

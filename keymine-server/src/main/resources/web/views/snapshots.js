@@ -47,7 +47,8 @@ export async function showSnapshot({container, segments: [name], query, signal, 
   const properties = createHint(describeSnapshot(snapshot));
   const jobList = html('div');
   setChildren(container,
-      createHeading(snapshot.name, isOwner && createDeleteButton(snapshot), createSubmitLink(snapshot, 'button primary')),
+      createHeading(snapshot.name, isOwner && createDeleteButton(snapshot),
+          html('a', {class: 'button', href: formatLink(['joins'], {left: name})}, 'Join'), createSubmitLink(snapshot, 'button primary')),
       properties,
       snapshot.id !== (query.get('id') ?? snapshot.id) &&
           createNotice('warning', 'The snapshot of that link was deleted. This is another one with the same name.'),

@@ -10,7 +10,7 @@ import {createDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
 import {createActionListener} from '../tasks.js';
-import {createJobSubmitter} from './rule-forms.js';
+import {createListingSubmitter} from './rule-forms.js';
 import {createValue, findRuleColumns} from './values.js';
 
 const PAGE_SIZE = 100;
@@ -42,10 +42,15 @@ export async function createViolationsPanel(job, query, signal) {
   ];
 }
 
+/** NULLs and orphans violate their rule each by itself. */
+function hasGroups(rule) {
+  return !rule.references && !(rule.not_null?.length > 0);
+}
+
 function describeCounts(rule, listing) {
   const removals = formatQuantity(listing.removal_row_count, 'row');
   return [
-    rule.not_null?.length > 0
+    !hasGroups(rule)
       ? ` is violated by ${removals}.`
       : ` is violated in ${formatQuantity(listing.violating_group_count, 'group')}. Removing ${removals} would make it hold.`,
     listing.unlisted_row_count > 0 && ` The row limit has cut off ${formatQuantity(listing.unlisted_row_count, 'row')}.`,
@@ -71,19 +76,19 @@ function createRowTable(rule, columnNames, rows) {
 /** Creates the form that repeats a listing with other options. It offers a choice among `columnNames`. */
 export function createListingForm(job, columnNames = []) {
   const {violations: rule, nulls, columns, exclude_columns: excludedColumns} = job.options;
-  const submitJob = createJobSubmitter();
+  const submitListing = createListingSubmitter(job);
   const picker = createColumnPicker('columns', OPTION_LABELS['--columns'], [...new Set([...columnNames, ...columns])], columns);
   const onsubmit = createActionListener(() => {
     const fields = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, value.trim() || null]));
-    return submitJob({snapshot: job.snapshot, snapshot_id: job.snapshot_id, options: {
+    return submitListing({
       violations: {...rule, where: fields.where, keep_by: fields.keep_by, minority_only: fields.rows === 'minority', limit: fields.limit && Number(fields.limit)},
       nulls: fields.nulls,
       columns: picker.getSelection(),
       exclude_columns: excludedColumns,
-    }});
+    });
   });
   const form = html('form', {class: 'fields', onsubmit},
-      !(rule.not_null?.length > 0) && [
+      hasGroups(rule) && [
         createField('Rows', createSelect('rows', [['all', 'whole groups'], ['minority', 'only those to remove']], rule.minority_only ? 'minority' : 'all')),
         createField(OPTION_LABELS['--nulls'], createSelect('nulls',
             [['', 'ask if it matters'], ['equal', 'equal to each other'], ['distinct', 'distinct'], ['skip', 'skip in the LHS']], nulls)),
