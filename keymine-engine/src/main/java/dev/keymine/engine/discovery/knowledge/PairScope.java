@@ -87,14 +87,20 @@ public final class PairScope {
     // A search for keys verifies dependencies until it has reduced the columns, but its baseline
     // says nothing about them.
     return item.lhs().size() <= maxLhsSize
-        && (reduced || !session.options.keysOnly() || (item.isKey() && state.isUnrefuted(item)))
+        && (coversRegions() || (item.isKey() && state.isUnrefuted(item)))
         && selectRefutingSets(lostSets, item)[0].length == 0;
   }
 
-  /** Returns whether no pair of old rows can add to the cover of {@code region}. Thread-safe. */
-  public boolean coversRegion(PairRegion region) {
-    return (reduced || !session.options.keysOnly())
-        && selectRefutingSets(lostSets, new Item(region.path(), region.rhs()))[0].length == 0;
+  /**
+   * Returns whether the valid and the lost sets together refute all that old pairs do in regions.
+   */
+  public boolean coversRegions() {
+    return reduced || !session.options.keysOnly();
+  }
+
+  /** Returns the word-major lost sets that refute something in {@code region}. Thread-safe. */
+  public long[][] selectLostSets(PairRegion region) {
+    return selectRefutingSets(lostSets, new Item(region.path(), region.rhs()));
   }
 
   /** Gives {@code state} the violations of {@code item} by old rows, which deciding it needs. */

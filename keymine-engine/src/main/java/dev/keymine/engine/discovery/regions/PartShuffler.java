@@ -65,10 +65,8 @@ final class PartShuffler {
   @Nullable RegionSplit searchPart(RegionPart part, boolean balanced, Shuffler lane) {
 
     PairScope scope =
-        state.pairScope != null && state.pairScope.coversRegion(part.region())
-            ? state.pairScope
-            : null;
-    if (scope != null && !scope.hasNewRows()) {
+        state.pairScope != null && state.pairScope.coversRegions() ? state.pairScope : null;
+    if (scope != null && !scope.hasNewRows() && !needsOldPairs(part, scope)) {
       return null;
     }
     Plan plan = planShuffle(part, scope, balanced, lane);
@@ -101,7 +99,11 @@ final class PartShuffler {
     return new RegionSplit(state, new RegionPart(rest, part.route(), heavyPart.scope()), order);
   }
 
-  /** With a {@code scope}, the part needs only the pairs with a new row. */
+  private static boolean needsOldPairs(RegionPart part, PairScope scope) {
+    return scope.selectLostSets(part.region())[0].length > 0;
+  }
+
+  /** With a {@code scope}, the records flag the new rows. */
   private Plan planShuffle(
       RegionPart part, @Nullable PairScope scope, boolean balanced, Shuffler lane) {
     StreamPlan stream =
@@ -113,14 +115,16 @@ final class PartShuffler {
     if (scope != null) {
       session.statistics.addCount("new_pair_shuffles", 1);
       PairScope.Selection rows =
-          scope
-              .selectRows(
-                  List.of(
-                      new PairScope.ShuffleCost(
-                          stream.key(),
-                          (double) session.rowCount * stream.layout().getByteCount())),
-                  sample)
-              .getFirst();
+          needsOldPairs(part, scope)
+              ? scope.selectAllRows()
+              : scope
+                  .selectRows(
+                      List.of(
+                          new PairScope.ShuffleCost(
+                              stream.key(),
+                              (double) session.rowCount * stream.layout().getByteCount())),
+                      sample)
+                  .getFirst();
       stream =
           new StreamPlan(
               stream.key(),

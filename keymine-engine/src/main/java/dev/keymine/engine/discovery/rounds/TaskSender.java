@@ -4,6 +4,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.engine.cover.RegionSelector;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
@@ -78,7 +79,10 @@ public final class TaskSender {
             state.cover.getRhs(),
             state.getWitnessBudget(workerIds.size(), repeatCount.get()),
             session.config.validation(),
-            state.findDigestColumnIndexes());
+            state.findDigestColumnIndexes(),
+            state.pairScope != null && NewRows.hasFlag(input.layout())
+                ? state.pairScope.selectLostSets(part.region())
+                : null);
     String driverId = session.context.config().workerId();
     if (workerIds.equals(List.of(driverId)) && cappedSets.isEmpty()) {
       return new SentTask(

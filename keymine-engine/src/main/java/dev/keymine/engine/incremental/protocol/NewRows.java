@@ -1,6 +1,7 @@
 package dev.keymine.engine.incremental.protocol;
 
 import dev.keymine.engine.encoding.PartIds;
+import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -25,6 +26,10 @@ public record NewRows(long[] bounds) {
   public static long createRowId(int shardIndex, long rowIndex) {
     return ((long) shardIndex << ROW_INDEX_BITS)
         + Objects.checkIndex(rowIndex, 1L << ROW_INDEX_BITS);
+  }
+
+  public static boolean hasFlag(RecordLayout layout) {
+    return Arrays.stream(layout.columnIndexes()).anyMatch(column -> column == FLAG_COLUMN);
   }
 
   public long countRows() {

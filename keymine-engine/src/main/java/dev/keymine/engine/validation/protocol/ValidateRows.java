@@ -1,5 +1,6 @@
 package dev.keymine.engine.validation.protocol;
 
+import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
@@ -42,6 +43,9 @@ public record ValidateRows(
    * @param witnessBudget the number of distinct agree sets at which a reducer stops
    * @param digestColumnIndexes the sent table columns that the digests of witnesses cover, or null
    *     for no digests
+   * @param lostSets null to search all pairs. Otherwise the records end in {@link
+   *     NewRows#FLAG_COLUMN}, and whatever two old rows refute, the driver's cover or one of these
+   *     word-major sets does too.
    */
   public record Task(
       StreamInput input,
@@ -53,7 +57,8 @@ public record ValidateRows(
       ColumnSet coverRhs,
       int witnessBudget,
       ValidationLimits limits,
-      int @Nullable [] digestColumnIndexes) {
+      int @Nullable [] digestColumnIndexes,
+      long @Nullable [][] lostSets) {
     public Task withAgreeSets(long[][] sets) {
       return new Task(
           input,
@@ -65,7 +70,8 @@ public record ValidateRows(
           coverRhs,
           witnessBudget,
           limits,
-          digestColumnIndexes);
+          digestColumnIndexes,
+          lostSets);
     }
   }
 

@@ -38,18 +38,36 @@ enum GroupMethod {
   /** A screened pair costs a child this share, since the child has fewer branches. */
   private static final double CHILD_SCREEN_SHARE = 0.7;
 
+  /**
+   * The pairs that a method must list. The weights scale the cost of a branch that needs the old
+   * pairs, as all do without a baseline, and of any other.
+   */
+  enum Pairs {
+    OLD(1, 0),
+    ALL(1, 0.1),
+    NEW(0, 0.6);
+
+    private final double oldBranchWeight;
+    private final double otherBranchWeight;
+
+    Pairs(double oldBranchWeight, double otherBranchWeight) {
+      this.oldBranchWeight = oldBranchWeight;
+      this.otherBranchWeight = otherBranchWeight;
+    }
+  }
+
   static double countPairs(int size, int partnerCount) {
     return partnerCount * (size - (partnerCount + 1) / 2.0);
   }
 
   static double estimateUnscreenedCost(PlanNode node, int size, int partnerCount) {
-    return Math.min(countPairs(size, partnerCount), estimateSplitCost(node, size));
+    return Math.min(countPairs(size, partnerCount), estimateSplitCost(node, size, Pairs.ALL));
   }
 
   static GroupMethod chooseMethod(
-      PlanNode node, @Nullable PairScreen screen, int size, int partnerCount) {
+      PlanNode node, @Nullable PairScreen screen, int size, int partnerCount, Pairs pairs) {
     double pairCount = countPairs(size, partnerCount);
-    double splitCost = estimateSplitCost(node, size);
+    double splitCost = estimateSplitCost(node, size, pairs);
     double screenCost = Double.POSITIVE_INFINITY;
     if (screen != null) {
       List<Branch> branches = node.plan.branches();
@@ -59,14 +77,20 @@ enum GroupMethod {
       double lastBranchesCost = 0;
       for (int i = 0; i < branches.size(); i++) {
         double rate = node.plan.order().agreementRates()[branches.get(i).column()];
+        double weight =
+            node.plan.oldPairBranches().contains(branches.get(i).column())
+                ? pairs.oldBranchWeight
+                : pairs.otherBranchWeight;
         if (i < screen.branchIndex) {
           firstBranchesCost +=
-              ROW_COST * paddedSize
-                  + Math.min(rate * pairCount, SUBGROUP_ROW_COST * size + rate * scanCost);
+              weight
+                  * (ROW_COST * paddedSize
+                      + Math.min(rate * pairCount, SUBGROUP_ROW_COST * size + rate * scanCost));
         } else {
           lastBranchesCost +=
-              SUBGROUP_ROW_COST * node.depthFactor * paddedSize
-                  + CHILD_SCREEN_SHARE * rate * scanCost;
+              weight
+                  * (SUBGROUP_ROW_COST * node.depthFactor * paddedSize
+                      + CHILD_SCREEN_SHARE * rate * scanCost);
         }
       }
       screenCost = firstBranchesCost + ROW_COST * size + scanCost;
@@ -79,7 +103,11 @@ enum GroupMethod {
     return screenCost <= splitCost ? SCREEN : SPLIT;
   }
 
-  private static double estimateSplitCost(PlanNode node, int size) {
-    return SUBTREE_ROW_COST * node.depthFactor * node.plan.branches().size() * size;
+  private static double estimateSplitCost(PlanNode node, int size, Pairs pairs) {
+    int oldCount = node.plan.oldPairBranches().size();
+    double weight =
+        pairs.oldBranchWeight * oldCount
+            + pairs.otherBranchWeight * (node.plan.branches().size() - oldCount);
+    return SUBTREE_ROW_COST * node.depthFactor * weight * size;
   }
 }

@@ -74,6 +74,20 @@ final class GroupScan {
     return differingCount < MAX_LISTED_COUNT ? differingCount : end - start - 1;
   }
 
+  /** Makes the rows below the offset {@code newEnd} the partners, if they can be listed. */
+  boolean trySelectNewPartners(int newEnd) {
+    if (newEnd == 0) {
+      return false;
+    }
+    differingCount = 0;
+    for (int i = start; i < end && differingCount < MAX_LISTED_COUNT; i++) {
+      if (rows[i] < newEnd) {
+        differingPositions[differingCount++] = i;
+      }
+    }
+    return differingCount < MAX_LISTED_COUNT;
+  }
+
   /** Moves the partners to the start of the group. */
   void movePartners() {
     long[] words = signatures.words;

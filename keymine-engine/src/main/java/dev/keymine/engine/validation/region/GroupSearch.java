@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupSearch {
   private static final int MAX_SCREENED_SIZE = 2048;
 
+  /** With only new rows as partners, a group of this many chunks is still worth screening. */
+  private static final int SCREENED_CHUNK_COUNT = 2;
+
   /** Pairs are handed to the filter in blocks of this size. */
   private static final int BLOCK_SIZE = GroupScan.MAX_LISTED_COUNT;
 
@@ -25,6 +28,10 @@ final class GroupSearch {
   private final RoundState round;
   private final PairFilter filter;
   private final GroupSplitter splitter;
+
+  /** Null unless the records flag new rows. */
+  private final @Nullable NewRowSplitter newRowSplitter;
+
   private final GroupScan scan;
   private final ScreenPlanner screenPlanner;
   private final long[] screenedPairs;
@@ -38,14 +45,25 @@ final class GroupSearch {
     checker = new PairChecker(round);
     filter = new PairFilter(round, checker, Math.max(BLOCK_SIZE, limits.chunkRowCount()));
     splitter = new GroupSplitter(round.comparator, filter, limits);
-    scan = new GroupScan(round.comparator, Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount()));
+    newRowSplitter =
+        round.task.lostSets() == null ? null : new NewRowSplitter(round.comparator, filter, limits);
+    scan =
+        new GroupScan(
+            round.comparator,
+            newRowSplitter == null
+                ? Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount())
+                : SCREENED_CHUNK_COUNT * limits.chunkRowCount());
     screenPlanner = new ScreenPlanner(round.sets, round.comparator, round.task.closures());
     screenedPairs = new long[Signatures.BLOCK_SIZE * scan.signatures.capacity];
   }
 
   /** Returns the rows that were split and the pairs that were compared. */
   long getWorkCount() {
-    return splitter.splitCount + filter.pairCount + scan.rowCount + screenWorkCount;
+    return splitter.splitCount
+        + (newRowSplitter == null ? 0 : newRowSplitter.splitCount)
+        + filter.pairCount
+        + scan.rowCount
+        + screenWorkCount;
   }
 
   void startStack(GroupStack groups) {
@@ -80,7 +98,8 @@ final class GroupSearch {
         && (!constant || node.plan.region().isLimited())) {
       stack.push(group.selectBranches(group.branchIndex() + 1, group.endBranchIndex()));
     }
-    if (group.constants().containsAll(branch.rhs())) {
+    boolean needsOldPairs = node.plan.oldPairBranches().contains(branch.column());
+    if (group.constants().containsAll(branch.rhs()) || (!needsOldPairs && group.newEnd() == 0)) {
       return;
     }
     PlanNode child = round.findChild(node, group.branchIndex());
@@ -95,7 +114,12 @@ final class GroupSearch {
     if (child == null && !round.isGrowing(node.tree)) {
       child = checker.addNode(node, group.branchIndex(), createPart(group), node.plan.order());
     }
-    splitter.splitGroup(records, stack, group, child == null ? node : child);
+    PlanNode target = child == null ? node : child;
+    if (needsOldPairs
+        || newRowSplitter == null
+        || !newRowSplitter.trySplitGroup(records, stack, group, target)) {
+      splitter.splitGroup(records, stack, group, target);
+    }
   }
 
   private PairRegion createPart(Group group) {
@@ -127,7 +151,9 @@ final class GroupSearch {
     }
     int branchCount = child.plan.branches().size();
     if (branchCount > 0) {
-      searchGroup(new Group(child, 0, branchCount, group.start(), group.end(), constants, 0));
+      searchGroup(
+          new Group(
+              child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd()));
     }
   }
 
@@ -139,11 +165,28 @@ final class GroupSearch {
       return;
     }
     PairScreen screen = scan.signatures.size == 0 ? null : findScreen(group);
-    switch (GroupMethod.chooseMethod(node, screen, group.getSize(), scan.getPartnerCount())) {
+    GroupMethod method =
+        chooseMethod(
+            group, screen, group.newEnd() == 0 ? GroupMethod.Pairs.OLD : GroupMethod.Pairs.ALL);
+    if (method == GroupMethod.SPLIT && scan.trySelectNewPartners(group.newEnd())) {
+      method = chooseMethod(group, screen, GroupMethod.Pairs.NEW);
+      if (method != GroupMethod.SPLIT && !node.plan.oldPairBranches().isEmpty()) {
+        stack.push(
+            group.selectOldPairs(
+                method == GroupMethod.PAIR ? 0 : Objects.requireNonNull(screen).branchIndex));
+      }
+    }
+    switch (method) {
       case PAIR -> listAllPairs(group);
       case SCREEN -> screenPairs(group, Objects.requireNonNull(screen));
       case SPLIT -> stack.push(group);
     }
+  }
+
+  private GroupMethod chooseMethod(
+      Group group, @Nullable PairScreen screen, GroupMethod.Pairs pairs) {
+    return GroupMethod.chooseMethod(
+        group.node(), screen, group.getSize(), scan.getPartnerCount(), pairs);
   }
 
   /** Returns the screen of a group's node, once its groups have cost as much as planning one. */

@@ -22,6 +22,7 @@ final class GroupStack {
    *
    * @param constants some of the columns on which all rows agree
    * @param shift the codes of the first of those branches are equal below this bit
+   * @param newEnd the rows below this offset are new, and their pairs are still to be listed
    */
   record Group(
       PlanNode node,
@@ -30,7 +31,8 @@ final class GroupStack {
       int start,
       int end,
       ColumnSet constants,
-      int shift) {
+      int shift,
+      int newEnd) {
     int getSize() {
       return end - start;
     }
@@ -40,12 +42,17 @@ final class GroupStack {
     }
 
     Group selectBranches(int from, int to) {
-      return new Group(node, from, to, start, end, constants, 0);
+      return new Group(node, from, to, start, end, constants, 0, newEnd);
+    }
+
+    /** Returns the branches from {@code from} on, for which the new pairs have been listed. */
+    Group selectOldPairs(int from) {
+      return new Group(node, from, endBranchIndex, start, end, constants, 0, 0);
     }
 
     /** Returns some of the rows, copied to another range, for only the first branch. */
     Group createPiece(int from, int to, int equalBits) {
-      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits);
+      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd);
     }
 
     private long estimateWork() {
@@ -68,6 +75,20 @@ final class GroupStack {
 
   Group pop() {
     return groups.removeLast();
+  }
+
+  /**
+   * Copies the new rows of {@code group} to {@code target} from index 1 on, until it is full, and
+   * returns their number.
+   */
+  int copyNewRows(Group group, int[] target) {
+    int count = 0;
+    for (int i = group.start; i < group.end; i++) {
+      if (rows[i] < group.newEnd && count < target.length - 1) {
+        target[++count] = rows[i];
+      }
+    }
+    return count;
   }
 
   /** Returns {@link #rows}, with room for a second copy of {@code group} behind it. */
@@ -123,7 +144,8 @@ final class GroupStack {
             start,
             start + group.getSize(),
             group.constants,
-            group.shift);
+            group.shift,
+            group.newEnd);
     System.arraycopy(source, group.start, reserveCopy(copy), start, group.getSize());
     push(copy);
   }

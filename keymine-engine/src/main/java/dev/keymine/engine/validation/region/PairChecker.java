@@ -49,6 +49,7 @@ final class PairChecker {
   private final List<SetBuffer> setsByDepth = new ArrayList<>();
   private final List<SetBuffer> pairsByDepth = new ArrayList<>();
 
+  private final SetBuffer lostSets;
   private final long[] emptySet;
   private final long[] agreeSet;
   private final long[] lhs;
@@ -64,6 +65,7 @@ final class PairChecker {
     planCost = round.budget.limits().planCost();
     emptySet = new long[round.comparator.setWordCount];
     agreeSet = emptySet.clone();
+    lostSets = new SetBuffer(emptySet.length);
     lhs = emptySet.clone();
     openRhs = emptySet.clone();
     setsByDepth.add(new SetBuffer(emptySet.length));
@@ -92,6 +94,7 @@ final class PairChecker {
             .toArray();
     // From the last node up, since no pair may stop before it.
     PlanNode node = addNode(null, 0, region, ColumnOrder.of(region.allowed()));
+    boolean needsOldPairs = round.task.lostSets() == null || round.task.lostSets()[0].length > 0;
     for (int i = 0; i < (parent == null ? route.length : parent.remainingRouteLength - 1); i++) {
       ColumnSet path = empty.with(Arrays.copyOfRange(route, i + 1, route.length));
       Plan plan =
@@ -99,7 +102,8 @@ final class PairChecker {
               new PairRegion(path, empty, empty, region.rhs(), PairRegion.UNLIMITED),
               node.plan.order(),
               empty,
-              List.of(new Branch(route[i], region.rhs())));
+              List.of(new Branch(route[i], region.rhs())),
+              needsOldPairs ? empty.with(route[i]) : empty);
       PlanNode child = node;
       node = child.tree.addNode(plan, null, 0, i + 1, 0);
       node.tree.attachNode(child, node);
@@ -163,7 +167,37 @@ final class PairChecker {
 
     List<Branch> branches = planner.planBranches(sets, region.removeRhs(open), order.columns());
     Collections.reverse(branches);
-    return new Plan(region, order, open, branches);
+    return new Plan(region, order, open, branches, findOldPairBranches(region, branches, sets));
+  }
+
+  /**
+   * Returns at least the columns of the branches in which a lost set refutes more than {@code
+   * sets}.
+   */
+  private ColumnSet findOldPairBranches(PairRegion region, List<Branch> branches, SetBuffer sets) {
+    long[][] allLostSets = round.task.lostSets();
+    if (allLostSets == null) {
+      return new ColumnSet(emptySet).with(branches.stream().mapToInt(Branch::column).toArray());
+    }
+    lostSets.size = 0;
+    lostSets.addRefuting(
+        new SetBuffer(allLostSets, allLostSets[0].length), 0, allLostSets[0].length, region);
+    ColumnSet columns = new ColumnSet(emptySet);
+    for (int i = 0; i < lostSets.size && columns.size() < branches.size(); i++) {
+      ColumnSet lostSet = ColumnSet.read(lostSets.words, i);
+      ColumnSet rest = lostSet.intersect(region.allowed());
+      for (Branch branch : branches) {
+        if (rest.contains(branch.column())) {
+          if (!columns.contains(branch.column())
+              && !lostSet.containsAll(branch.rhs())
+              && sets.removeRefuted(rest.words(), branch.rhs().minus(lostSet).words())) {
+            columns = columns.with(branch.column());
+          }
+          rest = rest.without(branch.column());
+        }
+      }
+    }
+    return columns;
   }
 
   private ColumnSet findOpenRhs(PairRegion region, SetBuffer sets) {

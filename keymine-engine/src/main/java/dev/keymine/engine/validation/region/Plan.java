@@ -12,8 +12,14 @@ import java.util.List;
  *
  * @param open the right-hand sides that are unrefuted for the path alone
  * @param branches from the highest column to the lowest
+ * @param oldPairBranches the columns of the branches that need the pairs of old rows too
  */
-record Plan(PairRegion region, ColumnOrder order, ColumnSet open, List<Branch> branches) {
+record Plan(
+    PairRegion region,
+    ColumnOrder order,
+    ColumnSet open,
+    List<Branch> branches,
+    ColumnSet oldPairBranches) {
   /** Returns the part of the region that has branch {@code index}, and no earlier one. */
   PairRegion createPart(int index, List<ColumnSet> closures) {
     Branch branch = branches.get(index);

@@ -83,7 +83,17 @@ public final class RegionRound {
     memory.reserve(budget.totalBytes());
     try {
       RegionRound round = new RegionRound(task, partitions, budget, compute);
-      round.tasks.submit(() -> round.queuePartitions(skipped));
+      int[] newEnds = new int[partitions.length];
+      if (task.lostSets() != null) {
+        compute.runAll(
+            newEnds.length,
+            i ->
+                newEnds[i] =
+                    skipped[i]
+                        ? 0
+                        : NewRowSplitter.moveNewRecordsFirst(partitions[i], task.input().layout()));
+      }
+      round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();
       return round.createReply(compute);
     } finally {
@@ -91,7 +101,7 @@ public final class RegionRound {
     }
   }
 
-  private void queuePartitions(boolean[] skipped) {
+  private void queuePartitions(boolean[] skipped, int[] newEnds) {
     GroupSearch search = new GroupSearch(state);
     PlanNode root = search.checker.addRouteNodes(null);
     ColumnSet empty = state.task.route().retainBelow(0);
@@ -102,7 +112,8 @@ public final class RegionRound {
         if (!skipped[i] && state.countRows(i) > 1) {
           openWorkCounts[i]++;
           GroupStack stack = new GroupStack(i, new int[0]);
-          stack.push(new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift));
+          stack.push(
+              new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift, newEnds[i]));
           queuedWork.addLast(stack);
         }
       }

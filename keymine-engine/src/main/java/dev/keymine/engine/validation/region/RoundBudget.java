@@ -26,6 +26,9 @@ record RoundBudget(
   /** The arrays of the splitter and of the filter. */
   private static final int BYTES_PER_CHUNK_ROW = 128;
 
+  /** The same with a second splitter and larger screens, for records that flag new rows. */
+  private static final int BYTES_PER_FLAGGED_CHUNK_ROW = 320;
+
   private static final int FIXED_THREAD_BYTES = 128 << 10;
 
   /**
@@ -53,17 +56,16 @@ record RoundBudget(
     long coverBytes = setBytes * task.agreeSets()[0].length;
     long shareBytes = poolBytes / THREAD_DIVISOR;
     ValidationLimits limits = task.limits();
+    long chunkRowBytes =
+        task.lostSets() == null ? BYTES_PER_CHUNK_ROW : BYTES_PER_FLAGGED_CHUNK_ROW;
     int chunkRowCount =
         (int)
             Math.min(
                 Math.min(limits.chunkRowCount(), Math.max(2, rowCount)),
                 Math.max(
-                    MIN_CHUNK_ROW_COUNT,
-                    shareBytes / availableThreadCount / 2 / BYTES_PER_CHUNK_ROW));
+                    MIN_CHUNK_ROW_COUNT, shareBytes / availableThreadCount / 2 / chunkRowBytes));
     long threadBytes =
-        FIXED_THREAD_BYTES
-            + (long) BYTES_PER_CHUNK_ROW * chunkRowCount
-            + SET_COPIES_PER_THREAD * coverBytes;
+        FIXED_THREAD_BYTES + chunkRowBytes * chunkRowCount + SET_COPIES_PER_THREAD * coverBytes;
     int threadCount = Math.clamp(shareBytes / threadBytes, 1, availableThreadCount);
     long rowBytes =
         Math.min(

@@ -71,14 +71,19 @@ class PairScreenTest {
         new GroupStack(
             0, IntStream.range(0, size).map(i -> i * comparator.recordWordCount).toArray());
     Plan plan =
-        new Plan(task.region(), ColumnOrder.of(task.region().allowed()), stream.empty, List.of());
+        new Plan(
+            task.region(),
+            ColumnOrder.of(task.region().allowed()),
+            stream.empty,
+            List.of(),
+            stream.empty);
     PlanNode node = new PlanTree(comparator.setWordCount, 0).addNode(plan, null, 0, 0, 0);
     GroupScan scan = new GroupScan(comparator, size);
     var _ =
         scan.scanGroup(
             records,
             stack,
-            new GroupStack.Group(node, 0, 0, 0, size, stream.empty, 0),
+            new GroupStack.Group(node, 0, 0, 0, size, stream.empty, 0, 0),
             stream.empty.with(ItemBlock.KEY_BIT));
     PairScreen screen =
         new ScreenPlanner(

@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
@@ -11,9 +12,13 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a wide stream. Columns are numbered from 1, and the last is determined by the route.
@@ -29,6 +34,12 @@ final class RandomStream {
   /** By row and column. */
   final List<long[]> rows = new ArrayList<>();
 
+  /** The rows that are flagged as new, by identity. */
+  final Set<long[]> newRows = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Null for tasks that ignore the flags. */
+  long @Nullable [][] lostSets;
+
   RandomStream(long seed, int columnCount, int maxRowCount, int maxCodeBits) {
     this.columnCount = columnCount;
     random = new SplittableRandom(seed);
@@ -40,7 +51,7 @@ final class RandomStream {
         Arrays.stream(columns)
             .map(_ -> 1 + random.nextInt(random.nextBoolean() ? 4 : maxCodeBits))
             .toArray();
-    layout = RecordLayout.create(0, columns, codeBits);
+    layout = RecordLayout.create(0, columns, codeBits).appendField(NewRows.FLAG_COLUMN, 1);
     for (int count = random.nextInt(2, maxRowCount); count > 0; count--) {
       rows.add(new long[columnCount + 1]);
     }
@@ -83,12 +94,16 @@ final class RandomStream {
         region.rhs(),
         witnessBudget,
         limits,
-        null);
+        null,
+        lostSets);
   }
 
   long[] packRecords(List<long[]> selectedRows) {
     long[] records = new long[selectedRows.size() * layout.getWordCount() + 1];
     for (int row = 0; row < selectedRows.size(); row++) {
+      int flagOffset = layout.offsets()[columnCount];
+      records[row * layout.getWordCount() + flagOffset / Long.SIZE] =
+          newRows.contains(selectedRows.get(row)) ? 1L << flagOffset : 0;
       for (int field = 0; field < columnCount; field++) {
         for (int bit = 0; bit < layout.getCodeBits(field); bit++) {
           int offset = layout.offsets()[field] + bit;

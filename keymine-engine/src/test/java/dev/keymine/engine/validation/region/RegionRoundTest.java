@@ -11,8 +11,10 @@ import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,9 +32,19 @@ class RegionRoundTest {
   private final Compute compute = pool.getShare("test", 1, false);
 
   @ParameterizedTest
-  @CsvSource({"600, 6, 60", "150, 14, 800", "80, 36, 300", "40, 62, 200", "30, 140, 120"})
+  @CsvSource({
+    "600, 6, 60, 0",
+    "150, 14, 800, 0",
+    "80, 36, 300, 0",
+    "40, 62, 200, 0",
+    "30, 140, 120, 0",
+    "400, 6, 60, 0.3",
+    "100, 12, 800, 0.03",
+    "60, 14, 400, 0.2",
+    "20, 140, 60, 0.2"
+  })
   void refutesAllThatThePairsOfAFinishedPartitionRefute(
-      int seedCount, int columnCount, int maxRowCount) {
+      int seedCount, int columnCount, int maxRowCount, double newRowShare) {
     int checkedRoundCount = 0;
     for (int seed = 0; seed < seedCount; seed++) {
       RandomStream stream = new RandomStream(seed, columnCount, maxRowCount, 56);
@@ -44,6 +56,9 @@ class RegionRoundTest {
           partitions.stream().map(rows -> compareAllPairs(stream, rows, route)).toList();
       List<ColumnSet> cover = new ArrayList<>(agreeSets.getFirst());
       cover.removeIf(_ -> random.nextInt(8) > 0);
+      if (newRowShare > 0) {
+        cover.addAll(drawBaseline(stream, route, newRowShare));
+      }
       ValidationLimits limits =
           new ValidationLimits(
               2 << 3 * random.nextInt(5), 1 << random.nextInt(6), 1 << random.nextInt(14));
@@ -84,6 +99,23 @@ class RegionRoundTest {
       }
     }
     assertThat(checkedRoundCount).as("finished partitions with pairs").isGreaterThan(seedCount);
+  }
+
+  /** Flags some rows as new, loses some agree sets of the others, and returns the valid sets. */
+  private static List<ColumnSet> drawBaseline(
+      RandomStream stream, ColumnSet route, double newRowShare) {
+    List<long[]> oldRows = new ArrayList<>();
+    stream.rows.forEach(
+        row -> (stream.random.nextDouble() < newRowShare ? stream.newRows : oldRows).add(row));
+    List<ColumnSet> sets = new ArrayList<>(compareAllPairs(stream, oldRows, route));
+    sets.sort(Comparator.comparingInt(ColumnSet::size));
+    SetList lostSets = new SetList(stream.empty.words().length);
+    for (int count = stream.random.nextInt(4); count > 0 && !sets.isEmpty(); count--) {
+
+      lostSets.add(sets.removeLast().words());
+    }
+    stream.lostSets = lostSets.toArrays();
+    return sets;
   }
 
   private static PairRegion drawRegion(RandomStream stream, ColumnSet route) {
