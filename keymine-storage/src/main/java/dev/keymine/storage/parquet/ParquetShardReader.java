@@ -82,6 +82,10 @@ public final class ParquetShardReader implements ShardReader {
                   MAX_SPLIT_ROW_COUNT));
       maxSplitBytes = sizing.maxSplitBytes();
       threadCount = sizing.threadCount();
+      double bufferBytes = file.decodePart("footer", this::estimateBytesInUse);
+      if (bufferBytes > 0 && bufferBytes <= sizing.maxBufferBytes()) {
+        file.bufferIfUncached((int) Math.ceil(bufferBytes));
+      }
     } catch (RuntimeException e) {
       file.close();
       throw e;
@@ -110,6 +114,18 @@ public final class ParquetShardReader implements ShardReader {
       file.selectRange(Math.min(startOffset, endOffset), endOffset);
     }
     return rowCount;
+  }
+
+  /** Returns the size of the row groups that the splits in flight and the next one span. */
+  private double estimateBytesInUse() {
+    double bytes = 0;
+    for (SelectedGroup selected : rowGroups) {
+      RowGroup group = selected.rowGroup();
+      double splitCount = Math.max(1, Math.ceilDiv(group.numRows(), maxSplitRowCount));
+      double groupBytes = (double) RowGroups.getEndOffset(group) - RowGroups.getStartOffset(group);
+      bytes = Math.max(bytes, groupBytes * (1 + Math.ceil((threadCount + 1) / splitCount)));
+    }
+    return Math.min(bytes, (double) getSizeBytes());
   }
 
   @Override
@@ -151,9 +167,9 @@ public final class ParquetShardReader implements ShardReader {
       endOffset = Math.max(endOffset, RowGroups.getEndOffset(chunk));
       largestColumnBytes = Math.max(largestColumnBytes, chunk.metaData().totalUncompressedSize());
     }
-    // The sequential read also brings the row group into the page cache. It waits until every
-    // thread has a split.
-    if (nextSplitIndex >= threadCount) {
+    // The sequential read also brings the row group into the buffer or the page cache. Without a
+    // buffer, it waits until every thread has a split.
+    if (nextSplitIndex >= threadCount || file.isBuffered()) {
       file.advanceChecksum(endOffset);
     }
 

@@ -4,10 +4,14 @@ import dev.hardwood.InputFile;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.file.ReadAheadInputStream;
+import dev.keymine.storage.file.RingBufferChannel;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -24,12 +28,13 @@ final class VerifiedFile implements InputFile {
   private static final int BLOCK_BYTES = 16 << 10;
 
   private static final int MAX_READ_BYTES = 128 << 10;
+  private static final int READ_AHEAD_BYTES = 8 << 20;
 
   /** The limit on the footer and on a page, compressed or not. */
   static final int MAX_RANGE_BYTES = 256 << 20;
 
   private final DataFile file;
-  private final DataFile.Channel channel;
+  private volatile DataFile.Channel channel;
   private final long sizeBytes;
   private final AtomicIntegerArray blockCrcs;
   private final Checksum checksum = new Checksum();
@@ -52,13 +57,40 @@ final class VerifiedFile implements InputFile {
     channel.prefetch(checksumOffset, rangeEndOffset);
   }
 
+  /**
+   * Bypasses the page cache if the selected range is large and not cached. The last {@code
+   * bufferBytes} of the checksum's range then stay in memory. Call it before {@link
+   * #advanceChecksum}.
+   */
+  void bufferIfUncached(int bufferBytes) {
+    Path path = file.findLocalPath();
+    if (path == null
+        || !ReadAheadInputStream.isWorthwhile(rangeEndOffset - checksumOffset, READ_AHEAD_BYTES)
+        || ReadAheadInputStream.isCached(path)) {
+      return;
+    }
+    long offset = checksumOffset & -ReadAheadInputStream.ALIGNMENT_BYTES;
+    try {
+      InputStream input = new ReadAheadInputStream(path, offset, READ_AHEAD_BYTES);
+      channel = new RingBufferChannel(file, channel, input, offset, bufferBytes);
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file, e);
+    }
+  }
+
+  boolean isBuffered() {
+    return channel instanceof RingBufferChannel;
+  }
+
   /** Extends the checksum to at least {@code endOffset}. Callers serialize their calls. */
   void advanceChecksum(long endOffset) {
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(MAX_READ_BYTES, sizeBytes));
     while (checksumOffset < Math.min(endOffset, rangeEndOffset)) {
-      readBlocks(
-          checksumOffset,
-          buffer.clear().limit((int) Math.min(buffer.capacity(), rangeEndOffset - checksumOffset)));
+      buffer.clear().limit((int) Math.min(buffer.capacity(), rangeEndOffset - checksumOffset));
+      if (channel instanceof RingBufferChannel ring) {
+        ring.advanceTo(checksumOffset + buffer.limit());
+      }
+      readBlocks(checksumOffset, buffer);
       checksum.addBytes(buffer.array(), 0, buffer.limit());
       checksumOffset += buffer.limit();
     }

@@ -41,6 +41,7 @@ public final class StagingArea implements AutoCloseable {
   private static final int MIN_SPLIT_BYTES = 64 << 10;
   private static final int MAX_CSV_SPLIT_BYTES = 4 << 20;
   private static final int MAX_PARQUET_SPLIT_BYTES = 16 << 20;
+  private static final int MAX_BUFFER_BYTES = 1 << 30;
 
   private final WorkerContext context;
   private final BlockCache blockCache;
@@ -293,14 +294,15 @@ public final class StagingArea implements AutoCloseable {
   /** Each open reader keeps a buffer for every split that it has had in flight. */
   private SplitSizing chooseSplitSizing(TableSchema schema, int scanCount) {
     int threadCount = context.config().threadCount();
-    long bytes = context.memory().getCapacityBytes() / 16 / (threadCount + 1) / scanCount;
+    long bytes = context.memory().getCapacityBytes() / 16 / scanCount;
     return new SplitSizing(
         threadCount,
         Math.clamp(
-            bytes,
+            bytes / (threadCount + 1),
             MIN_SPLIT_BYTES,
             schema.format() == TableSchema.Format.CSV
                 ? MAX_CSV_SPLIT_BYTES
-                : MAX_PARQUET_SPLIT_BYTES));
+                : MAX_PARQUET_SPLIT_BYTES),
+        Math.clamp(bytes, 0, MAX_BUFFER_BYTES));
   }
 }

@@ -3,6 +3,7 @@ package dev.keymine.storage.csv.stream;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.file.ReadAheadInputStream;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
@@ -18,11 +19,6 @@ public final class ChecksumInputStream extends InputStream {
   /** Small enough that the native copy, the heap copy and the hash share the L2 cache. */
   private static final int MAX_READ_BYTES = 64 << 10;
 
-  private static final int READ_AHEAD_BLOCK_COUNT = 8;
-
-  /** A file is read ahead if it fills the buffers this many times. */
-  private static final int MIN_READ_AHEAD_RATIO = 16;
-
   private final DataFile file;
   private final Object initialVersion;
   private final long initialSizeBytes;
@@ -35,17 +31,10 @@ public final class ChecksumInputStream extends InputStream {
     initialVersion = file.getVersion();
     initialSizeBytes = file.getSizeBytes();
     Path path = file.findLocalPath();
-    int blockBytes = readAheadBytes / READ_AHEAD_BLOCK_COUNT;
     try {
       input =
-          path != null
-                  && blockBytes >= MAX_READ_BYTES
-                  && initialSizeBytes / MIN_READ_AHEAD_RATIO >= readAheadBytes
-              ? new ReadAheadInputStream(
-                  path,
-                  READ_AHEAD_BLOCK_COUNT,
-                  Integer.highestOneBit(blockBytes),
-                  !ReadAheadInputStream.isCached(path))
+          path != null && ReadAheadInputStream.isWorthwhile(initialSizeBytes, readAheadBytes)
+              ? new ReadAheadInputStream(path, 0, readAheadBytes)
               : file.openStream();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);

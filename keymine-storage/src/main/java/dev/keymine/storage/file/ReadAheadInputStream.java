@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv.stream;
+package dev.keymine.storage.file;
 
 import dev.keymine.common.DirectIo;
 import dev.keymine.common.KeymineException;
@@ -21,9 +21,14 @@ import java.util.stream.IntStream;
  * Reads a file sequentially, with the next blocks being read on other threads. Direct reads bypass
  * the page cache, which costs more CPU time to fill than the text takes to parse (journal/scan.md).
  */
-final class ReadAheadInputStream extends InputStream {
+public final class ReadAheadInputStream extends InputStream {
+  private static final int BLOCK_COUNT = 8;
+
+  /** A range is read ahead if it fills the buffers this many times. */
+  private static final int MIN_FILL_COUNT = 16;
+
   /** A multiple of the block size of file systems. */
-  private static final int ALIGNMENT_BYTES = 64 << 10;
+  public static final int ALIGNMENT_BYTES = 64 << 10;
 
   private static final int CACHE_SAMPLE_COUNT = 4;
 
@@ -40,11 +45,24 @@ final class ReadAheadInputStream extends InputStream {
   private record Block(long position, ByteBuffer buffer, Future<Integer> firstRead) {}
 
   /**
+   * Opens {@code file} at a multiple of {@link #ALIGNMENT_BYTES}. Requires {@link #isWorthwhile}.
+   */
+  public ReadAheadInputStream(Path file, long startOffset, int readAheadBytes) throws IOException {
+    this(
+        file,
+        startOffset,
+        BLOCK_COUNT,
+        Integer.highestOneBit(readAheadBytes / BLOCK_COUNT),
+        !isCached(file));
+  }
+
+  /**
    * Opens {@code file} with {@code blockCount} buffers of {@code blockBytes} each. If {@code
    * direct}, that is a multiple of 64 KiB.
    */
-  ReadAheadInputStream(Path file, int blockCount, int blockBytes, boolean direct)
+  ReadAheadInputStream(Path file, long startOffset, int blockCount, int blockBytes, boolean direct)
       throws IOException {
+    nextPosition = startOffset;
     ByteBuffer memory =
         ByteBuffer.allocateDirect(blockCount * blockBytes + 2 * ALIGNMENT_BYTES)
             .alignedSlice(ALIGNMENT_BYTES);
@@ -56,8 +74,14 @@ final class ReadAheadInputStream extends InputStream {
     }
   }
 
+  /** Returns whether buffers of {@code readAheadBytes} pay for a range of {@code rangeBytes}. */
+  public static boolean isWorthwhile(long rangeBytes, int readAheadBytes) {
+    return readAheadBytes >= BLOCK_COUNT * ALIGNMENT_BYTES
+        && rangeBytes / MIN_FILL_COUNT >= readAheadBytes;
+  }
+
   /** Returns whether samples from the second half of {@code file} are in the page cache. */
-  static boolean isCached(Path file) {
+  public static boolean isCached(Path file) {
     try (FileChannel channel = FileChannel.open(file);
         Arena arena = Arena.ofConfined()) {
       long size = channel.size();

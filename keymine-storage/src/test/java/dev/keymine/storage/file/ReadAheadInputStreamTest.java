@@ -1,4 +1,4 @@
-package dev.keymine.storage.csv.stream;
+package dev.keymine.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +23,7 @@ class ReadAheadInputStreamTest {
     new SplittableRandom(byteCount).nextBytes(expected);
     Path file = Files.write(directory.resolve("file"), expected);
 
-    try (InputStream input = new ReadAheadInputStream(file, 4, 100, false)) {
+    try (InputStream input = new ReadAheadInputStream(file, 0, 4, 100, false)) {
       assertThat(input.readAllBytes()).isEqualTo(expected);
       assertThat(input.read()).isEqualTo(-1);
     }
@@ -36,7 +36,7 @@ class ReadAheadInputStreamTest {
     new SplittableRandom(byteCount).nextBytes(expected);
     Path file = Files.write(directory.resolve("file"), expected);
 
-    try (InputStream input = new ReadAheadInputStream(file, 4, 64 << 10, true)) {
+    try (InputStream input = new ReadAheadInputStream(file, 0, 4, 64 << 10, true)) {
       assertThat(input.readAllBytes()).isEqualTo(expected);
       assertThat(input.read()).isEqualTo(-1);
     }
@@ -53,7 +53,7 @@ class ReadAheadInputStreamTest {
   void reportsNoEndOfFileOnceClosed() throws IOException {
     InputStream input =
         new ReadAheadInputStream(
-            Files.write(directory.resolve("file"), new byte[1000]), 4, 100, false);
+            Files.write(directory.resolve("file"), new byte[1000]), 0, 4, 100, false);
     input.close();
 
     assertThatThrownBy(input::read).isInstanceOf(IOException.class);
