@@ -2,11 +2,11 @@ package dev.keymine.engine.validation.fingerprint;
 
 import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.Memory;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.validation.protocol.FingerprintOutcome;
 import dev.keymine.engine.validation.protocol.FingerprintPlan;
 import dev.keymine.rpc.ByteSlice;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,18 +40,22 @@ final class FingerprintChecker {
    * @param fetch is given no lists for the prefixes, or selections for the tails. All lists are
    *     indexed by partition and then by sender.
    */
-  FingerprintOutcome findConflicts(UnaryOperator<List<List<ByteSlice>>> fetch) {
+  FingerprintOutcome findConflicts(
+      MemoryAccount sliceMemory, UnaryOperator<List<List<ByteSlice>>> fetch) {
     List<List<ByteSlice>> prefixes = fetch.apply(List.of());
+    PartitionChecker.Repeats[] repeats = new PartitionChecker.Repeats[prefixes.size()];
+    visitPartitions((checker, i) -> {
+      repeats[i] = checker.selectRepeats(prefixes.get(i));
+      sliceMemory.reserve((long) Integer.BYTES * repeats[i].prefixes().length);
+    });
     List<List<ByteSlice>> selections =
-        new ArrayList<>(Collections.nCopies(prefixes.size(), List.of()));
-    visitPartitions((checker, i) -> selections.set(i, checker.selectRepeats(prefixes.get(i))));
+        Arrays.stream(repeats).map(PartitionChecker.Repeats::selections).toList();
     AtomicLong repeatCount = new AtomicLong();
     if (countValues(selections) > 0) {
       List<List<ByteSlice>> tails = plan.getTailBytes() == 0 ? selections : fetch.apply(selections);
       visitPartitions((checker, i) ->
           repeatCount.addAndGet(
-              checker.compareRecords(
-                  plan.startPartition() + i, prefixes.get(i), selections.get(i), tails.get(i))));
+              checker.compareRecords(plan.startPartition() + i, repeats[i], tails.get(i))));
     }
     return conflicts.createOutcome(0, countValues(prefixes), repeatCount.get());
   }

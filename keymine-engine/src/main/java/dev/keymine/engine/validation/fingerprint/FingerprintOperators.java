@@ -163,7 +163,8 @@ public final class FingerprintOperators {
               request.conflictLimit(),
               context.getCompute(request.tag()),
               memory)
-          .findConflicts(selections -> fetcher.fetchSlice(slice, selections, fetchedMemory));
+          .findConflicts(
+              fetchedMemory, selections -> fetcher.fetchSlice(slice, selections, fetchedMemory));
     }
   }
 

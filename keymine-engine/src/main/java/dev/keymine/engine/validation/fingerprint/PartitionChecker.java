@@ -28,6 +28,14 @@ final class PartitionChecker implements AutoCloseable {
   private int[] prefixes = {};
   private int[] indexes = {};
 
+  /**
+   * The selected records of a partition.
+   *
+   * @param selections by sender, their indexes in its list
+   * @param prefixes theirs, one sender after another
+   */
+  record Repeats(List<ByteSlice> selections, int[] prefixes) {}
+
   PartitionChecker(
       FingerprintPlan plan, int senderCount, ConflictCollector conflicts, Memory memory) {
     this.plan = plan;
@@ -39,8 +47,8 @@ final class PartitionChecker implements AutoCloseable {
     blockEnds = new int[senderCount];
   }
 
-  /** Returns, for each sender's list, the indexes of the prefixes that occur twice in all lists. */
-  List<ByteSlice> selectRepeats(List<ByteSlice> prefixLists) {
+  /** Selects the prefixes that occur twice in the senders' lists together. */
+  Repeats selectRepeats(List<ByteSlice> prefixLists) {
     decodePrefixes(prefixLists);
     int blockBits = Math.min(plan.prefixBits(), MAX_BITMAP_BITS);
     // Words alternate between the prefixes that were seen and those that were seen again.
@@ -59,27 +67,24 @@ final class PartitionChecker implements AutoCloseable {
     for (int sender = 0; sender < starts.length; sender++) {
       selections[sender] = EliasFano.encodeValues(indexes, starts[sender], selectedEnds[sender]);
     }
-    return List.of(selections);
+    return new Repeats(List.of(selections), gatherPrefixes(selectedEnds));
+  }
+
+  private int[] gatherPrefixes(int[] selectedEnds) {
+    int count = 0;
+    for (int sender = 0; sender < starts.length; sender++) {
+      int start = starts[sender];
+      for (int i = start; i < selectedEnds[sender]; i++) {
+        prefixes[count++] = prefixes[start + indexes[i]];
+      }
+    }
+    return Arrays.copyOf(prefixes, count);
   }
 
   /** Reports the conflicts among the selected records, and returns how many of them are repeats. */
-  long compareRecords(
-      int partition,
-      List<ByteSlice> prefixLists,
-      List<ByteSlice> selections,
-      List<ByteSlice> tails) {
-    decodePrefixes(prefixLists);
-    int totalCount = 0;
-    for (int sender = 0; sender < starts.length; sender++) {
-      int start = starts[sender];
-      int count = EliasFano.getCount(selections.get(sender));
-      EliasFano.decodeValues(selections.get(sender), indexes, 0);
-      for (int i = 0; i < count; i++) {
-        prefixes[start + i] = prefixes[start + indexes[i]];
-      }
-      ends[sender] = start + count;
-      totalCount += count;
-    }
+  long compareRecords(int partition, Repeats repeats, List<ByteSlice> tails) {
+    int totalCount = assignRanges(repeats.selections);
+    System.arraycopy(repeats.prefixes, 0, prefixes, 0, totalCount);
     int blockCountBits =
         Integer.SIZE - Integer.numberOfLeadingZeros(totalCount / BLOCK_RECORD_COUNT);
     int blockBits = Math.max(0, plan.prefixBits() - blockCountBits);
@@ -103,11 +108,19 @@ final class PartitionChecker implements AutoCloseable {
   }
 
   private void decodePrefixes(List<ByteSlice> prefixLists) {
+    var _ = assignRanges(prefixLists);
+    for (int sender = 0; sender < starts.length; sender++) {
+      EliasFano.decodeValues(prefixLists.get(sender), prefixes, starts[sender]);
+    }
+  }
+
+  /** Gives each sender a range as long as its list, and returns their total length. */
+  private int assignRanges(List<ByteSlice> lists) {
     int totalCount = 0;
     for (int sender = 0; sender < starts.length; sender++) {
       starts[sender] = totalCount;
       blockEnds[sender] = totalCount;
-      totalCount = Math.addExact(totalCount, EliasFano.getCount(prefixLists.get(sender)));
+      totalCount = Math.addExact(totalCount, EliasFano.getCount(lists.get(sender)));
       ends[sender] = totalCount;
     }
     if (totalCount > prefixes.length) {
@@ -116,9 +129,7 @@ final class PartitionChecker implements AutoCloseable {
       prefixes = new int[capacity];
       indexes = new int[capacity];
     }
-    for (int sender = 0; sender < starts.length; sender++) {
-      EliasFano.decodeValues(prefixLists.get(sender), prefixes, starts[sender]);
-    }
+    return totalCount;
   }
 
   /**
@@ -138,8 +149,8 @@ final class PartitionChecker implements AutoCloseable {
     for (int sender = 0; sender < starts.length; sender++) {
       int end = blockStarts[sender];
       int senderEnd = ends[sender];
-      while (end < senderEnd && prefixes[end] <= highestPrefix) {
-        end++;
+      for (int step = Integer.highestOneBit(senderEnd - end); step > 0; step >>= 1) {
+        end += end + step <= senderEnd && prefixes[end + step - 1] <= highestPrefix ? step : 0;
       }
       blockEnds[sender] = end;
       count += end - blockStarts[sender];

@@ -7,6 +7,7 @@ import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.worker.RowSelection;
 import dev.keymine.engine.validation.protocol.FingerprintPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Turns chunks of rows into runs of records that are grouped by partition. For one thread. */
@@ -17,15 +18,20 @@ final class RunBuilder {
   private final FingerprintPlan plan;
   private final MemoryAccount memory;
   private final int runRecordCount;
+  private final int remainderBits;
+  private final long remainderMask;
+  private final int partitionMask;
   private final RowSelection selection;
   private final MergeCache cache;
   private final List<Run> runs = new ArrayList<>();
 
-  /** Word-major, so that packing a column is a vectorizable loop. */
-  private final long[][] words;
+  /**
+   * The fingerprints of a chunk and, unless a key is checked, the codes in each word of a record.
+   */
+  private final long[][] chunkFields;
 
-  /** Relative to the plan's first partition. */
-  private final short[] partitions;
+  /** The same for the open run. */
+  private final long[][] fields;
 
   private int size;
   private long nullRowCount;
@@ -42,31 +48,39 @@ final class RunBuilder {
     this.plan = plan;
     this.memory = memory;
     this.runRecordCount = runRecordCount;
+    remainderBits = plan.getRemainderBits();
+    remainderMask = RecordLayout.createMask(remainderBits);
+    partitionMask = (1 << plan.partitionBits()) - 1;
     selection = new RowSelection(chunks);
-    int wordCount = plan.layout().getWordCount();
-    int capacity = runRecordCount + selection.getKeys().length;
+    int fieldCount = 1 + (plan.checksKey() ? 0 : plan.layout().getWordCount());
+    int chunkCapacity = selection.getKeys().length;
     int slotCount =
         Integer.highestOneBit(
-            Math.max(2, Math.min(runRecordCount, MAX_MERGE_WORD_COUNT / (wordCount + 1))));
-    memory.reserve(((long) capacity + slotCount) * (wordCount + 1) * Long.BYTES);
-    words = new long[wordCount][capacity];
-    partitions = new short[capacity];
-    cache = new MergeCache(plan, slotCount);
+            Math.max(2, Math.min(runRecordCount, MAX_MERGE_WORD_COUNT / Math.max(2, fieldCount))));
+    memory.reserve(
+        ((long) runRecordCount + chunkCapacity + slotCount) * Math.max(2, fieldCount) * Long.BYTES);
+    chunkFields = new long[fieldCount][];
+    Arrays.setAll(chunkFields, i -> i == 0 ? selection.getKeys() : new long[chunkCapacity]);
+    fields = new long[fieldCount][runRecordCount];
+    cache = new MergeCache(plan, fieldCount, slotCount);
   }
 
   void addChunk(Chunk chunk) {
     selectRows(chunk);
-    int count = selection.getRowCount();
-    splitFingerprints(selection.getKeys(), count);
-    plan.layout().packCodes(selection, words, size);
-    if (plan.hasNullFlag()) {
-      for (int columnIndex : plan.layout().columnIndexes()) {
-        flagNulls(selection.readColumn(columnIndex), count);
-      }
+    if (!plan.checksKey()) {
+      packCodes(Arrays.copyOfRange(chunkFields, 1, chunkFields.length));
     }
-    size = cache.removeRepeats(words, partitions, size, size + count);
-    if (size >= runRecordCount) {
-      finishRun();
+    int count = cache.removeRepeats(chunkFields, selection.getRowCount());
+    for (int start = 0; start < count; ) {
+      int length = Math.min(count - start, runRecordCount - size);
+      for (int field = 0; field < fields.length; field++) {
+        System.arraycopy(chunkFields[field], start, fields[field], size, length);
+      }
+      start += length;
+      size += length;
+      if (size == runRecordCount) {
+        finishRun();
+      }
     }
   }
 
@@ -92,14 +106,11 @@ final class RunBuilder {
     plan.convertToFingerprints(fingerprints, count);
     if (plan.nullsDistinct() || plan.getFraction() < 1) {
       boolean[] dropped = selection.getDropped();
-      int shift = plan.getRemainderBits();
-      int partitionMask = (1 << plan.partitionBits()) - 1;
-      int start = plan.startPartition();
+
       int partitionCount = plan.getPartitionCount();
       int nullCount = 0;
       for (int i = 0; i < count; i++) {
-        boolean outside =
-            ((int) (fingerprints[i] >>> shift) - start & partitionMask) >= partitionCount;
+        boolean outside = getPartition(fingerprints[i]) >= partitionCount;
         nullCount += dropped[i] && !outside ? 1 : 0;
         dropped[i] |= outside;
       }
@@ -108,35 +119,30 @@ final class RunBuilder {
     }
   }
 
-  private void splitFingerprints(long[] fingerprints, int count) {
-    int shift = plan.getRemainderBits();
-    long remainderMask = RecordLayout.createMask(shift);
-    // With a single partition the shift may be 64, which Java takes as 0.
-    int partitionMask = (1 << plan.partitionBits()) - 1;
-    int start = plan.startPartition();
-    long[] firstWords = words[0];
-    for (int i = 0; i < count; i++) {
-      firstWords[size + i] = fingerprints[i] & remainderMask;
-      partitions[size + i] = (short) ((int) (fingerprints[i] >>> shift) - start & partitionMask);
+  private void packCodes(long[][] words) {
+    int count = selection.getRowCount();
+    Arrays.fill(words[0], 0, count, 0);
+    plan.layout().packCodes(selection, words, 0);
+    if (plan.hasNullFlag()) {
+      for (int columnIndex : plan.layout().columnIndexes()) {
+        flagNulls(selection.readColumn(columnIndex), count, words[0]);
+      }
     }
   }
 
-  private void flagNulls(long[] codes, int count) {
+  private void flagNulls(long[] codes, int count, long[] firstWords) {
     long flag = 1L << plan.getRemainderBits();
     for (int i = 0; i < count; i++) {
-      words[0][size + i] |= codes[i] == EncodedShard.NULL_CODE ? flag : 0;
+      firstWords[i] |= codes[i] == EncodedShard.NULL_CODE ? flag : 0;
     }
   }
 
   /** Empties the buffer into a run, by a counting sort. */
   private void finishRun() {
-    int wordCount = words.length;
+    int wordCount = plan.layout().getWordCount();
     memory.reserve(
         (long) size * wordCount * Long.BYTES + (long) plan.getPartitionCount() * Integer.BYTES);
-    int[] positions = new int[plan.getPartitionCount()];
-    for (int i = 0; i < size; i++) {
-      positions[partitions[i]]++;
-    }
+    int[] positions = countPartitions();
     int total = 0;
     for (int partition = 0; partition < positions.length; partition++) {
       int partitionSize = positions[partition];
@@ -153,23 +159,44 @@ final class RunBuilder {
     size = 0;
   }
 
-  private void scatterWords(int[] positions, long[] records) {
-    long[] firstWords = words[0];
+  private int[] countPartitions() {
+    int[] counts = new int[plan.getPartitionCount()];
+    long[] fingerprints = fields[0];
     for (int i = 0; i < size; i++) {
-      records[positions[partitions[i]]++] = firstWords[i];
+      counts[getPartition(fingerprints[i])]++;
+    }
+    return counts;
+  }
+
+  private void scatterWords(int[] positions, long[] records) {
+    long[] fingerprints = fields[0];
+    long[] codes = fields[fields.length - 1];
+    long codeMask = plan.checksKey() ? 0 : -1;
+    for (int i = 0; i < size; i++) {
+      long fingerprint = fingerprints[i];
+      records[positions[getPartition(fingerprint)]++] =
+          (fingerprint & remainderMask) | (codes[i] & codeMask);
     }
   }
 
   private void scatterRecords(int[] positions, long[] records) {
-    long[] firstWords = words[0];
-    long[] secondWords = words[1];
+    int wordCount = fields.length - 1;
+    long[] fingerprints = fields[0];
+    long[] firstWords = fields[1];
+    long[] secondWords = fields[2];
     for (int i = 0; i < size; i++) {
-      int start = positions[partitions[i]]++ * words.length;
-      records[start] = firstWords[i];
+      int start = positions[getPartition(fingerprints[i])]++ * wordCount;
+      records[start] = (fingerprints[i] & remainderMask) | firstWords[i];
       records[start + 1] = secondWords[i];
-      for (int w = 2; w < words.length; w++) {
-        records[start + w] = words[w][i];
+      for (int w = 2; w < wordCount; w++) {
+        records[start + w] = fields[w + 1][i];
       }
     }
+  }
+
+  /** Returns the partition of {@code fingerprint}, relative to the plan's first. */
+  private int getPartition(long fingerprint) {
+    // With a single partition the shift may be 64, which Java takes as 0.
+    return (int) (fingerprint >>> remainderBits) - plan.startPartition() & partitionMask;
   }
 }
