@@ -4,7 +4,9 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
 public final class RowSelection implements CodeSource {
@@ -74,6 +76,23 @@ public final class RowSelection implements CodeSource {
       dropped[i] = !filter.acceptsKey(keys[i]);
     }
     removeDropped();
+  }
+
+  /**
+   * Keeps the unflagged rows whose keys pass {@code filter}, which should be few, and clears the
+   * flags.
+   */
+  void retainKeys(LongPredicate filter) {
+    boolean allRows = hasAllRows();
+    int keptCount = 0;
+    for (int i = 0; i < rowCount; i++) {
+      if (filter.test(keys[i]) && !dropped[i]) {
+        rowIndexes[keptCount] = allRows ? i : rowIndexes[i];
+        keys[keptCount++] = keys[i];
+      }
+    }
+    Arrays.fill(dropped, 0, rowCount, false);
+    rowCount = keptCount;
   }
 
   /** Removes the flagged rows, and clears the flags. */
