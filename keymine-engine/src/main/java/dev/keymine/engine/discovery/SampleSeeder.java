@@ -2,7 +2,6 @@ package dev.keymine.engine.discovery;
 
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.discovery.knowledge.SearchState;
-import dev.keymine.engine.discovery.witness.SparseColumnSeeder;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.Frequencies;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -11,6 +10,7 @@ import dev.keymine.lattice.AgreeSetCollector;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -23,6 +23,9 @@ final class SampleSeeder {
   private static final int SEED_COMPARISON_COUNT = 1 << 21;
 
   private static final int MIN_SEED_PAIR_COUNT = 32;
+
+  /** The most sampled rows that are read for the single columns that may determine one RHS. */
+  private static final int MAX_ROWS_PER_RHS = 1 << 20;
 
   private final ClusterSession session;
   private final RowSample sample;
@@ -55,7 +58,7 @@ final class SampleSeeder {
     SearchState state = new SearchState(session, space, false, memoryBytes);
     history.attachState(state, /* reduced= */ false);
     seedCover(state, frequencies);
-    SparseColumnSeeder.seedCover(session, state);
+    refuteLevelOne(state, frequencies);
     return state;
   }
 
@@ -102,5 +105,69 @@ final class SampleSeeder {
         });
     state.recordWitnesses(witnesses.build());
     state.addAgreeSets(agreeSets.toArrays());
+  }
+
+  /**
+   * Tests the unrefuted dependencies between two columns on all sampled rows. The first pairs
+   * rarely differ in a column that has one value on most rows, and each such dependency would cost
+   * a check.
+   */
+  private void refuteLevelOne(SearchState state, Frequencies[] frequencies) {
+    int[] columnIndexes = state.space.listFirstMembers();
+    ColumnSet[] unrefuted = new ColumnSet[columnIndexes.length];
+    Arrays.setAll(unrefuted, i -> state.cover.findUnrefuted(state.space.getEmptySet().with(i + 1)));
+    int[] digestColumnIndexes =
+        Objects.requireNonNullElse(state.findDigestColumnIndexes(), new int[0]);
+    int[][] firstRows = new int[columnIndexes.length][];
+    int[][] secondRows = new int[columnIndexes.length][];
+    session.compute.runAll(
+        columnIndexes.length,
+        rhs -> {
+          int[] first = new int[columnIndexes.length];
+          int[] second = new int[columnIndexes.length];
+          int pairCount = 0;
+          int readRowCount = 0;
+          // The least selective columns come first, and are the least likely to determine the RHS.
+          for (int lhs = 0; lhs < first.length && readRowCount < MAX_ROWS_PER_RHS; lhs++) {
+            if (unrefuted[lhs].contains(rhs + 1)
+                && !hasEqualPair(sample.readColumn(columnIndexes[lhs]), first, second, pairCount)) {
+              int[] previousRows = frequencies[columnIndexes[lhs]].previousRows();
+              int row = findDifferentRow(sample.readColumn(columnIndexes[rhs]), previousRows);
+              readRowCount += row;
+              if (row < previousRows.length) {
+                first[pairCount] = row;
+                second[pairCount++] = previousRows[row];
+              }
+            }
+          }
+          firstRows[rhs] = Arrays.copyOf(first, pairCount);
+          secondRows[rhs] = Arrays.copyOf(second, pairCount);
+        });
+    int[] first = Arrays.stream(firstRows).flatMapToInt(Arrays::stream).toArray();
+    int[] second = Arrays.stream(secondRows).flatMapToInt(Arrays::stream).toArray();
+    Witnesses witnesses =
+        sample.compareRows(columnIndexes, digestColumnIndexes, first, second, first.length);
+    state.recordWitnesses(witnesses);
+    state.addAgreeSets(witnesses.agreeSets());
+  }
+
+  private static boolean hasEqualPair(
+      long[] codes, int[] firstRows, int[] secondRows, int pairCount) {
+    for (int i = 0; i < pairCount; i++) {
+      if (codes[firstRows[i]] == codes[secondRows[i]]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the first row whose code differs from that of its previous row, or the row count. */
+  private static int findDifferentRow(long[] codes, int[] previousRows) {
+    int row = 0;
+    while (row < previousRows.length
+        && (previousRows[row] < 0 || codes[row] == codes[previousRows[row]])) {
+      row++;
+    }
+    return row;
   }
 }
