@@ -1,8 +1,6 @@
 package dev.keymine.cli.cluster;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.cli.generate.Distribution;
-import dev.keymine.cli.generate.Mixing;
 import dev.keymine.common.Futures;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.WorkerEngine;
@@ -32,11 +30,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -54,8 +49,7 @@ record EngineWarmUp(Path directory, boolean usesTls, Supplier<Duration> idleTime
   private static final int ENGINE_COUNT = 3;
   private static final int THREADS_PER_ENGINE = 2;
   private static final long ENGINE_MEMORY_BYTES = 32L << 20;
-  private static final int MAX_SHARD_ROW_COUNT = 24_000;
-  private static final int COLUMN_COUNT = 18;
+  private static final int CSV_JOB_COUNT = 16;
   private static final Duration MIN_IDLE_TIME = Duration.ofMillis(250);
   private static final System.Logger LOGGER = System.getLogger(EngineWarmUp.class.getName());
 
@@ -127,7 +121,8 @@ record EngineWarmUp(Path directory, boolean usesTls, Supplier<Duration> idleTime
         sockets.put(id, transport);
         Objects.requireNonNull(transports.get(id)).connect(transport);
       }
-      Snapshot snapshot = engines.createSnapshot("warm-up", List.of("*.csv"), InputOptions.DEFAULT);
+      Snapshot snapshot =
+          engines.createSnapshot("warm-up", List.of("shard-*"), InputOptions.DEFAULT);
       JobOptions options =
           new JobOptions(
               -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, reducerCount);
@@ -151,58 +146,14 @@ record EngineWarmUp(Path directory, boolean usesTls, Supplier<Duration> idleTime
         id -> Objects.requireNonNull(peers.get(id)).getLocalAddress());
   }
 
-  /**
-   * Every table has other columns, since compiled code is discarded at a branch that it has not
-   * seen.
-   */
-  private void writeTable(long seed) throws IOException {
-    Random random = new Random(Mixing.hash(seed, 0));
-    List<Column> columns =
-        IntStream.range(0, COLUMN_COUNT).mapToObj(i -> Column.create(random, i)).toList();
-    String header =
-        IntStream.range(0, COLUMN_COUNT)
-            .mapToObj(i -> "c" + i)
-            .collect(Collectors.joining(",", "id,", "\n"));
-    int rowCount = random.nextInt(MAX_SHARD_ROW_COUNT / 8, MAX_SHARD_ROW_COUNT);
-    long[] ids = new long[COLUMN_COUNT + 1];
+  private void writeTable(int jobIndex) throws IOException {
+    Files.createDirectories(directory);
+    WarmUpTable table = new WarmUpTable(jobIndex);
     for (int shardIndex = 0; shardIndex < ENGINE_COUNT; shardIndex++) {
-      StringBuilder text = new StringBuilder(header);
-      for (int row = 0; row < rowCount; row++) {
-        text.append(++ids[0]);
-        for (int i = 0; i < COLUMN_COUNT; i++) {
-          Column column = columns.get(i);
-          ids[i + 1] =
-              column
-                  .distribution()
-                  .sampleId(Mixing.hash(i, ids[column.source()] / column.divisor()));
-          column.appendValue(ids[i + 1], text.append(','));
-        }
-        text.append('\n');
-      }
-      Files.writeString(Files.createDirectories(directory).resolve(shardIndex + ".csv"), text);
-    }
-  }
-
-  /** A function of the value of column {@code source}, where column 0 is the row id. */
-  private record Column(int source, int divisor, Distribution distribution, int format) {
-    static Column create(Random random, int index) {
-      return new Column(
-          random.nextBoolean() ? 0 : random.nextInt(index + 1),
-          random.nextBoolean() ? 1 : 4,
-          Distribution.createZipf(2L << random.nextInt(18))
-              .withNulls(random.nextInt(4) == 0 ? 0.7 : 0),
-          random.nextInt(4));
-    }
-
-    void appendValue(long id, StringBuilder text) {
-      if (id != Distribution.NULL_ID) {
-        switch (format) {
-          case 0 -> text.append(id);
-          case 1 -> text.append("2020-").append(id).append(".5");
-          case 2 -> text.append('K').append(Long.toString(id, Character.MAX_RADIX));
-          default ->
-              text.append("text ").append(Long.toString(Mixing.hash(0, id), Character.MAX_RADIX));
-        }
+      if (jobIndex < CSV_JOB_COUNT) {
+        table.writeCsv(directory.resolve("shard-" + shardIndex + ".csv"));
+      } else {
+        table.writeParquet(directory.resolve("shard-" + shardIndex + ".parquet"));
       }
     }
   }
