@@ -18,8 +18,12 @@ public final class CandidateSampler {
   public static @Nullable ColumnSet drawLhs(
       NegativeCover cover, ColumnSet allowed, int rhsBit, RandomGenerator random) {
     SetMatrix matrix = cover.getMatrix(new SequentialCompute());
+    int[] bits = allowed.without(rhsBit).toArray();
+    if (isRefuted(matrix, bits, rhsBit)) {
+      return null;
+    }
     List<Integer> order = new ArrayList<>();
-    for (int bit : allowed.without(rhsBit).toArray()) {
+    for (int bit : bits) {
       order.add(bit);
     }
     Collections.shuffle(order, random);
@@ -33,9 +37,7 @@ public final class CandidateSampler {
     for (int i = order.size() - 1; i >= 0; i--) {
       retainContaining(matrix, refutingSets[i + 1], order.get(i), refutingSets[i]);
     }
-    if (intersects(keptSets, refutingSets[0])) {
-      return null;
-    }
+
     ColumnSet lhs = allowed.retainBelow(0);
     for (int i = 0; i < order.size(); i++) {
       if (intersects(keptSets, refutingSets[i + 1])) {
@@ -44,6 +46,22 @@ public final class CandidateSampler {
       }
     }
     return lhs;
+  }
+
+  private static boolean isRefuted(SetMatrix matrix, int[] lhsBits, int rhsBit) {
+    int blockCount = matrix.blockCount;
+    for (int block = 0; block < blockCount; block++) {
+      long sets =
+          ColumnSet.maskBelow(matrix.sets[0].length, block)
+              & ~matrix.setsByBit[rhsBit * blockCount + block];
+      for (int i = 0; i < lhsBits.length && sets != 0; i++) {
+        sets &= matrix.setsByBit[lhsBits[i] * blockCount + block];
+      }
+      if (sets != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void retainContaining(SetMatrix matrix, long[] source, int bit, long[] target) {

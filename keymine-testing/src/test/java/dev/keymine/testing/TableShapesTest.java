@@ -77,6 +77,29 @@ class TableShapesTest {
   }
 
   @Test
+  void findsThePairsOfAWideOneHotVariableWithFewQueries() throws IOException {
+    RandomTable table = createTable(60, row -> createRow(60, c -> c == row ? "1" : "0"));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false);
+
+    // Any 59 columns are a key, and determine the other column.
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(120);
+    assertThat(getCount(outcome, "witness_queries")).isLessThan(200);
+  }
+
+  @Test
+  void refutesTheDeterminantsOfARareFlagOnTheSample() throws IOException {
+    RandomTable table =
+        createTable(
+            2000, row -> createRow(120, c -> c > 0 && row == c ? "1" : c == 0 ? "" + row : "0"));
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false);
+
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(120);
+    assertThat(getCount(outcome, "narrow_checks")).isOne();
+  }
+
+  @Test
   void enumeratesNothingOnColumnsThatAreNearlyAllNull() throws IOException {
     RandomTable table =
         createTable(

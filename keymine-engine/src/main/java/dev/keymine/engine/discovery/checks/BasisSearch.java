@@ -59,7 +59,7 @@ public final class BasisSearch {
   private int batchSize = UNSUPPORTED_BATCH_SIZE;
 
   /** All candidates or, if {@code overflowed}, some of them. */
-  private record Enumeration(List<Item> candidates, boolean overflowed) {}
+  private record Enumeration(List<Item> candidates, boolean overflowed, long coverVersion) {}
 
   public BasisSearch(ClusterSession session, SearchState state, FingerprintValidator validator) {
     this.session = session;
@@ -106,12 +106,17 @@ public final class BasisSearch {
     List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();
     List<Region> regions = parts.subList(1, parts.size());
     int unproductiveCount = 0;
+    Enumeration enumeration = null;
     while (unproductiveCount < MAX_UNPRODUCTIVE_COUNT && state.canUnpackCover()) {
       int limit =
           Math.min(
               state.getBatchSize(),
               prober.isProductive() ? PROBED_CANDIDATE_LIMIT : CANDIDATE_LIMIT);
-      Enumeration enumeration = enumerateCandidates(regions, limit);
+      if (enumeration == null
+          || enumeration.overflowed
+          || enumeration.coverVersion != state.cover.getVersion()) {
+        enumeration = enumerateCandidates(regions, limit);
+      }
       List<Item> candidates = enumeration.candidates;
       if (enumeration.overflowed) {
         if (prober.probeCandidates(candidates)) {
@@ -161,10 +166,10 @@ public final class BasisSearch {
         candidates.add(Item.read(found.items(), item));
       }
       if (found.overflowed()) {
-        return new Enumeration(candidates, true);
+        return new Enumeration(candidates, true, state.cover.getVersion());
       }
     }
-    return new Enumeration(candidates, false);
+    return new Enumeration(candidates, false, state.cover.getVersion());
   }
 
   private double estimateBudgetBytes(List<Item> candidates) {

@@ -93,6 +93,31 @@ final class LocalRows {
     return difference == 0;
   }
 
+  /**
+   * Returns those of the first {@code limit} distinct rows that differ from {@code row} in {@code
+   * bit}, and in at most {@code maxDifferenceCount} columns.
+   */
+  int[] listCloseRows(int row, int bit, int maxDifferenceCount, int limit) {
+    int[] rows = new int[Math.min(limit, distinctRows.length)];
+    int count = 0;
+    for (int i = 0; i < rows.length; i++) {
+      rows[count] = distinctRows[i];
+      count += distinctRows[i] == row || areEqual(bit, row, distinctRows[i]) ? 0 : 1;
+    }
+    int[] differenceCounts = new int[count];
+    for (int column : columns.toArray()) {
+      int keptCount = 0;
+      for (int i = 0; i < count; i++) {
+        int differenceCount = differenceCounts[i] + (areEqual(column, row, rows[i]) ? 0 : 1);
+        rows[keptCount] = rows[i];
+        differenceCounts[keptCount] = differenceCount;
+        keptCount += differenceCount <= maxDifferenceCount ? 1 : 0;
+      }
+      count = keptCount;
+    }
+    return Arrays.copyOf(rows, count);
+  }
+
   ColumnSet computeAgreeSet(int firstRow, int secondRow) {
     long[] words = new long[columns.words().length];
     for (int bit : columns.toArray()) {

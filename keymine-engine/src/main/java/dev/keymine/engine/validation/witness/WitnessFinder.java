@@ -3,6 +3,9 @@ package dev.keymine.engine.validation.witness;
 import dev.keymine.engine.validation.protocol.FindWitnesses;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,12 @@ final class WitnessFinder {
 
   /** An agree set with this many violating rows, and none for any superset, is no accident. */
   private static final int MIN_CONCLUSIVE_ROW_COUNT = 24;
+
+  /** The pairs that are as close as a witness are looked for if it differs in this many columns. */
+  private static final int MAX_CLOSE_DIFFERENCE_COUNT = 3;
+
+  /** They are looked for among this many rows for each column. */
+  private static final int SCANNED_ROWS_PER_COLUMN = 64;
 
   private final LocalRows table;
 
@@ -36,8 +45,11 @@ final class WitnessFinder {
   private int firstWitnessRow;
   private int secondWitnessRow;
 
-  /** A maximal agree set. It is {@code conclusive} if more rows would hardly give a superset. */
-  record Witness(ColumnSet agreeSet, boolean conclusive) {}
+  /**
+   * A maximal agree set, and those of equally close pairs. It is {@code conclusive} if more rows
+   * would hardly give a superset.
+   */
+  record Witness(ColumnSet agreeSet, Set<ColumnSet> closeSets, boolean conclusive) {}
 
   WitnessFinder(LocalRows table) {
     this.table = table;
@@ -67,9 +79,33 @@ final class WitnessFinder {
       return previous;
     }
     extendLhs(query.allowed().minus(lhs));
+    ColumnSet agreeSet = table.computeAgreeSet(firstWitnessRow, secondWitnessRow);
     return new Witness(
-        table.computeAgreeSet(firstWitnessRow, secondWitnessRow),
+        agreeSet,
+        findCloseSets(agreeSet),
         rowCount >= MIN_CONCLUSIVE_ROW_COUNT || lhs.containsAll(query.allowed()));
+  }
+
+  /**
+   * Returns {@code agreeSet}, and the agree sets of a witness row with others that are as close to
+   * it. A one-hot variable has one for each pair of its columns, which would each take a query.
+   */
+  private Set<ColumnSet> findCloseSets(ColumnSet agreeSet) {
+    Set<ColumnSet> sets = new LinkedHashSet<>(List.of(agreeSet));
+    int columnCount = table.getColumns().size();
+    int differenceCount = columnCount - agreeSet.size();
+    if (differenceCount <= MAX_CLOSE_DIFFERENCE_COUNT
+        && !agreeSet.with(rhsBit).containsAll(table.getColumns())) {
+      for (int row : new int[] {firstWitnessRow, secondWitnessRow}) {
+        int[] closeRows =
+            table.listCloseRows(
+                row, rhsBit, differenceCount, SCANNED_ROWS_PER_COLUMN * columnCount);
+        for (int i = 0; i < Math.min(closeRows.length, columnCount); i++) {
+          sets.add(table.computeAgreeSet(row, closeRows[i]));
+        }
+      }
+    }
+    return sets;
   }
 
   /** Starts from all rows, and returns whether any of them violate {@code columns -> rhsBit}. */

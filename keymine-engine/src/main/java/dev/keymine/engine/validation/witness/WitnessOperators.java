@@ -9,7 +9,6 @@ import dev.keymine.engine.validation.protocol.FindWitnesses;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -97,15 +96,17 @@ public final class WitnessOperators {
   }
 
   private static FindWitnesses.Reply createReply(WitnessFinder.@Nullable Witness[] witnesses) {
-    int[] queryIndexes = new int[witnesses.length];
+    IntStream.Builder queryIndexes = IntStream.builder();
     List<ColumnSet> agreeSets = new ArrayList<>();
     for (int i = 0; i < witnesses.length; i++) {
       WitnessFinder.Witness witness = witnesses[i];
       if (witness != null) {
-        queryIndexes[agreeSets.size()] = i;
-        agreeSets.add(witness.agreeSet());
+        for (ColumnSet agreeSet : witness.closeSets()) {
+          queryIndexes.add(i);
+          agreeSets.add(agreeSet);
+        }
       }
     }
-    return new FindWitnesses.Reply(Arrays.copyOf(queryIndexes, agreeSets.size()), agreeSets);
+    return new FindWitnesses.Reply(queryIndexes.build().toArray(), agreeSets);
   }
 }
