@@ -77,7 +77,7 @@ function createColumnPair(index, leftSnapshot, rightSnapshot) {
 function createSearchCard(snapshots, firstName) {
   const first = createSnapshotSelect('first', snapshots, firstName);
   const others = createColumnPicker('others', 'Other snapshots', snapshots.map(({name}) => name), [], 'Add a snapshot…');
-  const maxError = html('input', {name: 'max_error', placeholder: '1%; or 10 rows'});
+  const maxError = html('input', {name: 'max_error', placeholder: '1%; or 10'});
   const submitJob = createJobSubmitter();
   const onsubmit = createActionListener(() => {
     const {name, id} = first.getSnapshot();

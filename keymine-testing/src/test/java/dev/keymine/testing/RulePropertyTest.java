@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,14 +66,20 @@ class RulePropertyTest {
 
   @Test
   void countsCandidatesThatOnlySomeValuesOfTheirPivotViolate(@TempDir Path root) {
+    assertThat(checkRandomRows(root, RulePropertyTest::drawNearlyDeterminedRow))
+        .contains("confined_candidates");
+  }
+
+  /** Returns the names of the jobs' counters. */
+  private static Set<String> checkRandomRows(
+      Path root, Function<SplittableRandom, List<String>> drawRow) {
     Set<String> counterNames = ConcurrentHashMap.newKeySet();
     SeedRunner.checkSeeds(
         60,
         root,
         (random, directory) -> {
           RandomTable table =
-              new RandomTable(
-                  7, Stream.generate(() -> drawNearlyDeterminedRow(random)).limit(500).toList());
+              new RandomTable(7, Stream.generate(() -> drawRow.apply(random)).limit(500).toList());
           EngineScenario scenario =
               EngineScenario.drawScenario(random, SearchConfig.ShuffleMode.CHEAPEST, 16);
           try (LocalEngine engine = scenario.startEngine(directory)) {
@@ -88,7 +95,17 @@ class RulePropertyTest {
           }
         });
 
-    assertThat(counterNames).contains("confined_candidates");
+    return counterNames;
+  }
+
+  @Test
+  void countsPairsOfColumnsWithLongCodes(@TempDir Path root) {
+    Set<String> counterNames =
+        checkRandomRows(
+            root,
+            random ->
+                random.ints(7, 0, 300).mapToObj(value -> Integer.toString(value * 1001)).toList());
+    assertThat(counterNames).contains("approximate_steps");
   }
 
   /** Column 0 determines column 1, except for its rare values, and now and then for the value 0. */

@@ -28,6 +28,10 @@ interface PartitionCodes {
       }
     }
 
+    int getCodeBits(int column) {
+      return layout.getCodeBits(layout.findField(column));
+    }
+
     /** As {@link #readCodes}, for the first {@code count} of {@code records}. */
     void gatherCodes(int column, int[] records, int count, long[] codes) {
       int field = layout.findField(column);

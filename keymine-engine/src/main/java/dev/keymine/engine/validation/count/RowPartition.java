@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * column is first renumbered densely, so that all counters are arrays. Not thread-safe.
  */
 final class RowPartition {
+  /** Shorter codes repeat often, and are their own ids. */
+  private static final int MIN_FILTERED_CODE_BITS = 13;
+
   private final int recordCount;
   private final PartitionCodes input;
   private final int[] weights;
@@ -52,10 +55,11 @@ final class RowPartition {
 
   /**
    * Returns {@code groups} without most of the records that {@code column} would leave alone, or
-   * unchanged if records cannot be read singly. All weights must be 1.
+   * unchanged if that would not save time. All weights must be 1.
    */
   Groups dropUniqueRecords(Groups groups, int column) {
-    if (!(input instanceof PartitionCodes.Records records)) {
+    if (!(input instanceof PartitionCodes.Records records)
+        || records.getCodeBits(column) < MIN_FILTERED_CODE_BITS) {
       return groups;
     }
     if (filter == null) {
