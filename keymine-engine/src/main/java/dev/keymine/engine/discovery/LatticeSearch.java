@@ -247,9 +247,14 @@ final class LatticeSearch {
             session.rowCount,
             known.space.getRepeatingColumns().size(),
             targetLevel,
-            (double) session.config.shortJobWorkPerThread()
-                * session.workers.getMaxThreadCount()
-                * session.workers.listReducerIds().size());
+            // From a baseline, the main pass costs little more than the shuffles of a band.
+            known.pairScope != null
+                    && known.pairScope.keepsMostSets()
+                    && !session.config.forcesNewRowChecks()
+                ? Double.POSITIVE_INFINITY
+                : (double) session.config.shortJobWorkPerThread()
+                    * session.workers.getMaxThreadCount()
+                    * session.workers.listReducerIds().size());
     if (timeoutNanos > 0
         && getRemainingNanos() / 4 < SINGLE_LEVEL_TIME.toNanos()
         && getCheckedLevel() == 1

@@ -35,6 +35,9 @@ public final class PairScope {
   /** The driver sends this much in a few hundredths of a second. */
   private static final double MIN_BROADCAST_BYTES = 8 << 20;
 
+  /** Each wave of a shuffle carries the filter. */
+  private static final int TYPICAL_WAVE_COUNT = 4;
+
   private static final double MAX_LOST_SET_SHARE = 0.05;
 
   private final ClusterSession session;
@@ -155,7 +158,7 @@ public final class PairScope {
             ? Double.POSITIVE_INFINITY
             : Math.min(
                 FILTER_BYTES_SHARE * shuffle.sizeBytes,
-                Math.max(MIN_BROADCAST_BYTES, senderBytes)));
+                Math.max(MIN_BROADCAST_BYTES, senderBytes / TYPICAL_WAVE_COUNT)));
   }
 
   private Selection applyFilter(KeyFilter filter, ShuffleCost shuffle, RowSample sample) {

@@ -68,7 +68,7 @@ public final class NewKeyClient {
               .mapToObj(i ->
                   Optional.of(unions.get(i))
                       .filter(union ->
-                          !union.overflowed && union.keys.length <= queries.get(i).keyLimit())
+                          !union.overflowed && union.keys.length <= countFilterKeys(batch.get(i)))
                       .map(union -> KeyFilter.create(union.keys)))
               .toList();
         });
@@ -145,7 +145,7 @@ public final class NewKeyClient {
     int holderCount = session.table.holders.getShardIndexesByWorker().size();
     List<KeyRequests.Query> queries = new ArrayList<>();
     for (KeyBudget budget : batch) {
-      double filterKeyCount = budget.maxBytes / holderCount * Byte.SIZE / KeyFilter.BITS_PER_KEY;
+
       int keyLimit = getKeyLimit(holderCount);
       queries.add(
           new KeyRequests.Query(
@@ -155,9 +155,17 @@ public final class NewKeyClient {
                   .toArray(),
               null,
               /* listsExclusiveKeys= */ forCounts,
-              forCounts ? keyLimit : (int) Math.min(keyLimit, filterKeyCount)));
+              forCounts ? keyLimit : (int) Math.min(keyLimit, countFilterKeys(budget))));
     }
     return queries;
+  }
+
+  /** Returns the most keys of a filter that goes to all workers. */
+  private double countFilterKeys(KeyBudget budget) {
+    return budget.maxBytes
+        / session.table.holders.getShardIndexesByWorker().size()
+        * Byte.SIZE
+        / KeyFilter.BITS_PER_KEY;
   }
 
   /** Returns how many keys of one query each of {@code workerCount} workers may list. */
