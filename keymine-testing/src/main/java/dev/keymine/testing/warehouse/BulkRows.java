@@ -1,7 +1,6 @@
 package dev.keymine.testing.warehouse;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Computes the rows that are not planted. Consecutive lines of a header reuse its values. */
 final class BulkRows {
@@ -12,9 +11,14 @@ final class BulkRows {
   private long headerIndex = -1;
 
   BulkRows(Schema schema) {
+    this(schema, ColumnSet.of(schema.outputOrder()));
+  }
+
+  /** Computes only {@code columns} and their ancestors. */
+  BulkRows(Schema schema, ColumnSet columns) {
     this.schema = schema;
     values = new long[schema.columns().length];
-    allColumns = IntStream.range(0, values.length).toArray();
+    allColumns = schema.addAncestors(columns).toArray();
     lineColumns =
         Arrays.stream(allColumns)
             .filter(column -> !schema.headerColumns().contains(column))

@@ -31,6 +31,28 @@ record Schema(
     return columns[column].definition();
   }
 
+  /** Returns {@code targets} and the columns from which bulk rows compute them. */
+  ColumnSet addAncestors(ColumnSet targets) {
+    ColumnSet result = targets;
+    for (int column = columns.length - 1; column >= 0; column--) {
+      if (result.contains(column)) {
+        for (int parent : listParents(column)) {
+          result = result.addColumn(parent);
+        }
+      }
+    }
+    return result;
+  }
+
+  private int[] listParents(int column) {
+    return switch (getDefinition(column)) {
+      case Definition.Child child -> new int[] {child.parent()};
+      case Definition.Formula formula -> formula.parents();
+      case Definition.SerialDigit digit -> digit.serial().scope();
+      default -> new int[0];
+    };
+  }
+
   void computeBulkRow(long rowIndex, long[] values) {
     RowLayout.Position position = layout.locateRow(rowIndex);
     for (int column = 0; column < columns.length; column++) {

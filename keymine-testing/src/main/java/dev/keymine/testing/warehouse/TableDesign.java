@@ -41,6 +41,11 @@ final class TableDesign {
             : List.of();
   }
 
+  private TableDesign(Schema schema, List<Violation> violations) {
+    this.schema = schema;
+    this.violations = violations;
+  }
+
   /**
    * Draws schemas from {@code schemaSeed} until one meets the limits on keys, pairs and row width.
    */
@@ -58,6 +63,18 @@ final class TableDesign {
     throw new IllegalStateException(
         "No acceptable schema for schemaSeed=%d, columnCount=%d in %d draws"
             .formatted(schemaSeed, columnCount, MAX_DRAW_COUNT));
+  }
+
+  /** Returns a design of the same rows, with the fields in a random order. */
+  TableDesign shuffleColumns(long seed) {
+    int[] outputOrder = new int[schema.columns().length];
+    Arrays.setAll(
+        outputOrder,
+        index -> (int) Hashing.permuteIndex(Hashing.mixBits(seed), index, outputOrder.length));
+    return new TableDesign(
+        new Schema(
+            schema.columns(), outputOrder, schema.rules(), schema.headerColumns(), schema.layout()),
+        violations);
   }
 
   Schema getSchema() {
