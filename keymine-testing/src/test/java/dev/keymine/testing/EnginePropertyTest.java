@@ -125,29 +125,53 @@ class EnginePropertyTest {
   }
 
   @Test
-  void replacesSomeShufflesOfABandBySingleChecks() {
-    SearchConfig config =
-        SearchConfig.builder().setSampleRowCount(16).setShortJobWorkPerThread(0).build();
+  void matchesReferenceOnTheRoutesOfABand() {
     SeedRunner.checkSeeds(
-        150,
+        200,
         root,
         (random, directory) -> {
+          boolean wide = random.nextInt(8) == 0;
           RandomTable table =
-              RandomTable.create(random, random.nextInt(14, 22), random.nextInt(50, 400));
+              wide
+                  ? RandomTable.createWide(random)
+                  : RandomTable.create(random, random.nextInt(8, 20), random.nextInt(50, 600));
           Job job =
               new Job(
                   table.listColumns(),
-                  random.nextInt(2, 6),
+                  wide ? 2 : random.nextInt(2, 6),
                   random.nextInt(5) == 0,
                   random.nextBoolean());
+          SearchConfig config =
+              SearchConfig.builder()
+                  .setSampleRowCount(EngineScenario.chooseElement(random, 16, 256))
+                  .setShortJobWorkPerThread(0)
+                  .setMinPilotBytes(random.nextInt(4) > 0 ? 1 : Long.MAX_VALUE)
+                  .setMinHeavyRowCount(EngineScenario.chooseElement(random, 4L, 1024L))
+                  .setMaxWaveBytes(EngineScenario.chooseElement(random, 512L, 2048L))
+                  .setWitnessBudget(EngineScenario.chooseElement(random, 4, 1 << 20, 1 << 20))
+                  .setShuffleMode(
+                      EngineScenario.chooseElement(random, ShuffleMode.WIDE, ShuffleMode.CHEAPEST))
+                  .setValidation(drawScenario(random, 1).search().validation())
+                  .build();
+          int hashBits = EngineScenario.chooseElement(random, 3, Long.SIZE, Long.SIZE);
           checkJobs(
               table,
-              new EngineScenario(2, 3, 2, Long.SIZE, false, config),
+              new EngineScenario(3, 3, random.nextInt(1, 4), hashBits, false, config),
               List.of(job),
               random,
               directory);
         });
-    assertCounted("replaced_shuffles", 20);
+    for (String counter :
+        List.of(
+            "pilot_routes",
+            "candidate_routes",
+            "projected_routes",
+            "suspect_rows",
+            "heavy_routes",
+            "restricted_routes",
+            "replaced_routes")) {
+      assertCounted(counter, 5);
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.engine.join.protocol.SendValues;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.validation.band.CheckCandidates;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.rpc.Routing;
@@ -81,6 +82,16 @@ class FaultPropertyTest {
   }
 
   @Test
+  void returnsTheLowLevelsAfterSeveralRandomFaults() {
+    SeedRunner.checkSeeds(
+        30, root, (random, directory) -> new Case(random, directory).checkBandJob());
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(counterNames)
+          .contains("retries", "pilot_routes", "projected_routes", "heavy_routes");
+    }
+  }
+
+  @Test
   void checksRulesExactlyAfterSeveralRandomFaults() {
     SeedRunner.checkSeeds(
         30, root, (random, directory) -> new Case(random, directory).checkRuleJobs());
@@ -126,8 +137,42 @@ class FaultPropertyTest {
         RandomTable table = drawTable();
         Snapshot snapshot = createSnapshot(table);
         for (int jobIndex = 0; jobIndex < JOBS_PER_SNAPSHOT; jobIndex++) {
-          checkJob("job-" + jobIndex, table, snapshot);
+          JobOptions options = drawOptions(-1);
+          SearchConfig config =
+              EngineScenario.drawScenario(
+                      random, chooseElement(random, SearchConfig.ShuffleMode.values()), 16)
+                  .search();
+          checkJob("job-" + jobIndex, table, snapshot, options, config);
         }
+      }
+    }
+
+    /** The faults start with the band's first request. */
+    void checkBandJob() throws IOException {
+      try (cluster) {
+        RandomTable table =
+            RandomTable.create(random, random.nextInt(8, 14), random.nextInt(100, 300));
+        Snapshot snapshot = createSnapshot(table);
+        AtomicBoolean started = new AtomicBoolean();
+        cluster.network.setInterceptor(message -> {
+          if (message.request() instanceof CheckCandidates) {
+            started.set(true);
+          }
+          return started.get()
+              ? interceptMessage(message)
+              : cluster.network.deliverMessage(message);
+        });
+        JobOptions options = drawOptions(random.nextInt(2, 5));
+        SearchConfig config =
+            SearchConfig.builder()
+                .setSampleRowCount(64)
+                .setMinPilotBytes(1)
+                .setMinHeavyRowCount(16)
+                .setMaxWaveBytes(512)
+                .setCheckpointInterval(Duration.ZERO)
+                .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+                .build();
+        checkJob("band", table, snapshot, options, config);
       }
     }
 
@@ -211,28 +256,30 @@ class FaultPropertyTest {
       return outcome;
     }
 
-    private void checkJob(String jobId, RandomTable table, Snapshot snapshot) throws IOException {
-      JobOptions options =
-          new JobOptions(
-              -1,
-              0,
-              List.of(),
-              List.of(),
-              random.nextInt(5) == 0,
-              random.nextInt(3) == 0,
-              JobOptions.Priority.NORMAL,
-              chooseElement(random, 0, workerCount));
-      SearchConfig config =
-          EngineScenario.drawScenario(
-                  random, chooseElement(random, SearchConfig.ShuffleMode.values()), 16)
-              .search();
+    private JobOptions drawOptions(int maxLhs) {
+      return new JobOptions(
+          maxLhs,
+          0,
+          List.of(),
+          List.of(),
+          random.nextInt(5) == 0,
+          random.nextInt(3) == 0,
+          JobOptions.Priority.NORMAL,
+          chooseElement(random, 0, workerCount));
+    }
+
+    private void checkJob(
+        String jobId, RandomTable table, Snapshot snapshot, JobOptions options, SearchConfig config)
+        throws IOException {
       startFaults();
       JobOutcome outcome =
           runDrivers(jobId, tag -> cluster.runJob(DRIVER_ID, tag, snapshot, options, config));
       stopFaults().join();
 
       String description = "%s%n%s".formatted(options, config);
-      assertThat(outcome.partialReason()).as(description).isNull();
+      assertThat(outcome.formatPartialReason())
+          .as(description)
+          .isEqualTo(options.maxLhs() < 0 ? null : "max_lhs");
       assertThat(EngineScenario.listItems(outcome.result()))
           .as(description)
           .isEqualTo(
@@ -240,6 +287,7 @@ class FaultPropertyTest {
                       table.rows(), table.listColumns(), options.nullsDistinct())
                   .stream()
                   .filter(item -> item.isKey() || !options.keysOnly())
+                  .filter(item -> options.maxLhs() < 0 || item.lhs().size() <= options.maxLhs())
                   .map(Item::toString)
                   .toList());
       for (LhsStatistics statistics : outcome.result().lhsStatistics()) {

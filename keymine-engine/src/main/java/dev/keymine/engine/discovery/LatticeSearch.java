@@ -1,6 +1,7 @@
 package dev.keymine.engine.discovery;
 
 import dev.keymine.api.PartialReason;
+import dev.keymine.engine.discovery.band.BandSearch;
 import dev.keymine.engine.discovery.checks.BasisSearch;
 import dev.keymine.engine.discovery.checks.FingerprintValidator;
 import dev.keymine.engine.discovery.knowledge.FinishedRegions;
@@ -318,7 +319,7 @@ final class LatticeSearch {
     deepestBandLevel = Math.max(deepestBandLevel, level);
     remainingBandSeconds = -1;
     session.statistics.startStep(
-        level == PairRegion.UNLIMITED ? "Regions of all levels" : "Regions up to level " + level,
+        level == PairRegion.UNLIMITED ? "Regions of all levels" : "Candidates up to level " + level,
         pass.reason());
     PassProgress progress =
         level == targetLevel && mainProgress != null
@@ -327,6 +328,7 @@ final class LatticeSearch {
     mainProgress = level == targetLevel ? progress : mainProgress;
     progress.startPass(known, pass);
     if (known.finished.level() >= level
+        || searchCandidates(level, regions)
         || regions.searchPivots(() -> known.getOpenRegion(level), progress)) {
       known.finished = known.finished.addLevel(level);
       storeLevels(level);
@@ -335,6 +337,19 @@ final class LatticeSearch {
         level == targetLevel ? work.addMain(progress.getWork()) : work.addBand(progress.getWork());
     session.log.logDetail(() ->
         "pass %s %s job_ms=%d".formatted(pass, work, (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  /** Returns whether a list of candidates has finished the levels up to {@code level}. */
+  private boolean searchCandidates(int level, RegionSearch regions) {
+    return level != PairRegion.UNLIMITED
+        && new BandSearch(
+                session,
+                Objects.requireNonNull(state),
+                Objects.requireNonNull(lastSample),
+                shuffler,
+                regions.getFingerprintValidator(),
+                level)
+            .searchLevels();
   }
 
   private void reportProgress(PassProgress progress) {

@@ -64,6 +64,9 @@ final class CodecBuilder {
     if (scalar != null) {
       return scalar;
     }
+    if (type == boolean[].class) {
+      return new BitmapCodec();
+    }
     if (type.isArray()) {
       ArrayType arrayType = ArrayType.findByElementType(type.getComponentType());
       return arrayType != null

@@ -122,6 +122,17 @@ public final class FingerprintValidator {
         || state.getProvenItemCount() + abandonedLhsSet.size() > initialCount;
   }
 
+  /** Finds the conflicting fingerprints of {@code item} in all rows, and records nothing. */
+  public FingerprintCheck findConflicts(Item item) {
+    FingerprintCheck shuffle =
+        planShuffle(
+            createCheck(item, /* tentative= */ true),
+            streams.createFingerprint(item.lhs(), /* exact= */ false),
+            1);
+    fingerprints.runChecks(List.of(shuffle), _ -> {});
+    return shuffle;
+  }
+
   /** Runs checks that hold, to count the values of each LHS exactly if its codes fit a word. */
   public void countDistinctValues(List<Check> checks) {
     runShuffles(

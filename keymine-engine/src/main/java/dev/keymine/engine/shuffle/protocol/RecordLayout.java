@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The bits of a shuffled row: a fingerprint if it is narrow, and then codes, with no gaps. On the
- * wire a record is padded to whole bytes, and in a reducer to whole words.
+ * wire a record is padded to whole bytes, and in a reducer to whole words. A field that is narrower
+ * than its column has the low bits of the code.
  *
  * @param columnIndexes table indexes
  * @param offsets the bit offset of each column, and then the total size; a fingerprint precedes
@@ -61,9 +62,10 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
       long[] codes = rows.readColumn(columnIndexes[field]);
       int word = offsets[field] / Long.SIZE;
       int shift = offsets[field] % Long.SIZE;
-      insertCodes(codes, count, shift, 0, words[word], start);
+      long mask = createMask(getCodeBits(field));
+      insertCodes(codes, count, mask, shift, 0, words[word], start);
       if (shift + getCodeBits(field) > Long.SIZE) {
-        insertCodes(codes, count, 0, Long.SIZE - shift, words[word + 1], start);
+        insertCodes(codes, count, mask, 0, Long.SIZE - shift, words[word + 1], start);
       }
     }
   }
@@ -122,9 +124,9 @@ public record RecordLayout(int[] columnIndexes, int[] offsets) {
   }
 
   private static void insertCodes(
-      long[] codes, int count, int leftShift, int rightShift, long[] target, int start) {
+      long[] codes, int count, long mask, int leftShift, int rightShift, long[] target, int start) {
     for (int i = 0; i < count; i++) {
-      target[start + i] |= codes[i] << leftShift >>> rightShift;
+      target[start + i] |= (codes[i] & mask) << leftShift >>> rightShift;
     }
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * hash.
  *
  * @param columnIndexes table indexes
+ * @param codeBits by column, the number of low bits of a code that count
  */
 public record ShuffleKey(int[] columnIndexes, int[] codeBits, int bits, long seed) {
 
@@ -32,12 +33,13 @@ public record ShuffleKey(int[] columnIndexes, int[] codeBits, int bits, long see
     }
     for (int c = 0; c < columnIndexes.length; c++) {
       long[] codes = source.readColumn(columnIndexes[c]);
+      long mask = RecordLayout.createMask(codeBits[c]);
       if (c == 0) {
-        System.arraycopy(codes, 0, keys, 0, rowCount);
+        copyCodes(keys, codes, rowCount, mask);
       } else if (exact) {
-        appendCodes(keys, codes, rowCount, codeBits[c]);
+        appendCodes(keys, codes, rowCount, mask, codeBits[c]);
       } else {
-        hashCodes(keys, codes, rowCount, c == 1 ? seed : 0);
+        hashCodes(keys, codes, rowCount, mask, c == 1 ? seed : 0);
       }
       if (hasNull != null) {
         flagNulls(codes, rowCount, hasNull);
@@ -58,15 +60,21 @@ public record ShuffleKey(int[] columnIndexes, int[] codeBits, int bits, long see
     return (int) (((Hashes.mixBits(key ^ seed) & 0xFFFFFFFFL) * partitionCount) >>> 32);
   }
 
-  private static void appendCodes(long[] keys, long[] codes, int rowCount, int width) {
+  private static void copyCodes(long[] keys, long[] codes, int rowCount, long mask) {
     for (int i = 0; i < rowCount; i++) {
-      keys[i] = keys[i] << width | codes[i];
+      keys[i] = codes[i] & mask;
     }
   }
 
-  private static void hashCodes(long[] keys, long[] codes, int rowCount, long salt) {
+  private static void appendCodes(long[] keys, long[] codes, int rowCount, long mask, int width) {
     for (int i = 0; i < rowCount; i++) {
-      keys[i] = advanceHash(keys[i] ^ salt) ^ codes[i];
+      keys[i] = keys[i] << width | (codes[i] & mask);
+    }
+  }
+
+  private static void hashCodes(long[] keys, long[] codes, int rowCount, long mask, long salt) {
+    for (int i = 0; i < rowCount; i++) {
+      keys[i] = advanceHash(keys[i] ^ salt) ^ (codes[i] & mask);
     }
   }
 
