@@ -46,9 +46,29 @@ On the five nights of `workloads/freight_nights.py`, the nightly script exits wi
 and `severity: warn` on the three rules about rates and payment terms, by a model that had read the generator. The commands in the alert of night 3
 list all 665 duplicated or damaged rows, and one intact row. Removing the 300 rows that `--keep-by` marks gives the table of DuckDB's `QUALIFY row_number()`.
 
+## From five to four times DuckDB's time
+
+A profile showed `replaceNulls` and `tryDivideAll` at 60 ns for each row of the one encoded column. The first guess was cold code, but the compilation log had
+them in C2 within 20 ms. They were processing the other 54 columns, which the encoder staged and mapped as NULLs, row by row.
+
+Each line is one series on 4 cores, alternating with DuckDB. The load of the other cores changed both times by 30%, so the ratio is the better guide.
+
+| Build | Seconds | DuckDB | Ratio | Runs |
+|---|---|---|---|---|
+| Before | 2.46, 1.99 | 0.46, 0.37 | 5.3, 5.4 | 5, 5 |
+| NULL columns in constant time; one count instead of two if all groups fit the driver | 1.83 | 0.35 | 5.2 | 7 |
+| And one task for each column of the output | 1.68, 1.74 | 0.35, 0.37 | 4.8, 4.7 | 7, 5 |
+| And batches of 1 MiB instead of 4, no statistics, and the writer's classes initialized during the job | 1.29, 1.51 | 0.34, 0.38 | 3.8, 4.0 | 7, 9 |
+
+Changes that share a line were not timed apart. Huge pages (2.74 against 2.46), more compiler threads (2.55) and rarer counter notifications (2.55) did not help.
+The compilers still take a third of the CPU time.
+
+**No fixed limit on a cluster.** Delivery and replication already streamed, so the limit of 2 GiB only protected the disks. It is now a third of the driver's free
+space, which still refuses a hopeless listing from its counts, before any value is read.
+
 ## Not solved
 
-- A fresh process takes 5.0 to 5.4 times as long as DuckDB, and a running worker about as long.
+- Stored listings are not compressed: 680 bytes a row for a table of 60 in Parquet.
 - One CSV file is read again on one thread, because a split does not know its first row. Through the API, a check or a listing of CSV is 2.5 times slower than of Parquet.
 - The driver sorts on one thread, at about 10 microseconds a row, and `--limit` still sorts the positions of all groups.
 - Lists and maps are omitted from listings.
