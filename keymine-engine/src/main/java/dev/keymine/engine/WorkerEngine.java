@@ -8,6 +8,7 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
 import dev.keymine.engine.encoding.worker.EncodingOperators;
 import dev.keymine.engine.incremental.worker.BaselineStore;
 import dev.keymine.engine.incremental.worker.IncrementalOperators;
+import dev.keymine.engine.incremental.worker.InheritanceOperators;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.join.worker.JoinOperators;
 import dev.keymine.engine.ranking.ColumnDescriber;
@@ -82,6 +83,7 @@ public final class WorkerEngine implements AutoCloseable {
     new ValidationOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);
     baselines.registerHandlers(router);
+    new InheritanceOperators(context, baselines).registerHandlers(router);
     new JoinOperators(context).registerHandlers(router);
     new ResultOperators(context).registerHandlers(router);
     CompactSets.registerHandler(router, context);

@@ -23,7 +23,7 @@ class NextNightMutantsTest {
   /** Replaces the only match of {@code pattern} in a class of the engine. */
   enum Mutant {
     KEEPS_WITNESS_OF_DELETED_ROW(
-        "incremental/driver/WitnessFilter", "deleted.findSet\\(secondRows, i\\) < 0", "true"),
+        "incremental/worker/WitnessFilter", "!isDeleted.test\\(secondDigest\\)", "true"),
     /** All files of the test have one modification time. */
     TRUSTS_MODIFICATION_TIME(
         "encoding/protocol/ShardContent",

@@ -13,6 +13,7 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.RowRequests;
+import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
@@ -33,15 +34,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Profiles a table whose files are compacted on most nights, also with a fault at each stage. */
 class RewrittenFilesTest {
   private static final int WORKER_COUNT = 3;
+  private static final int MAX_NIGHT_COUNT = 12;
 
   private static final List<Class<?>> STAGES =
       List.of(
@@ -57,7 +60,9 @@ class RewrittenFilesTest {
           SortFingerprints.class,
           RowRequests.SendScopedRows.class,
           ValidateRows.class,
-          Checkpoint.Save.class);
+          Checkpoint.Save.class,
+          WitnessRequests.InheritWitnesses.class,
+          WitnessRequests.ReadWitnessedSets.class);
 
   @TempDir Path root;
 
@@ -89,14 +94,18 @@ class RewrittenFilesTest {
               new Nights(
                   new SplittableRandom(seed),
                   directory,
-                  stage == SortFingerprints.class
+                  stage == SortFingerprints.class || stage.getEnclosingClass() == KeyRequests.class
                       ? SearchConfig.ShuffleMode.NARROW
                       : SearchConfig.ShuffleMode.WIDE)) {
             nights.profileNight();
-            nights.table.compactFiles();
             CompletableFuture<Void> recovery = nights.injectFault(stage, fault);
-            nights.profileNight();
-            recovery.get(30, TimeUnit.SECONDS);
+            // Not every night passes every stage.
+            for (int i = 0; i < MAX_NIGHT_COUNT && !recovery.isDone(); i++) {
+              nights.table.compactFiles();
+              nights.profileNight();
+              nights.awaitRestart();
+            }
+            assertThat(recovery).as("%s at %s", fault, stage).isCompleted();
 
             // This night depends on the baseline and the witnesses that the faulty one has left.
             nights.table.compactFiles();
@@ -160,6 +169,7 @@ class RewrittenFilesTest {
     private final JobOptions options;
     private final SearchConfig config;
     private int nightIndex;
+    private volatile @Nullable Thread restart;
 
     Nights(SplittableRandom random, Path directory, SearchConfig.ShuffleMode mode)
         throws IOException {
@@ -233,13 +243,13 @@ class RewrittenFilesTest {
     CompletableFuture<Void> injectFault(Class<?> stage, Fault fault) {
       FaultyNetwork network = cluster.network;
       AtomicInteger skipCount = new AtomicInteger(random.nextInt(2));
-      JobTag replacedTag = FaultyCluster.createTag("job-night-" + nightIndex, 1);
+      AtomicReference<JobTag> replacedTag = new AtomicReference<>(FaultyCluster.createTag("", 0));
       CompletableFuture<Void> recovery = new CompletableFuture<>();
       network.setInterceptor(message -> {
         Request<?> request = message.request();
         if (fault == Fault.REPLACED_DRIVER
-            && recovery.isDone()
-            && replacedTag.equals(RequestCodec.forType(request.getClass()).findTag(request))) {
+            && Objects.equals(
+                replacedTag.get(), RequestCodec.forType(request.getClass()).findTag(request))) {
           throw new KeymineException(ErrorCode.STALE_EPOCH, "Injected replacement of the driver");
         }
         if (!stage.isInstance(request) || skipCount.getAndDecrement() != 0) {
@@ -250,11 +260,13 @@ class RewrittenFilesTest {
               message.targetId().equals(FaultyCluster.DRIVER_ID)
                   ? FaultyCluster.getWorkerId(1)
                   : message.targetId();
-          Thread.startVirtualThread(() -> {
-            restartWorker(workerId, fault == Fault.EMPTIED_WORKER);
-            recovery.complete(null);
-          });
+          restart =
+              Thread.startVirtualThread(() -> {
+                restartWorker(workerId, fault == Fault.EMPTIED_WORKER);
+                recovery.complete(null);
+              });
         } else {
+          replacedTag.set(FaultyCluster.createTag("job-night-" + (nightIndex - 1), 1));
           recovery.complete(null);
         }
         if (fault == Fault.LOST_REPLY || fault == Fault.REPEATED_REQUEST) {
@@ -266,6 +278,12 @@ class RewrittenFilesTest {
         throw FaultyNetwork.createFailure(message);
       });
       return recovery;
+    }
+
+    void awaitRestart() throws InterruptedException {
+      if (restart instanceof Thread thread) {
+        thread.join();
+      }
     }
 
     private void restartWorker(String workerId, boolean deletesCache) {

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -139,30 +138,17 @@ public final class BaselineClient {
                   return chunk;
                 });
         return new Loaded(
-            key, baseline, holderIdsByName.getOrDefault(WitnessPage.FILE_NAME, List.of()));
+            key,
+            baseline,
+            Stream.of(WitnessPage.FILE_NAME, WitnessPage.INHERITED_FILE_NAME)
+                .flatMap(name -> holderIdsByName.getOrDefault(name, List.of()).stream())
+                .distinct()
+                .toList());
       } catch (RuntimeException e) {
         failures.add(ReuseException.unwrapOrThrow(e));
       }
     }
     throw failures.getFirst();
-  }
-
-  /** Passes the intact pages of one worker's file to {@code accept}, some at a time. */
-  void readPages(
-      String workerId, BaselineRequests.Key key, String name, Consumer<List<Page>> accept) {
-    for (long offset = 0; offset >= 0; ) {
-      BaselineRequests.Pages reply =
-          queryWorkers(List.of(workerId), new BaselineRequests.ReadPages(key, name, offset))
-              .get(workerId);
-      if (reply == null) {
-        return;
-      }
-      accept.accept(
-          reply.pages().stream()
-              .flatMap(bytes -> Stream.ofNullable(Page.decode(bytes, key)))
-              .toList());
-      offset = reply.nextOffset();
-    }
   }
 
   private Page readPage(
@@ -172,7 +158,9 @@ public final class BaselineClient {
       Predicate<Page> isExpected) {
     List<Page> pages = new ArrayList<>();
     for (String workerId : holderIdsByName.getOrDefault(name, List.of())) {
-      readPages(workerId, key, name, pages::addAll);
+      queryWorkers(List.of(workerId), new BaselineRequests.ReadPages(key, name, 0))
+          .values()
+          .forEach(reply -> pages.addAll(reply.decodePages(key)));
       pages.removeIf(isExpected.negate());
       if (!pages.isEmpty()) {
         return pages.getFirst();
@@ -197,7 +185,8 @@ public final class BaselineClient {
     return "cover-" + chunkIndex;
   }
 
-  private <R> Map<String, R> queryWorkers(List<String> workerIds, Request<R> request) {
+  /** Returns the replies of the workers that answer. */
+  <R> Map<String, R> queryWorkers(List<String> workerIds, Request<R> request) {
     try {
       return session.client.queryAvailableWorkers(workerIds, request);
     } catch (KeymineException e) {

@@ -1,7 +1,5 @@
 package dev.keymine.engine.incremental.driver;
 
-import dev.keymine.common.Hashes;
-import dev.keymine.common.SequentialCompute;
 import dev.keymine.engine.incremental.protocol.Page;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.PackedSets;
@@ -19,7 +17,7 @@ final class CoverPages {
 
   static Page createPage(List<String> texts, PackedSets sets) {
     List<long[]> arrays = new ArrayList<>();
-    arrays.add(new long[] {sets.wordCount(), computeChecksum(sets)});
+    arrays.add(new long[] {sets.wordCount()});
     for (PackedSets.Block block : sets.blocks()) {
       long[] data = new long[Math.ceilDiv(block.data().length, Long.BYTES)];
       ByteBuffer.wrap(Arrays.copyOf(block.data(), data.length * Long.BYTES))
@@ -36,9 +34,6 @@ final class CoverPages {
     return new Page(texts, arrays);
   }
 
-  /**
-   * Throws {@link ReuseException} if a build that packs sets differently has written {@code page}.
-   */
   static PackedSets readSets(Page page) {
     List<long[]> arrays = page.arrays();
     List<PackedSets.Block> blocks = new ArrayList<>();
@@ -54,20 +49,6 @@ final class CoverPages {
               new ColumnSet(arrays.get(i + 3)),
               Arrays.copyOf(data.array(), sizes[1])));
     }
-    PackedSets sets = new PackedSets(Math.toIntExact(arrays.getFirst()[0]), blocks);
-    if (computeChecksum(sets) != arrays.getFirst()[1]) {
-      throw new ReuseException("the baseline of the earlier job has the format of another release");
-    }
-    return sets;
-  }
-
-  private static long computeChecksum(PackedSets sets) {
-    long checksum = 0;
-    for (long[] words : sets.unpackSets(new SequentialCompute())) {
-      for (long word : words) {
-        checksum += Hashes.mixBits(word);
-      }
-    }
-    return checksum;
+    return new PackedSets(Math.toIntExact(arrays.getFirst()[0]), blocks);
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * lostSets} refutes too.
  *
  * @param jobId the earlier job
- * @param validSets agree sets of old rows
+ * @param validSets agree sets of rows of the job's snapshot
  * @param lostSets the baseline's other sets, whose rows may have been deleted
  * @param digestColumnIndexes the table columns of each kind of digest among the inherited witnesses
  * @param oldDistinctCounts returns the number of values of some table columns among the old rows,
@@ -48,21 +48,23 @@ public record Inheritance(
     Baseline baseline = loaded.baseline();
     RowChanges changes =
         new RowMatcher(session, selectedColumns, baseline, 2 * memoryBytes).findChanges();
-    boolean copiesWitnesses =
-        specification.savesBaseline() && !loaded.key().equals(client.getKey());
-    WitnessFilter witnesses = new WitnessFilter(session, client, loaded, changes, copiesWitnesses);
-    InheritedSets witnessedSets =
-        witnesses.findWitnessedSets(Math.min(memoryBytes, session.config.maxWaveBytes()));
+    WitnessInheritor witnesses = new WitnessInheritor(session, client, loaded);
+    List<int[]> digestColumnIndexes =
+        loaded.key().equals(client.getKey())
+            ? baseline.digestColumnIndexes()
+            : witnesses.inheritWitnesses(changes);
     boolean hasAllRows = changes.deletedRowCount() == 0;
     InheritedSets lostSets =
-        hasAllRows ? InheritedSets.selectNone(baseline) : witnessedSets.createComplement();
+        hasAllRows
+            ? InheritedSets.selectNone(baseline)
+            : witnesses.findLostSets(Math.min(memoryBytes, session.config.maxWaveBytes()));
     return new Inheritance(
         baseline.jobId(),
         changes.newRows(),
         changes.deletedRowCount(),
         lostSets.createComplement(),
         lostSets,
-        witnesses.listDigestColumnIndexes(),
+        digestColumnIndexes,
         hasAllRows ? baseline::findDistinctCount : _ -> null);
   }
 

@@ -2,9 +2,9 @@ package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.Compute;
 import dev.keymine.engine.incremental.protocol.ColumnMapping;
+import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.lattice.SetList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -56,9 +56,7 @@ public final class InheritedSets {
         i -> {
           BitSet selection = selections.get(i);
           if (!selection.isEmpty()) {
-            long[][] sets = baseline.unpackChunk(i);
-            Arrays.setAll(
-                sets, w -> selection.stream().mapToLong(index -> sets[w][index]).toArray());
+            long[][] sets = WitnessRequests.SetSlice.gatherSets(baseline.unpackChunk(i), selection);
             results.put(i, function.apply(search.projectSets(sets)));
           }
         });

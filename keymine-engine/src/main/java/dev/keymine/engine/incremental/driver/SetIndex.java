@@ -2,7 +2,7 @@ package dev.keymine.engine.incremental.driver;
 
 import dev.keymine.common.Hashes;
 
-/** A hash index of a word-major list of sets or digests. Lookups are thread-safe. */
+/** A hash index of a word-major list of sets . Lookups are thread-safe. */
 final class SetIndex {
   private final long[][] sets;
 
@@ -17,9 +17,16 @@ final class SetIndex {
     }
   }
 
-  /** Returns the index of the last set that equals set {@code index} of {@code others}, or -1. */
-  int findSet(long[][] others, int index) {
-    return slots[findSlot(others, index)] - 1;
+  /**
+   * Sets {@code marks} at the index of a set that equals each of {@code others}, if there is one.
+   */
+  void markSets(long[][] others, boolean[] marks) {
+    for (int i = 0; i < others[0].length; i++) {
+      int slot = slots[findSlot(others, i)];
+      if (slot > 0) {
+        marks[slot - 1] = true;
+      }
+    }
   }
 
   private int findSlot(long[][] others, int index) {

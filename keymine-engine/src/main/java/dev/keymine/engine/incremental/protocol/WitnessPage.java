@@ -14,6 +14,9 @@ import java.util.List;
 public record WitnessPage(String encodingId, int[] digestColumnIndexes, Witnesses witnesses) {
   public static final String FILE_NAME = "witnesses";
 
+  /** The file of those that were found on an earlier snapshot. */
+  public static final String INHERITED_FILE_NAME = "inherited";
+
   /** What a node needs to know to store the witnesses of a search space. */
   public record Target(
       BaselineRequests.Key key,
@@ -28,15 +31,15 @@ public record WitnessPage(String encodingId, int[] digestColumnIndexes, Witnesse
               witnesses.firstDigests(),
               witnesses.secondDigests());
       return createAppendRequest(
-          key, List.of(new WitnessPage(encodingId, digestColumnIndexes, expanded)));
+          key, FILE_NAME, List.of(new WitnessPage(encodingId, digestColumnIndexes, expanded)));
     }
   }
 
   public static BaselineRequests.WritePages createAppendRequest(
-      BaselineRequests.Key key, List<WitnessPage> pages) {
+      BaselineRequests.Key key, String fileName, List<WitnessPage> pages) {
     return new BaselineRequests.WritePages(
         key,
-        FILE_NAME,
+        fileName,
         pages.stream().map(page -> page.toPage().encode(key)).toList(),
         /* appends= */ true);
   }

@@ -127,9 +127,18 @@ public final class BaselineStore {
     }
   }
 
-  private BaselineRequests.Pages readPages(BaselineRequests.ReadPages request) {
+  synchronized void renameFile(BaselineRequests.Key key, String oldName, String newName) {
+    if (!getFile(key, oldName).renameTo(getFile(key, newName))) {
+      LOGGER.log(System.Logger.Level.WARNING, "Cannot rename " + getFile(key, oldName));
+    }
+  }
+
+  BaselineRequests.Pages readPages(BaselineRequests.ReadPages request) {
     File file = getFile(request.key(), request.fileName());
     List<byte[]> pages = new ArrayList<>();
+    if (!file.exists()) {
+      return new BaselineRequests.Pages(pages, -1);
+    }
     try (RandomAccessFile input = new RandomAccessFile(file, "r")) {
       input.seek(request.offset());
       while (input.getFilePointer() < input.length()) {

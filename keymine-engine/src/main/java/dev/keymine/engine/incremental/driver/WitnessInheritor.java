@@ -1,0 +1,125 @@
+package dev.keymine.engine.incremental.driver;
+
+import dev.keymine.common.Futures;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.incremental.protocol.WitnessRequests;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Passes the witnesses of an earlier baseline on to the job's own, and finds the agree sets that
+ * still have one. A worker that fails only loses its witnesses.
+ */
+record WitnessInheritor(
+    ClusterSession session, BaselineClient client, BaselineClient.Loaded source) {
+  /** A set, and either its slots in the index or its copy while the slice is collected. */
+  private static final int INDEX_BYTES_PER_WORD = 2 * Long.BYTES;
+
+  /** Returns the table columns of each kind of digest among the inherited witnesses. */
+  List<int[]> inheritWitnesses(RowChanges changes) {
+    Baseline baseline = source.baseline();
+    String encodingId = session.table.getEncoding().id();
+    List<WitnessRequests.DeletedRows> kinds = new ArrayList<>();
+    for (int i = 0; i < baseline.digestColumnIndexes().size(); i++) {
+      int[] columnIndexes = baseline.digestColumnIndexes().get(i);
+      if (EncodingId.parse(encodingId)
+          .sharesCodes(EncodingId.parse(baseline.encodingId()), columnIndexes)) {
+        kinds.add(
+            WitnessRequests.DeletedRows.create(
+                columnIndexes, changes.deletedDigests().get(i), session.compute));
+      }
+    }
+    Collection<WitnessRequests.InheritedCounts> replies =
+        client
+            .queryWorkers(
+                source.witnessHolderIds(),
+                new WitnessRequests.InheritWitnesses(
+                    session.tag,
+                    source.key(),
+                    baseline.encodingId(),
+                    client.getKey(),
+                    encodingId,
+                    kinds))
+            .values();
+    return IntStream.range(0, kinds.size())
+        .filter(i -> replies.stream().anyMatch(reply -> reply.witnessCounts()[i] > 0))
+        .mapToObj(i -> kinds.get(i).digestColumnIndexes())
+        .toList();
+  }
+
+  /**
+   * Returns the sets without an inherited witness. It indexes a slice of {@code memoryBytes} at a
+   * time.
+   */
+  InheritedSets findLostSets(long memoryBytes) {
+    Baseline baseline = source.baseline();
+    int chunkCount = baseline.chunks().size();
+    int wordCount = baseline.mapping().tableColumnCount() / Long.SIZE + 1;
+    long setCount = baseline.chunks().stream().mapToLong(PackedSets::countSets).sum();
+    int sliceCount =
+        Math.toIntExact(Math.ceilDiv(setCount * wordCount * INDEX_BYTES_PER_WORD, memoryBytes));
+    List<BitSet> lostByChunk = Stream.generate(BitSet::new).limit(chunkCount).toList();
+    for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
+      WitnessRequests.SetSlice slice = new WitnessRequests.SetSlice(sliceIndex, sliceCount);
+      BitSet[] members = new BitSet[chunkCount];
+      SetList[] parts = new SetList[chunkCount];
+      session.compute.runAll(
+          chunkCount,
+          i -> {
+            long[][] sets = baseline.unpackChunk(i);
+            members[i] = slice.findMembers(sets);
+            parts[i] = new SetList(WitnessRequests.SetSlice.gatherSets(sets, members[i]));
+          });
+      long[][] sets = SetList.concatenate(wordCount, List.of(parts));
+      Arrays.fill(parts, new SetList(wordCount));
+      boolean[] witnessed = findWitnessedSets(slice, sets);
+      for (int i = 0, position = 0; i < chunkCount; i++) {
+        for (int index = members[i].nextSetBit(0);
+            index >= 0;
+            index = members[i].nextSetBit(index + 1)) {
+          if (!witnessed[position++]) {
+            lostByChunk.get(i).set(index);
+          }
+        }
+      }
+    }
+    return new InheritedSets(baseline, lostByChunk);
+  }
+
+  /**
+   * Returns, for each of the word-major {@code sets} of {@code slice}, whether it has a witness.
+   */
+  private boolean[] findWitnessedSets(WitnessRequests.SetSlice slice, long[][] sets) {
+    SetIndex index = session.compute.call(() -> new SetIndex(sets));
+    boolean[] witnessed = new boolean[sets[0].length];
+    Futures.runForEach(
+        source.witnessHolderIds(),
+        BaselineClient.PAGE_CONCURRENCY,
+        workerId -> {
+          for (long offset = 0; offset >= 0; ) {
+            WitnessRequests.WitnessedSets reply =
+                client
+                    .queryWorkers(
+                        List.of(workerId),
+                        new WitnessRequests.ReadWitnessedSets(
+                            session.tag, client.getKey(), slice, offset))
+                    .get(workerId);
+            if (reply == null) {
+              return;
+            }
+            session.compute.runAll(
+                reply.lists().size(), i -> index.markSets(reply.lists().get(i), witnessed));
+            offset = reply.nextOffset();
+          }
+        });
+    return witnessed;
+  }
+}
