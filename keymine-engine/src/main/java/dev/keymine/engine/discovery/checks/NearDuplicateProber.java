@@ -286,16 +286,19 @@ final class NearDuplicateProber {
     return blocks;
   }
 
+  /**
+   * A pair is a near-duplicate if it agrees on three quarters of the columns, and on half of those
+   * outside the block. Correlated columns give many pairs that agree on less.
+   */
   private void collectNearDuplicates() {
     List<ColumnSet> blocks = listProbedBlocks();
     SetList sets = state.cover.getSets();
     for (int i = 0; i < sets.size() && !blocks.isEmpty(); i++) {
       ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
-      for (ColumnSet block : 2 * agreeSet.size() > columns.size() ? blocks : List.<ColumnSet>of()) {
-        // A table may have too few selective columns for a second block.
-        if (agreeSet.containsAll(block)
-            && (4 * columns.minus(agreeSet).size() <= columns.size()
-                || isSelective(agreeSet.minus(block)))) {
+      int differenceCount = columns.minus(agreeSet).size();
+      for (ColumnSet block :
+          4 * differenceCount <= columns.size() ? blocks : List.<ColumnSet>of()) {
+        if (agreeSet.containsAll(block) && 2 * differenceCount <= columns.minus(block).size()) {
           nearDuplicates.add(agreeSet);
         }
       }
