@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A prefix code for the bytes of one dictionary's values. Two values are equal exactly if their
@@ -24,6 +25,9 @@ public final class HuffmanCode {
 
   /** Four codes and the bits of an incomplete byte fit one word. */
   private static final int MAX_CODE_BITS = 14;
+
+  /** From this size on, values pay for a table with an entry for each two bytes. */
+  private static final int MIN_PAIRED_BYTES = 512 << 10;
 
   private static final int GROUP_BYTES = 4;
   private static final int END_ENTRY = 1 << Byte.SIZE | 1;
@@ -108,6 +112,10 @@ public final class HuffmanCode {
       return source;
     }
     int count = values.getCount();
+    long[] pairs =
+        values.getDataBytes() < MIN_PAIRED_BYTES
+            ? null
+            : fillPairEntries(buffers.getLongs(SYMBOL_COUNT * SYMBOL_COUNT));
     long maxBytes = (long) values.getDataBytes() * MAX_CODE_BITS / Byte.SIZE + count;
     ColumnValues.Bytes target = buffers.getCompressedValues(count, Math.toIntExact(maxBytes));
     int position = 0;
@@ -116,7 +124,8 @@ public final class HuffmanCode {
       target.starts()[i] = position;
       if (length >= 0) {
         length =
-            writeShorterForm(source.data(), source.starts()[i], length, target.data(), position);
+            writeShorterForm(
+                pairs, source.data(), source.starts()[i], length, target.data(), position);
         position += length;
       }
       target.lengths()[i] = length;
@@ -128,8 +137,9 @@ public final class HuffmanCode {
    * Writes the compressed value or, if that is longer, the original and a zero byte, with which no
    * compressed value ends. Returns the number of bytes.
    */
-  private int writeShorterForm(byte[] source, int start, int length, byte[] target, int position) {
-    int compressedLength = compressValue(source, start, length, target, position);
+  private int writeShorterForm(
+      long @Nullable [] pairs, byte[] source, int start, int length, byte[] target, int position) {
+    int compressedLength = compressValue(pairs, source, start, length, target, position);
     if (compressedLength <= length + 1) {
       return compressedLength;
     }
@@ -139,7 +149,13 @@ public final class HuffmanCode {
   }
 
   /** Writes the codes, a 1 bit that marks their end, and 0 bits. Returns the number of bytes. */
-  private int compressValue(byte[] source, int start, int length, byte[] target, int targetStart) {
+  private int compressValue(
+      long @Nullable [] pairs,
+      byte[] source,
+      int start,
+      int length,
+      byte[] target,
+      int targetStart) {
     int[] table = entries;
     int position = targetStart;
     long pending = 0;
@@ -147,13 +163,16 @@ public final class HuffmanCode {
     int tailStart = start + (length & -GROUP_BYTES);
     for (int i = start; i < tailStart; i += GROUP_BYTES) {
       int word = (int) Words.get(source, i);
-      int first = table[word & 0xff];
-      int second = table[word >>> 8 & 0xff];
-      int third = table[word >>> 16 & 0xff];
-      int fourth = table[word >>> 24];
-      pending |=
-          (joinCodes(first, second) | joinCodes(third, fourth) << (first + second)) << pendingBits;
-      pendingBits += (first + second + third + fourth) & 0xff;
+      long first =
+          pairs == null
+              ? joinEntries(table[word & 0xff], table[word >>> 8 & 0xff])
+              : pairs[word & 0xffff];
+      long second =
+          pairs == null
+              ? joinEntries(table[word >>> 16 & 0xff], table[word >>> 24])
+              : pairs[word >>> 16];
+      pending |= joinCodes(first, second) << pendingBits;
+      pendingBits += (int) (first + second) & 0xff;
       Words.set(target, position, pending);
       position += pendingBits >>> 3;
       pending >>>= pendingBits & ~7;
@@ -172,7 +191,20 @@ public final class HuffmanCode {
   }
 
   /** A shift uses only the low bits of its distance, which are an entry's length. */
-  private static long joinCodes(int first, int second) {
-    return (long) (first >>> Byte.SIZE) | (long) (second >>> Byte.SIZE) << first;
+  private static long joinCodes(long first, long second) {
+    return first >>> Byte.SIZE | second >>> Byte.SIZE << first;
+  }
+
+  private static long joinEntries(int first, int second) {
+    return joinCodes(first, second) << Byte.SIZE | ((first + second) & 0xff);
+  }
+
+  private long[] fillPairEntries(long[] pairs) {
+    for (int second = 0; second < SYMBOL_COUNT; second++) {
+      for (int first = 0; first < SYMBOL_COUNT; first++) {
+        pairs[second * SYMBOL_COUNT + first] = joinEntries(entries[first], entries[second]);
+      }
+    }
+    return pairs;
   }
 }

@@ -71,6 +71,26 @@ class HuffmanCodeTest {
   }
 
   @Test
+  void compressesAValueEquallyInSmallAndLargeBatches() {
+    SplittableRandom random = new SplittableRandom(1);
+    long[] counts = new long[HuffmanCode.SYMBOL_COUNT];
+    Arrays.setAll(counts, _ -> 1L << random.nextInt(30));
+    byte[] codeLengths = HuffmanCode.computeCodeLengths(counts);
+    List<byte[]> values = random.ints(40_000, 0, 64).mapToObj(byte[]::new).toList();
+    values.forEach(random::nextBytes);
+    byte frequent =
+        (byte)
+            IntStream.range(0, counts.length)
+                .filter(i -> counts[i] == 1L << 29)
+                .findFirst()
+                .orElseThrow();
+    values.forEach(value -> Arrays.fill(value, value.length / 4, value.length, frequent));
+
+    assertThat(compressValues(codeLengths, values).subList(0, 4000))
+        .isEqualTo(compressValues(codeLengths, values.subList(0, 4000)));
+  }
+
+  @Test
   void leavesUniformBytesUncompressed() {
     long[] counts = new long[HuffmanCode.SYMBOL_COUNT];
     Arrays.fill(counts, 1000);
