@@ -4,10 +4,7 @@ import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
 
-/**
- * Groups the rows of a block that are known to be equal, so that each group is looked up once.
- * Groups are numbered by their first rows.
- */
+/** Groups the rows of a block that are known to be equal, so that each group is looked up once. */
 final class EqualRows {
   /** By row. */
   private final int[] groupIndexes;
@@ -16,12 +13,14 @@ final class EqualRows {
   private final int[] starts;
   private final int[] lengths;
 
+  private final long[] groupEntries;
   private int groupCount;
 
   EqualRows(int capacity) {
     groupIndexes = new int[capacity];
     starts = new int[capacity];
     lengths = new int[capacity];
+    groupEntries = new long[capacity];
   }
 
   int getGroupCount() {
@@ -33,17 +32,19 @@ final class EqualRows {
     ColumnValues.Bytes entries = values.entries();
     int[] groupsByEntry = new int[entries.starts().length];
     int[] indexes = values.indexes();
-    int foundCount = 0;
+    // No loop reads what it writes, so the rows of a frequent entry do not wait for each other.
     for (int i = 0; i < count; i++) {
-      // A group is stored plus one. No branch depends on whether the entry is new.
-      int index = indexes[i];
-      int group = groupsByEntry[index];
-      int newMask = (group - 1) >> 31;
-      starts[foundCount] = index;
-      foundCount -= newMask;
-      group |= foundCount & newMask;
-      groupsByEntry[index] = group;
-      groupIndexes[i] = group - 1;
+      groupsByEntry[indexes[i]] = 1;
+    }
+    int foundCount = 0;
+    for (int entry = 0; entry < groupsByEntry.length && foundCount < count; entry++) {
+      int used = groupsByEntry[entry];
+      groupsByEntry[entry] = foundCount;
+      starts[foundCount] = entry;
+      foundCount += used;
+    }
+    for (int i = 0; i < count; i++) {
+      groupIndexes[i] = groupsByEntry[indexes[i]];
     }
     groupCount = foundCount;
     new RowBatch.IndexedValues(entries, starts).locateValues(starts, lengths, 0, foundCount);
@@ -74,8 +75,9 @@ final class EqualRows {
 
   /** Turns one entry for each group into one for each of the {@code count} rows. */
   void expandGroups(long[] entries, int count) {
-    for (int i = count - 1; i >= 0; i--) {
-      entries[i] = entries[groupIndexes[i]];
+    System.arraycopy(entries, 0, groupEntries, 0, groupCount);
+    for (int i = 0; i < count; i++) {
+      entries[i] = groupEntries[groupIndexes[i]];
     }
   }
 }
