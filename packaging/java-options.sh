@@ -41,8 +41,14 @@ set_java_options() {
       # Reusing a small young generation saves page faults. It grows if collections take 10% of the time.
       [[ ${KEYMINE_JAVA_OPTIONS:-} =~ -Xm[nsx]|HeapSize|RAM|GC ]] || java_options+=(-XX:NewSize=96m -XX:GCTimeRatio=9)
       ;;
-    # The old generation must hold the memory pool and the drivers. The page cache gets 25%.
-    worker) java_options+=(-XX:MaxRAMPercentage=75 -XX:NewRatio=4 -XX:+UseTransparentHugePages) ;;
+    worker)
+      java_options+=(
+        # The old generation must hold the memory pool and the drivers. The page cache gets 25%.
+        -XX:MaxRAMPercentage=75 -XX:NewRatio=4 -XX:+UseTransparentHugePages
+        # With these, a first job compiles for 3 CPU seconds instead of 12 (journal/cold-pipeline.md).
+        -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:-LoopUnswitching -XX:LoopOptsCount=12 -XX:-OptoRegScheduling
+      )
+      ;;
     coordinator) ;;
     client) collector=-XX:+UseSerialGC ;;
   esac
