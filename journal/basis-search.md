@@ -13,7 +13,7 @@ contained the identifier, on which all the pairs differ. Our first rewrite kept 
 ## Decisions
 
 **Selectivity by population.** A block must separate all pairs, adjacent rows, and the rows that share each identifier
-(`BlockSelectivity`). The ancestor rule remains only for hierarchies.
+(`ProbeSelectivity`). The ancestor rule remains only for hierarchies.
 
 **Blocks by risk, and then by candidate.** If no known pair refutes `block -> A`, then either the block determines A or a missing pair
 agrees on it. We first took padding for a gamble that loses whenever a missing pair differs in it; in fact it only loses if it

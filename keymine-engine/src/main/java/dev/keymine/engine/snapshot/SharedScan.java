@@ -72,7 +72,7 @@ record SharedScan(SharedWorkers workers, JobTag tag, TableSchema schema) {
                       }));
     }
     List<ScannedFile> ordered = List.copyOf(new TreeMap<>(scans).values());
-    CharacterSetCheck.checkAgreement(ordered);
+    CharacterSetAgreement.checkAgreement(ordered);
     List<Shard> shards = new ArrayList<>();
     for (ScannedFile scanned : ordered) {
       ShardFile file = files.get(shards.size());

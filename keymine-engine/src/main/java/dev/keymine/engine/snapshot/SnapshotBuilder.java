@@ -94,7 +94,7 @@ public final class SnapshotBuilder {
     TableSchema schema =
         projection.apply(new SchemaInference(calls, pathsByWorker, definition).inferSchema());
     List<ScannedFile> files = scanFiles(calls, pathsByWorker, tag, schema);
-    CharacterSetCheck.checkAgreement(files);
+    CharacterSetAgreement.checkAgreement(files);
     List<Shard> shards =
         hasManifest
             ? ShardGrouping.groupByManifest(files, definition)

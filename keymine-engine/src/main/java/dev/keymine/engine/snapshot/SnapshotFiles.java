@@ -111,7 +111,8 @@ final class SnapshotFiles {
             pathsByWorker.keySet(),
             workerId ->
                 calls.call(
-                    workerId, new CheckFiles(Objects.requireNonNull(pathsByWorker.get(workerId)))));
+                    workerId,
+                    new VerifyFiles(Objects.requireNonNull(pathsByWorker.get(workerId)))));
     return pathsByWorker;
   }
 

@@ -32,7 +32,7 @@ public final class SnapshotOperators {
 
   public void registerHandlers(RequestRouter router) {
     router.register(ListFiles.class, request -> request.listUnder(context.dataRoot()));
-    router.register(CheckFiles.class, this::checkFiles);
+    router.register(VerifyFiles.class, this::checkFiles);
     router.register(ComputeChecksum.class, this::computeChecksum);
     router.register(
         FindTable.class,
@@ -46,7 +46,7 @@ public final class SnapshotOperators {
     router.register(ReadRow.class, this::readRow);
   }
 
-  private Acknowledgement checkFiles(CheckFiles request) {
+  private Acknowledgement checkFiles(VerifyFiles request) {
     Map<Path, String> paths = new HashMap<>();
     for (String path : request.paths()) {
       String previousPath = paths.put(context.dataRoot().resolveFile(path), path);

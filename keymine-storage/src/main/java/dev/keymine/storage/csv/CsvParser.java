@@ -23,7 +23,7 @@ final class CsvParser implements RowBatch {
   /** The entries of {@code offsets} that a row with too many fields may write past its end. */
   private static final int SPARE_OFFSET_COUNT = 2 * CsvBytes.BLOCK_BYTES;
 
-  private final RowChecks checks;
+  private final RowValidation validation;
   private final CsvSyntax syntax;
   private final boolean refusesNullMarker;
   private final boolean checksMultilineFields;
@@ -60,18 +60,18 @@ final class CsvParser implements RowBatch {
    * Column {@code i} of the schema is field {@code fieldIndexes[i]} of each record, or NULL if that
    * is negative.
    */
-  CsvParser(RowChecks checks, int[] fieldIndexes) {
-    CsvDialect dialect = checks.getDialect();
-    this.checks = checks;
+  CsvParser(RowValidation validation, int[] fieldIndexes) {
+    CsvDialect dialect = validation.getDialect();
+    this.validation = validation;
     this.fieldIndexes = fieldIndexes;
     syntax = CsvSyntax.of(dialect);
     delimiter = syntax.delimiter();
     nullToken = dialect.nullValue().getBytes(StandardCharsets.UTF_8);
-    fieldCount = checks.getFieldCount();
+    fieldCount = validation.getFieldCount();
     refusesNullMarker = dialect.refusesNullMarker();
     checksMultilineFields = dialect.quote() == CsvDialect.Quote.AUTO;
     checksLayoutRows = dialect.layoutRows() != CsvDialect.LayoutRows.KEEP;
-    List<String> header = checks.getHeader();
+    List<String> header = validation.getHeader();
     lastName = header.isEmpty() ? null : header.getLast().getBytes(StandardCharsets.UTF_8);
     specialBytes = new SpecialByteIndex(delimiter);
     batchRowCount =
@@ -186,7 +186,7 @@ final class CsvParser implements RowBatch {
     }
     long field = syntax.decodeField(data, start, end);
     if (checksMultilineFields && CsvBytes.hasLineBreak(data, start, (int) field)) {
-      checks.checkMultilineField(start);
+      validation.checkMultilineField(start);
     }
     return field;
   }
@@ -212,7 +212,7 @@ final class CsvParser implements RowBatch {
   /** Returns whether the record that was just parsed is omitted. Its last field excludes most. */
   private boolean isLayoutRow(int start, int end) {
     if (end - start < fieldCount) {
-      return checks.shouldSkipEmptyRows();
+      return validation.shouldSkipEmptyRows();
     }
     if (lastName == null) {
       return false;
@@ -234,12 +234,12 @@ final class CsvParser implements RowBatch {
     for (int i = 0; i < fieldCount; i++) {
       String value = formatField(getOffsetIndex(rowCount, i));
       // This keeps the check cheap if every row ends like the header, as with a trailing delimiter.
-      if (!value.contains(checks.getHeader().get(i)) && !value.startsWith("-")) {
+      if (!value.contains(validation.getHeader().get(i)) && !value.startsWith("-")) {
         return false;
       }
       values.add(value);
     }
-    return checks.shouldSkipRow(values, recordStart);
+    return validation.shouldSkipRow(values, recordStart);
   }
 
   private MalformedRecordException createFieldCountError(int start, int end, int actualFieldCount) {

@@ -33,7 +33,7 @@ public final class CsvShardReader implements ShardReader {
 
   private final DataFile file;
   private final CsvBody body;
-  private final RowChecks checks;
+  private final RowValidation validation;
   private final Queue<Workspace> idleWorkspaces = new ConcurrentLinkedQueue<>();
   private final LongAdder utf8SequenceCount = new LongAdder();
   private final LongAdder otherSequenceCount = new LongAdder();
@@ -57,8 +57,8 @@ public final class CsvShardReader implements ShardReader {
             file, dialect, (int) Math.min(MAX_READ_AHEAD_BYTES, 2L * sizing.maxSplitBytes()));
     List<String> header = body.getHeader();
     fieldIndexes = matchHeader(header, schema);
-    checks =
-        new RowChecks(
+    validation =
+        new RowValidation(
             file, dialect, header, header.isEmpty() ? fieldIndexes.length : header.size());
     splitBytes = chooseSplitBytes(body.getMeanLineBytes(), sizing);
   }
@@ -123,7 +123,8 @@ public final class CsvShardReader implements ShardReader {
     Workspace workspace = idleWorkspaces.poll();
     return workspace != null
         ? workspace
-        : new Workspace(CsvChunker.allocateBuffer(splitBytes), new CsvParser(checks, fieldIndexes));
+        : new Workspace(
+            CsvChunker.allocateBuffer(splitBytes), new CsvParser(validation, fieldIndexes));
   }
 
   private final class CsvSplit implements Split {
@@ -162,8 +163,8 @@ public final class CsvShardReader implements ShardReader {
     diagnosisLock.lock();
     try {
       if (firstError == null) {
-        try (CsvBody other = new CsvBody(file, checks.getDialect(), 0)) {
-          firstError = other.parseUntilError(new CsvParser(checks, fieldIndexes), _ -> {});
+        try (CsvBody other = new CsvBody(file, validation.getDialect(), 0)) {
+          firstError = other.parseUntilError(new CsvParser(validation, fieldIndexes), _ -> {});
         }
       }
       body.getInput().checkUnchanged();

@@ -25,8 +25,8 @@ record HeaderEvidence(int nameCount, int valueCount) {
     List<List<String>> rows = new ArrayList<>();
     for (CsvSample.Row row : sample.dropRows(1).rows()) {
       if (row.fields().size() == first.size()
-          && !RowChecks.isHeader(row.fields(), first)
-          && !RowChecks.isUnderline(row.fields(), first)) {
+          && !RowValidation.isHeader(row.fields(), first)
+          && !RowValidation.isUnderline(row.fields(), first)) {
         rows.add(row.fields());
       }
     }

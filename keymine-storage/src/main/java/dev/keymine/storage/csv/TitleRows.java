@@ -133,7 +133,7 @@ final class TitleRows {
         || hasNumber(row)
         || !hasNumber(table.rows().get(rowIndex + 1))
         || Set.copyOf(row.fields()).size() < Math.max(2, row.fieldCount())
-        || RowChecks.isHeader(row.fields(), first.fields())) {
+        || RowValidation.isHeader(row.fields(), first.fields())) {
       return false;
     }
     HeaderEvidence evidence = HeaderEvidence.collectEvidence(table.dropRows(rowIndex));

@@ -18,7 +18,7 @@ record KernelFileIo(TablePaths paths) implements FileIO {
     return paths.store().openFile(getReference(location));
   }
 
-  /** Kernel probes for optional files, and expects this exception. */
+  /** Kernel looks for optional files, and expects this exception. */
   private FileReference getReference(String location) throws FileNotFoundException {
     FileReference file = paths.store().findFile(paths.resolveLocation(location));
     if (file == null) {

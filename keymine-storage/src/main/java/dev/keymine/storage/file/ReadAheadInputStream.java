@@ -101,8 +101,8 @@ public final class ReadAheadInputStream extends InputStream {
   /** Opens {@code file} for buffered reads instead if its file system refuses direct ones. */
   private static AsynchronousFileChannel openDirect(Path file, ByteBuffer memory)
       throws IOException {
-    try (FileChannel probe = FileChannel.open(file, DirectIo.getOpenOption())) {
-      probe.read(memory.slice(0, ALIGNMENT_BYTES), 0);
+    try (FileChannel trial = FileChannel.open(file, DirectIo.getOpenOption())) {
+      trial.read(memory.slice(0, ALIGNMENT_BYTES), 0);
     } catch (IOException | UnsupportedOperationException e) {
       return AsynchronousFileChannel.open(file);
     }

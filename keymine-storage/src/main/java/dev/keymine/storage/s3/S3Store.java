@@ -161,7 +161,7 @@ public record S3Store(@Nullable String endpoint, Path scratchDirectory) implemen
           try {
             pages = streamPages(client, request);
           } catch (S3Exception e) {
-            // A policy may cover only the table's prefix, and its ancestors are probed too.
+            // A policy may cover only the table's prefix, and its ancestors are tried too.
             if ("AccessDenied".equals(e.awsErrorDetails().errorCode())) {
               return false;
             }

@@ -87,7 +87,7 @@ public final class BasisSearch {
     if (startsLocally && witnesses.addWitnesses() && check.getAsBoolean()) {
       return true;
     }
-    prober.probeDisjointBlocks();
+    prober.runDisjointProbes();
     return check.getAsBoolean()
         || (!startsLocally && witnesses.addWitnesses() && check.getAsBoolean());
   }

@@ -16,36 +16,32 @@ import java.util.Set;
 
 /**
  * Looks for rows that agree on far more columns than chance explains. One such pair refutes
- * millions of candidates, and no sample contains it. A <em>probe</em> checks as a key a block of
- * columns that chance alone would make unique, and so finds every pair that agrees on the block.
+ * millions of candidates, and no sample contains it. A <em>probe</em> checks as a key an LHS that
+ * chance alone would make unique, and so finds every pair that agrees on the LHS.
  *
- * <p>A pair that is still missing differs somewhere in each earlier block. A new block therefore
- * takes the columns with the most selectivity for their <em>risk</em> of differing in such a pair.
+ * <p>A pair that is still missing differs somewhere in each earlier LHS. A new LHS therefore takes
+ * the columns with the most selectivity for their <em>risk</em> of differing in such a pair.
  */
 final class NearDuplicateProber {
-  /** A block may have this many bits less than there are pairs, so about 16 collide by chance. */
+  /** An LHS may have this many bits less than there are pairs, so about 16 collide by chance. */
   private static final int TOLERATED_COLLISION_BITS = 4;
 
-  /**
-   * The tolerance if the columns are too few for a better block. A check can list 2^14 conflicts.
-   */
+  /** The tolerance if the columns are too few for a better LHS. A check can list 2^14 conflicts. */
   private static final int MAX_TOLERATED_COLLISION_BITS = 11;
 
-  /**
-   * Added to a block that shares two columns with one that overflowed, since they may correlate.
-   */
+  /** Added to an LHS that shares two columns with one that overflowed, since they may correlate. */
   private static final int OVERFLOW_MARGIN_BITS = 10;
 
   private static final int MAX_OVERFLOW_COUNT = 3;
 
   /** One probe sorts while the other waits for the network. */
-  private static final int BLOCKS_PER_ROUND = 2;
+  private static final int PROBES_PER_ROUND = 2;
 
-  private static final int DRAWS_PER_BLOCK = 4;
+  private static final int DRAWS_PER_PROBE = 4;
 
   private static final int MAX_ROUND_COUNT = 16;
 
-  /** Blocks follow no candidate while a round multiplies the near-duplicates by this. */
+  /** Probes follow no candidate while a round multiplies the near-duplicates by this. */
   private static final double MIN_DISJOINT_GROWTH = 1.15;
 
   /** With this many near-duplicates, more are likely even after a round that finds none. */
@@ -62,14 +58,14 @@ final class NearDuplicateProber {
   private final SearchSpace space;
   private final FingerprintValidator validator;
   private final ColumnSet columns;
-  private final BlockSelectivity selectivity;
+  private final ProbeSelectivity selectivity;
   private final Random random = new Random(1);
 
   /** By bit, the column and the non-unique columns that determine it. */
   private final List<ColumnSet> determinants = new ArrayList<>();
 
   private final Set<ColumnSet> nearDuplicates = new HashSet<>();
-  private final List<ColumnSet> overflowedBlocks = new ArrayList<>();
+  private final List<ColumnSet> overflowedLhsList = new ArrayList<>();
   private int toleratedBits = TOLERATED_COLLISION_BITS;
   private int roundCount;
   private int overflowCount;
@@ -81,7 +77,7 @@ final class NearDuplicateProber {
     this.validator = validator;
     space = state.space;
     columns = state.universe.without(ItemBlock.KEY_BIT).minus(space.uniqueColumns());
-    selectivity = new BlockSelectivity(state, validator.getEvidence(), session.rowCount);
+    selectivity = new ProbeSelectivity(state, validator.getEvidence(), session.rowCount);
     determinants.addAll(Collections.nCopies(space.getBitCount(), space.getEmptySet()));
     for (int bit : columns.toArray()) {
 
@@ -92,10 +88,10 @@ final class NearDuplicateProber {
     collectNearDuplicates();
   }
 
-  /** Probes blocks that overlap little, for as long as that finds many new pairs. */
-  void probeDisjointBlocks() {
+  /** Probes left-hand sides that overlap little, for as long as that finds many new pairs. */
+  void runDisjointProbes() {
     // A restored checkpoint has these probes behind it.
-    boolean continues = listProbedBlocks().size() < BLOCKS_PER_ROUND;
+    boolean continues = listProbedLhs().size() < PROBES_PER_ROUND;
     while (continues) {
       int knownCount = nearDuplicates.size();
       int previousOverflowCount = overflowCount;
@@ -132,17 +128,17 @@ final class NearDuplicateProber {
     return isProductive() && runRound(candidates);
   }
 
-  /** Returns false if the columns are not selective enough for a block. */
+  /** Returns false if the columns are not selective enough for an LHS. */
   private boolean runRound(List<Item> candidates) {
-    List<ColumnSet> probedBlocks = listProbedBlocks();
+    List<ColumnSet> probedLhsList = listProbedLhs();
     List<Check> checks = new ArrayList<>();
-    // The RHS of a drawn candidate may exclude too many columns, so each block gets several draws.
-    int drawCount = BLOCKS_PER_ROUND * (candidates.isEmpty() ? 1 : DRAWS_PER_BLOCK);
-    for (int i = 0; i < drawCount && checks.size() < BLOCKS_PER_ROUND; i++) {
-      ColumnSet block = chooseBlock(probedBlocks, candidates);
-      if (isSelective(block) && !probedBlocks.contains(block)) {
-        probedBlocks.add(block);
-        checks.add(validator.createCheck(new Item(block, state.getKeySet()), false));
+    // The RHS of a drawn candidate may exclude too many columns, so each LHS gets several draws.
+    int drawCount = PROBES_PER_ROUND * (candidates.isEmpty() ? 1 : DRAWS_PER_PROBE);
+    for (int i = 0; i < drawCount && checks.size() < PROBES_PER_ROUND; i++) {
+      ColumnSet lhs = chooseLhs(probedLhsList, candidates);
+      if (isSelective(lhs) && !probedLhsList.contains(lhs)) {
+        probedLhsList.add(lhs);
+        checks.add(validator.createCheck(new Item(lhs, state.getKeySet()), false));
       }
     }
     if (checks.isEmpty() && toleratedBits < MAX_TOLERATED_COLLISION_BITS) {
@@ -156,18 +152,18 @@ final class NearDuplicateProber {
     int knownCount = nearDuplicates.size();
     session.statistics.addCount("probes", checks.size());
     var _ = validator.runChecks(checks);
-    probedBlocks.removeAll(listProbedBlocks());
-    overflowedBlocks.addAll(probedBlocks);
-    overflowCount += probedBlocks.isEmpty() ? 0 : 1;
+    probedLhsList.removeAll(listProbedLhs());
+    overflowedLhsList.addAll(probedLhsList);
+    overflowCount += probedLhsList.isEmpty() ? 0 : 1;
     collectNearDuplicates();
     unproductiveRoundCount = nearDuplicates.size() > knownCount ? 0 : unproductiveRoundCount + 1;
-    // Shorter blocks avoid more pairs, and leave more choice among the columns.
+    // Shorter left-hand sides avoid more pairs, and leave more choice among the columns.
     toleratedBits =
         unproductiveRoundCount > 0 && !candidates.isEmpty()
             ? MAX_TOLERATED_COLLISION_BITS
             : toleratedBits;
     session.log.logDetail(() ->
-        "probes blocks=%s candidates=%d near_duplicates=%d overflows=%d"
+        "probes lhs=%s candidates=%d near_duplicates=%d overflows=%d"
             .formatted(
                 checks.stream().map(check -> check.item().lhs()).toList(),
                 candidates.size(),
@@ -177,11 +173,11 @@ final class NearDuplicateProber {
   }
 
   /**
-   * Chooses a block. With {@code candidates}, no known pair refutes the block for the RHS of one of
-   * them. Unless the block really determines that RHS, a missing pair then agrees on it.
+   * Chooses an LHS. With {@code candidates}, no known pair refutes the LHS for the RHS of one of
+   * them. Unless the LHS really determines that RHS, a missing pair then agrees on it.
    */
-  private ColumnSet chooseBlock(List<ColumnSet> probedBlocks, List<Item> candidates) {
-    double[] risks = estimateRisks(probedBlocks, candidates);
+  private ColumnSet chooseLhs(List<ColumnSet> probedLhsList, List<Item> candidates) {
+    double[] risks = estimateRisks(probedLhsList, candidates);
     List<Integer> order = new ArrayList<>();
     for (int bit : columns.toArray()) {
       order.add(bit);
@@ -190,26 +186,26 @@ final class NearDuplicateProber {
         Double.compare(
             space.selectivityBits()[b] / risks[b], space.selectivityBits()[a] / risks[a]));
     if (candidates.isEmpty()) {
-      return extendBlock(space.getEmptySet(), order);
+      return extendLhs(space.getEmptySet(), order);
     }
     Item candidate = candidates.get(random.nextInt(candidates.size()));
     int[] rhsBits = candidate.rhs().toArray();
     int rhs = candidate.isKey() ? ItemBlock.KEY_BIT : rhsBits[random.nextInt(rhsBits.length)];
     List<Integer> padding = new ArrayList<>(order);
     padding.removeIf(determinants.get(rhs)::contains);
-    ColumnSet block = extendBlock(space.getEmptySet(), padding).union(candidate.lhs());
+    ColumnSet lhs = extendLhs(space.getEmptySet(), padding).union(candidate.lhs());
     ColumnSet core = candidate.lhs();
     for (int bit : order.reversed()) {
-      if (core.contains(bit) && state.cover.findUnrefuted(block.without(bit)).contains(rhs)) {
-        block = block.without(bit);
+      if (core.contains(bit) && state.cover.findUnrefuted(lhs.without(bit)).contains(rhs)) {
+        lhs = lhs.without(bit);
         core = core.without(bit);
       }
     }
-    return extendBlock(core, padding);
+    return extendLhs(core, padding);
   }
 
   /** Returns, by bit, a weight for the chance that a missing pair differs in that column. */
-  private double[] estimateRisks(List<ColumnSet> probedBlocks, List<Item> candidates) {
+  private double[] estimateRisks(List<ColumnSet> probedLhsList, List<Item> candidates) {
     double[] rates = new double[space.getBitCount()];
     for (int bit : columns.toArray()) {
 
@@ -224,12 +220,12 @@ final class NearDuplicateProber {
       rates[bit] = differenceCount / (PRIOR_PAIR_COUNT + nearDuplicates.size());
     }
     double[] risks = rates.clone();
-    for (ColumnSet block : probedBlocks) {
+    for (ColumnSet lhs : probedLhsList) {
       double totalRate = 0;
-      for (int bit : block.toArray()) {
+      for (int bit : lhs.toArray()) {
         totalRate += rates[bit];
       }
-      for (int bit : block.toArray()) {
+      for (int bit : lhs.toArray()) {
         risks[bit] += rates[bit] / totalRate;
       }
     }
@@ -247,58 +243,57 @@ final class NearDuplicateProber {
     return risks;
   }
 
-  /** Adds columns in {@code order} until the block is selective, and drops those it can spare. */
-  private ColumnSet extendBlock(ColumnSet core, List<Integer> order) {
-    ColumnSet block = core;
+  /** Adds columns in {@code order} until the LHS is selective, and drops those it can spare. */
+  private ColumnSet extendLhs(ColumnSet core, List<Integer> order) {
+    ColumnSet lhs = core;
     for (int bit : order) {
-      if (!isSelective(block) && countMissingBits(block.with(bit)) < countMissingBits(block)) {
-        block = block.with(bit);
+      if (!isSelective(lhs) && countMissingBits(lhs.with(bit)) < countMissingBits(lhs)) {
+        lhs = lhs.with(bit);
       }
     }
     for (int bit : order.reversed()) {
-      if (block.contains(bit) && !core.contains(bit) && isSelective(block.without(bit))) {
-        block = block.without(bit);
+      if (lhs.contains(bit) && !core.contains(bit) && isSelective(lhs.without(bit))) {
+        lhs = lhs.without(bit);
       }
     }
-    return block;
+    return lhs;
   }
 
-  private boolean isSelective(ColumnSet block) {
-    return !block.isEmpty() && countMissingBits(block) == 0;
+  private boolean isSelective(ColumnSet lhs) {
+    return !lhs.isEmpty() && countMissingBits(lhs) == 0;
   }
 
-  private double countMissingBits(ColumnSet block) {
+  private double countMissingBits(ColumnSet lhs) {
     int marginBits = 0;
-    for (ColumnSet overflowed : overflowedBlocks) {
-      marginBits += block.intersect(overflowed).size() > 1 ? OVERFLOW_MARGIN_BITS : 0;
+    for (ColumnSet overflowed : overflowedLhsList) {
+      marginBits += lhs.intersect(overflowed).size() > 1 ? OVERFLOW_MARGIN_BITS : 0;
     }
-    return selectivity.countMissingBits(block, toleratedBits - marginBits);
+    return selectivity.countMissingBits(lhs, toleratedBits - marginBits);
   }
 
   /** Returns the column sets for which the cover has every agreeing pair. */
-  private List<ColumnSet> listProbedBlocks() {
-    List<ColumnSet> blocks = new ArrayList<>();
+  private List<ColumnSet> listProbedLhs() {
+    List<ColumnSet> lhsList = new ArrayList<>();
     for (Item item : state.getDecidedItems()) {
       if (item.isKey() && item.lhs().size() > 1) {
-        blocks.add(item.lhs());
+        lhsList.add(item.lhs());
       }
     }
-    return blocks;
+    return lhsList;
   }
 
   /**
    * A pair is a near-duplicate if it agrees on three quarters of the columns, and on half of those
-   * outside the block. Correlated columns give many pairs that agree on less.
+   * outside the LHS. Correlated columns give many pairs that agree on less.
    */
   private void collectNearDuplicates() {
-    List<ColumnSet> blocks = listProbedBlocks();
+    List<ColumnSet> lhsList = listProbedLhs();
     SetList sets = state.cover.getSets();
-    for (int i = 0; i < sets.size() && !blocks.isEmpty(); i++) {
+    for (int i = 0; i < sets.size() && !lhsList.isEmpty(); i++) {
       ColumnSet agreeSet = ColumnSet.read(sets.getWords(), i);
       int differenceCount = columns.minus(agreeSet).size();
-      for (ColumnSet block :
-          4 * differenceCount <= columns.size() ? blocks : List.<ColumnSet>of()) {
-        if (agreeSet.containsAll(block) && 2 * differenceCount <= columns.minus(block).size()) {
+      for (ColumnSet lhs : 4 * differenceCount <= columns.size() ? lhsList : List.<ColumnSet>of()) {
+        if (agreeSet.containsAll(lhs) && 2 * differenceCount <= columns.minus(lhs).size()) {
           nearDuplicates.add(agreeSet);
         }
       }

@@ -7,11 +7,11 @@ import dev.keymine.storage.spi.ColumnValues;
 import java.util.function.LongConsumer;
 
 /**
- * A cache of the short entries of a {@code ValueTable}. A slot holds its value, so a probe reads
+ * A cache of the short entries of a {@code ValueTable}. A slot holds its value, so a lookup reads
  * one cache line, and has no branch, so the reads of many rows overlap. A miss is a negative index
  * and says nothing: the caller then asks the table.
  *
- * <p>Probes take no lock. A later version may share the array and fill more slots, but a probe
+ * <p>Lookups take no lock. A later version may share the array and fill more slots, but a lookup
  * accepts only the first {@code entryCount} entries, which were complete before this version was
  * published.
  *
@@ -23,7 +23,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
   static final int MAX_ENTRY_COUNT = 1 << 16;
   static final ShortValueIndex EMPTY = new ShortValueIndex(new long[4], 1, Long.SIZE - 1, 0);
 
-  private static final int MAX_PROBE_COUNT = 8;
+  private static final int MAX_DISPLACEMENT = 8;
 
   // Small tables are sparse, because a frequent value that collides is slow in every row.
   private static final int PREFERRED_SLOT_COUNT = 2048;
@@ -147,7 +147,7 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
 
   private int findDisplaced(byte[] data, int start, int length) {
     int offset = getOffset(data, start, length);
-    for (int probe = 0; probe < MAX_PROBE_COUNT && slots[offset] != 0; probe++) {
+    for (int distance = 0; distance < MAX_DISPLACEMENT && slots[offset] != 0; distance++) {
       long difference = 0;
       for (int word = 0; word < wordCount; word++) {
         difference |= slots[offset + word + 1] ^ Words.getMaskedShort(data, start, length, word);
@@ -211,7 +211,9 @@ record ShortValueIndex(long[] slots, int wordCount, int shift, int entryCount) {
 
   private void addEntry(byte[] data, int start, int length, int index) {
     int offset = getOffset(data, start, length);
-    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++, offset = getNextOffset(offset)) {
+    for (int distance = 0;
+        distance < MAX_DISPLACEMENT;
+        distance++, offset = getNextOffset(offset)) {
       if (slots[offset] == 0) {
         slots[offset] = createTag(length, index);
         for (int word = 0; word < wordCount; word++) {

@@ -15,7 +15,7 @@ public final class ValueTable {
   /** An upper bound for the slots and offsets of an entry. */
   static final int ENTRY_OVERHEAD_BYTES = 48;
 
-  /** Smaller tables stay in the CPU cache, and are kept sparse so that probes rarely collide. */
+  /** Smaller tables stay in the CPU cache, and are kept sparse so that lookups rarely collide. */
   private static final int CACHED_SLOT_COUNT = 1 << 13;
 
   private static final int INITIAL_SLOT_COUNT = 8;

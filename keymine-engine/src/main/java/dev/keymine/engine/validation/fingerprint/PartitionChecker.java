@@ -9,21 +9,21 @@ import java.util.List;
 
 /**
  * The reducer's two passes over one partition of all senders. Each sender's list is sorted, so both
- * passes go through blocks of prefixes that fit the CPU cache. For one thread.
+ * passes go through batches of prefixes that fit the CPU cache. For one thread.
  */
 final class PartitionChecker implements AutoCloseable {
   private static final int MAX_BITMAP_BITS = 19;
-  private static final int BLOCK_RECORD_COUNT = 1 << 13;
+  private static final int BATCH_RECORD_COUNT = 1 << 13;
 
   private final FingerprintPlan plan;
   private final MemoryAccount memory;
   private final RecordSorter sorter;
 
-  // By sender, its range of prefixes, the start of the current block, and the end of that block.
+  // By sender, its range of prefixes, the start of the current batch, and the end of that batch.
   private final int[] starts;
   private final int[] ends;
-  private final int[] blockStarts;
-  private final int[] blockEnds;
+  private final int[] batchStarts;
+  private final int[] batchEnds;
 
   private int[] prefixes = {};
   private int[] indexes = {};
@@ -43,20 +43,20 @@ final class PartitionChecker implements AutoCloseable {
     sorter = new RecordSorter(plan, conflicts, memory);
     starts = new int[senderCount];
     ends = new int[senderCount];
-    blockStarts = new int[senderCount];
-    blockEnds = new int[senderCount];
+    batchStarts = new int[senderCount];
+    batchEnds = new int[senderCount];
   }
 
   /** Selects the prefixes that occur twice in the senders' lists together. */
   Repeats selectRepeats(List<ByteSlice> prefixLists) {
     decodePrefixes(prefixLists);
-    int blockBits = Math.min(plan.prefixBits(), MAX_BITMAP_BITS);
+    int batchBits = Math.min(plan.prefixBits(), MAX_BITMAP_BITS);
     // Words alternate between the prefixes that were seen and those that were seen again.
-    long[] bitmaps = new long[2 * Math.ceilDiv(1 << blockBits, Long.SIZE)];
+    long[] bitmaps = new long[2 * Math.ceilDiv(1 << batchBits, Long.SIZE)];
     int[] selectedEnds = starts.clone();
-    while (advanceBlock(blockBits) > 0) {
+    while (advanceBatch(batchBits) > 0) {
       for (int sender = 0; sender < starts.length; sender++) {
-        markPrefixes(blockStarts[sender], blockEnds[sender], bitmaps);
+        markPrefixes(batchStarts[sender], batchEnds[sender], bitmaps);
       }
       for (int sender = 0; sender < starts.length; sender++) {
         selectedEnds[sender] = appendRepeats(sender, bitmaps, selectedEnds[sender]);
@@ -85,18 +85,18 @@ final class PartitionChecker implements AutoCloseable {
   long compareRecords(int partition, Repeats repeats, List<ByteSlice> tails) {
     int totalCount = assignRanges(repeats.selections);
     System.arraycopy(repeats.prefixes, 0, prefixes, 0, totalCount);
-    int blockCountBits =
-        Integer.SIZE - Integer.numberOfLeadingZeros(totalCount / BLOCK_RECORD_COUNT);
-    int blockBits = Math.max(0, plan.prefixBits() - blockCountBits);
+    int batchCountBits =
+        Integer.SIZE - Integer.numberOfLeadingZeros(totalCount / BATCH_RECORD_COUNT);
+    int batchBits = Math.max(0, plan.prefixBits() - batchCountBits);
     long repeatCount = 0;
-    for (int count = advanceBlock(blockBits); count > 0; count = advanceBlock(blockBits)) {
+    for (int count = advanceBatch(batchBits); count > 0; count = advanceBatch(batchBits)) {
       sorter.startBatch(count);
       for (int sender = 0; sender < starts.length; sender++) {
-        int start = blockStarts[sender];
+        int start = batchStarts[sender];
         sorter.addTails(
-            prefixes, start, tails.get(sender), start - starts[sender], blockEnds[sender] - start);
+            prefixes, start, tails.get(sender), start - starts[sender], batchEnds[sender] - start);
       }
-      repeatCount += count - sorter.sortDistinct(partition, blockBits);
+      repeatCount += count - sorter.sortDistinct(partition, batchBits);
     }
     return repeatCount;
   }
@@ -119,7 +119,7 @@ final class PartitionChecker implements AutoCloseable {
     int totalCount = 0;
     for (int sender = 0; sender < starts.length; sender++) {
       starts[sender] = totalCount;
-      blockEnds[sender] = totalCount;
+      batchEnds[sender] = totalCount;
       totalCount = Math.addExact(totalCount, EliasFano.getCount(lists.get(sender)));
       ends[sender] = totalCount;
     }
@@ -133,27 +133,27 @@ final class PartitionChecker implements AutoCloseable {
   }
 
   /**
-   * Moves to the next prefixes that agree above their {@code blockBits} lowest bits, and returns
+   * Moves to the next prefixes that agree above their {@code batchBits} lowest bits, and returns
    * how many there are.
    */
-  private int advanceBlock(int blockBits) {
+  private int advanceBatch(int batchBits) {
     int lowestPrefix = Integer.MAX_VALUE;
     for (int sender = 0; sender < starts.length; sender++) {
-      blockStarts[sender] = blockEnds[sender];
-      if (blockStarts[sender] < ends[sender]) {
-        lowestPrefix = Math.min(lowestPrefix, prefixes[blockStarts[sender]]);
+      batchStarts[sender] = batchEnds[sender];
+      if (batchStarts[sender] < ends[sender]) {
+        lowestPrefix = Math.min(lowestPrefix, prefixes[batchStarts[sender]]);
       }
     }
-    int highestPrefix = lowestPrefix | ((1 << blockBits) - 1);
+    int highestPrefix = lowestPrefix | ((1 << batchBits) - 1);
     int count = 0;
     for (int sender = 0; sender < starts.length; sender++) {
-      int end = blockStarts[sender];
+      int end = batchStarts[sender];
       int senderEnd = ends[sender];
       for (int step = Integer.highestOneBit(senderEnd - end); step > 0; step >>= 1) {
         end += end + step <= senderEnd && prefixes[end + step - 1] <= highestPrefix ? step : 0;
       }
-      blockEnds[sender] = end;
-      count += end - blockStarts[sender];
+      batchEnds[sender] = end;
+      count += end - batchStarts[sender];
     }
     return count;
   }
@@ -171,9 +171,9 @@ final class PartitionChecker implements AutoCloseable {
   private int appendRepeats(int sender, long[] bitmaps, int start) {
     int wordMask = bitmaps.length - 2;
     int firstIndex = starts[sender];
-    int blockEnd = blockEnds[sender];
+    int batchEnd = batchEnds[sender];
     int end = start;
-    for (int i = blockStarts[sender]; i < blockEnd; i++) {
+    for (int i = batchStarts[sender]; i < batchEnd; i++) {
       indexes[end] = i - firstIndex;
       end += (int) (bitmaps[(prefixes[i] >>> 5 & wordMask) + 1] >>> prefixes[i]) & 1;
     }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** Groups equal hashes. */
 final class HashGrouper {
-  private static final int BLOCK_SIZE = 512;
+  private static final int BATCH_SIZE = 512;
   private static final int MIN_PRELOADED_COUNT = 1 << 16;
 
   private HashGrouper() {}
@@ -23,8 +23,8 @@ final class HashGrouper {
     int mask = getSlotCount(count) - 1;
     int shift = Long.numberOfLeadingZeros(mask);
     Arrays.fill(slots, 0, mask + 1, 0);
-    for (int start = 0; start < count; start += BLOCK_SIZE) {
-      int end = Math.min(count, start + BLOCK_SIZE);
+    for (int start = 0; start < count; start += BATCH_SIZE) {
+      int end = Math.min(count, start + BATCH_SIZE);
       if (count >= MIN_PRELOADED_COUNT) {
         preloadSlots(hashes, start, end, slots, shift, firstIndexes);
       }

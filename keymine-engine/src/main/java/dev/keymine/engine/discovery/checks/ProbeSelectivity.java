@@ -11,11 +11,11 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Estimates whether chance alone makes a block of columns unique. The block must separate each
+ * Estimates whether chance alone makes an LHS unique. The LHS must separate each
  * <em>population</em> of pairs: all pairs, adjacent rows, and the rows that share an identifier
  * such as an order number, which agree on everything that it determines.
  */
-final class BlockSelectivity {
+final class ProbeSelectivity {
   /** A column is an identifier if about this power of two of rows share a value, or fewer. */
   private static final int IDENTIFIER_GROUP_BITS = 4;
 
@@ -33,7 +33,7 @@ final class BlockSelectivity {
    */
   private record Population(double pairBits, double[] columnBits) {}
 
-  BlockSelectivity(SearchState state, SampleEvidence evidence, long rowCount) {
+  ProbeSelectivity(SearchState state, SampleEvidence evidence, long rowCount) {
     space = state.space;
     double rowCountBits = computeLog2((double) rowCount);
     minIdentifierBits =
@@ -67,11 +67,11 @@ final class BlockSelectivity {
   }
 
   /**
-   * Returns the bits that {@code block} lacks, summed over the populations, to leave {@code
+   * Returns the bits that {@code lhs} lacks, summed over the populations, to leave {@code
    * 2^toleratedBits} pairs of each. Of columns with a common ancestor, only one counts.
    */
-  double countMissingBits(ColumnSet block, double toleratedBits) {
-    int[] members = block.toArray();
+  double countMissingBits(ColumnSet lhs, double toleratedBits) {
+    int[] members = lhs.toArray();
     double[] missingBits = new double[populations.size()];
     ColumnSet counted = space.getEmptySet();
     for (int i = members.length - 1; i >= 0; i--) {

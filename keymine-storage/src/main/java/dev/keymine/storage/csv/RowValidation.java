@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Decides on the records of one file that have two readings. A decision that depends on the whole
  * file costs another pass over it, at most once, and only if such a record occurs. Thread-safe.
  */
-final class RowChecks {
+final class RowValidation {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final DataFile file;
@@ -66,7 +66,7 @@ final class RowChecks {
   }
 
   /** {@code header} has the names as the file has them, or none. */
-  RowChecks(DataFile file, CsvDialect dialect, List<String> header, int fieldCount) {
+  RowValidation(DataFile file, CsvDialect dialect, List<String> header, int fieldCount) {
     this.file = file;
     this.dialect = dialect;
     this.header = header;
@@ -161,7 +161,7 @@ final class RowChecks {
     CsvDialect other = dialect.createUnchecked(quote, escape);
     CsvParser parser =
         new CsvParser(
-            new RowChecks(file, other, header, fieldCount),
+            new RowValidation(file, other, header, fieldCount),
             IntStream.range(0, fieldCount).toArray());
     try (CsvBody body = new CsvBody(file, other, 0)) {
       return body.getHeader().equals(header) && body.parseUntilError(parser, consumer) == null;

@@ -7,8 +7,8 @@ import dev.keymine.storage.spi.TextEvidence;
 import java.util.List;
 
 /** Refuses files in two character sets, in which equal text would compare as different. */
-final class CharacterSetCheck {
-  private CharacterSetCheck() {}
+final class CharacterSetAgreement {
+  private CharacterSetAgreement() {}
 
   static void checkAgreement(List<ScannedFile> files) {
     ScannedFile utf8File = null;

@@ -5,4 +5,4 @@ import dev.keymine.rpc.Request;
 import java.util.List;
 
 /** Checks that every path is a file under a worker's data root, and no two are the same file. */
-public record CheckFiles(List<String> paths) implements Request<Acknowledgement> {}
+public record VerifyFiles(List<String> paths) implements Request<Acknowledgement> {}
