@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.ListingOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
@@ -12,6 +13,7 @@ import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.join.TableReference;
 import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.api.result.JoinReport;
+import dev.keymine.api.result.ViolationFile;
 import dev.keymine.engine.LocalEngine;
 import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.driver.SearchConfig;
@@ -20,6 +22,8 @@ import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.workload.TpcTables;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -30,6 +34,8 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins on changed files and on a heavy value, and the foreign keys of TPC-H. */
 class JoinScenarioTest {
@@ -131,6 +137,41 @@ class JoinScenarioTest {
               "ps_partkey=p_partkey",
               "ps_suppkey=s_suppkey",
               "l_partkey,l_suppkey=ps_partkey,ps_suppkey");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30})
+  void listsTheFirstOrphansOfAFileOfManySplits(int rowLimit) throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("table.csv"),
+            IntStream.rangeClosed(0, 200_000)
+                .mapToObj(row ->
+                    row == 0
+                        ? "parent,id,note"
+                        : (row % 5000 == 0 ? -row : 1) + "," + row + "," + "x".repeat(100))
+                .toList());
+    Rule rule =
+        new Rule(List.of("parent"), null)
+            .withReferences(new TableReference(null, null, List.of("id")));
+    ListingOptions listing = new ListingOptions(false, false, false, rowLimit, null);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (LocalEngine engine =
+        new EngineScenario(1, 1, 0, Long.SIZE, false, SearchConfig.DEFAULT)
+            .startEngine(directory)) {
+      engine.runRuleJob(
+          engine.createSnapshot("table", List.of(file.toString()), InputOptions.DEFAULT),
+          JobOptions.DEFAULT.withTask(new RuleTask(null, rule, null, listing)),
+          _ -> {},
+          SearchConfig.DEFAULT,
+          output);
+    }
+
+    ViolationFile rows = new ViolationFile(new ByteArrayInputStream(output.toByteArray()));
+    assertThat(rows.getHeader().rowCount()).isEqualTo(listing.applyLimit(40));
+    for (long number = 1; number <= rows.getHeader().rowCount(); number++) {
+      assertThat(rows.readRow().row()).isEqualTo(5000 * number);
     }
   }
 

@@ -7,9 +7,8 @@ import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.join.protocol.ByteCursor;
 import dev.keymine.storage.spi.ColumnValues;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -25,9 +24,10 @@ final class ValueCombiner {
   final KeyReader reader = new KeyReader();
   private final ValueHasher hasher;
   private final long maxBytes;
-  private final Map<Integer, Counts> countsByKey = new HashMap<>();
+  private final IdentityHashMap<KeyGroup, Counts> countsByGroup = new IdentityHashMap<>();
   private final int[] hashes = new int[KeyReader.BLOCK_ROW_COUNT];
   private final int[] indexes = new int[KeyReader.BLOCK_ROW_COUNT];
+  private byte[] records = {};
   private long usedBytes;
 
   private final class Counts {
@@ -47,8 +47,8 @@ final class ValueCombiner {
     this.maxBytes = maxBytes;
   }
 
-  void addValues(int keyIndex, ColumnValues.Bytes values, int rowCount) {
-    Counts counts = countsByKey.computeIfAbsent(keyIndex, _ -> new Counts());
+  void addValues(KeyGroup group, ColumnValues.Bytes values, int rowCount) {
+    Counts counts = countsByGroup.computeIfAbsent(group, _ -> new Counts());
     ValueTable table = counts.table;
     hasher.hashAll(values, rowCount, hashes);
     if (!table.findAll(values, rowCount, hashes, indexes)) {
@@ -65,28 +65,44 @@ final class ValueCombiner {
       flushRuns();
     } else if (table.getSize() >= MAX_RUN_VALUE_COUNT
         || table.getEntries().getDataBytes() >= MAX_RUN_BYTES) {
-      flushRun(keyIndex);
+      flushRun(group);
     }
   }
 
   void flushRuns() {
-    List.copyOf(countsByKey.keySet()).forEach(this::flushRun);
+    List.copyOf(countsByGroup.keySet()).forEach(this::flushRun);
   }
 
-  private void flushRun(int keyIndex) {
-    Counts counts = Objects.requireNonNull(countsByKey.remove(keyIndex));
+  private void flushRun(KeyGroup group) {
+    Counts counts = Objects.requireNonNull(countsByGroup.remove(group));
     usedBytes -= counts.sizeBytes;
-    ValueBuffer entries = counts.table.getEntries();
+    group
+        .keys()
+        .forEach((keyIndex, key) ->
+            writeRun(
+                keyIndex, group.convertValues(key, counts.table.getEntries()), counts.rowCounts));
+  }
+
+  private void writeRun(int keyIndex, ValueBuffer entries, long[] rowCounts) {
     ColumnValues.Bytes values = entries.getValues();
-    int capacityBytes = entries.getDataBytes() + ValueRecords.MAX_HEADER_BYTES * entries.getCount();
-    ByteCursor output = new ByteCursor(new byte[capacityBytes + Words.PADDING_BYTES], 0);
-    long rowCount = 0;
-    // Entry 0 is NULL, which equals nothing.
-    for (int index = 1; index < entries.getCount(); index++) {
-      ValueRecords.writeRecord(keyIndex, counts.rowCounts[index], values, index, output);
-      rowCount += counts.rowCounts[index];
+    int capacityBytes =
+        entries.getDataBytes()
+            + ValueRecords.MAX_HEADER_BYTES * entries.getCount()
+            + Words.PADDING_BYTES;
+    if (records.length < capacityBytes) {
+      records = new byte[capacityBytes + capacityBytes / 8];
     }
-    shard.addRun(
-        keyIndex, rowCount, counts.rowCounts[0], Arrays.copyOf(output.data, output.position));
+    ByteCursor output = new ByteCursor(records, 0);
+    long rowCount = 0;
+    long nullCount = 0;
+    for (int index = 0; index < entries.getCount(); index++) {
+      if (values.lengths()[index] < 0) {
+        nullCount += rowCounts[index];
+      } else {
+        ValueRecords.writeRecord(keyIndex, rowCounts[index], values, index, output);
+        rowCount += rowCounts[index];
+      }
+    }
+    shard.addRun(keyIndex, rowCount, nullCount, Arrays.copyOf(records, output.position));
   }
 }

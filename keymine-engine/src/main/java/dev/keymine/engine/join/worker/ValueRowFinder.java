@@ -13,12 +13,13 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.storage.spi.ShardReader;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One execution of {@link FindValueRows}. */
 final class ValueRowFinder {
@@ -56,8 +57,18 @@ final class ValueRowFinder {
   }
 
   private void findInShard(ValueScan.Source source, Queue<FindValueRows.RowRange> ranges) {
-    Map<Integer, SplitRows> splits = Collections.synchronizedMap(new TreeMap<>());
-    files.readSplits(source, split -> splits.put(split.getIndex(), findInSplit(split)));
+    NavigableMap<Integer, SplitRows> splits = new ConcurrentSkipListMap<>();
+    AtomicLong foundCount = new AtomicLong();
+    files.readSplits(
+        source,
+        split -> {
+          // Once earlier splits have enough rows, the others are read only for the checksum.
+          if (foundCount.get() < request.rowLimit() || split.getIndex() < splits.lastKey()) {
+            SplitRows rows = findInSplit(split);
+            splits.put(split.getIndex(), rows);
+            foundCount.addAndGet(rows.found.cardinality());
+          }
+        });
     long firstRowIndex = 0;
     long remainingCount = request.rowLimit();
     for (SplitRows split : splits.values()) {

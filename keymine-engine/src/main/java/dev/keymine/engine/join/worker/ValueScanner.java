@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.join.protocol.JoinKey;
 import dev.keymine.engine.join.protocol.ValueScan;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of {@link CombineValues}. */
@@ -28,6 +28,7 @@ final class ValueScanner {
   private final ScanStore store;
   private final Compute compute;
   private final ScanFiles files;
+  private final List<List<KeyGroup>> groupsByTable;
   private final long combinerBytes;
 
   @GuardedBy("this")
@@ -43,6 +44,10 @@ final class ValueScanner {
     this.store = store;
     compute = context.getCompute(tag);
     files = new ScanFiles(context, compute, scan);
+    groupsByTable =
+        IntStream.range(0, scan.schemas().size())
+            .mapToObj(table -> KeyGroup.groupKeys(scan, table))
+            .toList();
     combinerBytes =
         Math.min(
             MAX_COMBINER_BYTES_PER_KEY * scan.keys().size(),
@@ -86,19 +91,18 @@ final class ValueScanner {
             : new ValueCombiner(
                 shard, ValueHasher.withBits(context.config().hashBits()), combinerBytes);
     split.parse(batch -> {
-      for (int index = 0; index < scan.keys().size(); index++) {
-        JoinKey key = scan.keys().get(index);
-        int keyIndex = index;
-        if (key.tableIndex() == tableIndex) {
-          long selectedCount =
-              combiner.reader.readKey(
-                  batch,
-                  scan.schemas().get(tableIndex),
-                  key,
-                  files.compileCondition(key),
-                  (values, _, rowCount) -> combiner.addValues(keyIndex, values, rowCount));
-          shard.selectedRowCounts.merge(keyIndex, selectedCount, Long::sum);
-        }
+      for (KeyGroup group : groupsByTable.get(tableIndex)) {
+        long selectedCount =
+            combiner.reader.readKey(
+                batch,
+                scan.schemas().get(tableIndex),
+                group.readKey(),
+                files.compileCondition(group.readKey()),
+                (values, _, rowCount) -> combiner.addValues(group, values, rowCount));
+        group
+            .keys()
+            .keySet()
+            .forEach(key -> shard.selectedRowCounts.merge(key, selectedCount, Long::sum));
       }
     });
     synchronized (this) {
