@@ -224,6 +224,29 @@ class JoinCommandsTest {
   }
 
   @Test
+  void findsAReferenceByItsValuesButNotBetweenTheIdsOfTwoTables() throws IOException {
+    Path staff =
+        Files.write(
+            directory.resolve("staff.csv"),
+            IntStream.rangeClosed(0, 100)
+                .mapToObj(row -> row == 0 ? "id,floor" : "K" + row + ",1")
+                .toList());
+    Path depots =
+        Files.write(
+            directory.resolve("depots.csv"),
+            IntStream.rangeClosed(0, 20)
+                .mapToObj(row -> row == 0 ? "depot_id,manager" : "K" + row + ",K" + (50 + row / 2))
+                .toList());
+
+    assertThat(fixture.runCommand("foreign-keys", staff, depots, "--header").assertSuccess())
+        .containsSubsequence(
+            "Foreign keys (1)",
+            "depots (manager) -> staff (id)",
+            "Probably accidental",
+            "depots (depot_id) -> staff (id)");
+  }
+
+  @Test
   void comparesTypesOfOneDomainAndRefusesOthers() {
     for (String condition :
         List.of(

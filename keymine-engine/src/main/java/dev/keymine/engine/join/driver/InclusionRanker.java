@@ -16,6 +16,9 @@ final class InclusionRanker {
 
   private static final double MIN_NAME_AGREEMENT = 0.5;
 
+  /** The agreement of a name that has every word of the referenced one. */
+  private static final double FULL_NAME_AGREEMENT = 0.8;
+
   /** An unrelated range of integers rarely starts and ends where that of an id does. */
   private static final double MIN_RANGE_SHARE = 0.9;
 
@@ -99,11 +102,23 @@ final class InclusionRanker {
             .min()
             .orElseThrow();
     boolean exceedsChance = exceedsChance(overlap);
+    boolean isWithinTable = overlap.getTableIndex() == overlap.getReferencedTableIndex();
+    // Tables often generate their ids alike, and the attributes of a table often include each
+    // other.
+    boolean needsFullName =
+        overlap.columns().size() == 1
+            ? !isWithinTable
+                && words
+                    .get(overlap.getTableIndex())
+                    .namesOwnId(overlap.columns().getFirst().name())
+            : !referencesPrimaryKey(overlap);
+    boolean isReference =
+        needsFullName
+            ? !isWithinTable && agreement >= FULL_NAME_AGREEMENT
+            : agreement >= MIN_NAME_AGREEMENT || exceedsChance;
     return new Ranked(
         overlap,
-        agreement >= MIN_NAME_AGREEMENT || exceedsChance
-            ? ForeignKeyReport.Verdict.REFERENCE
-            : ForeignKeyReport.Verdict.ACCIDENTAL,
+        isReference ? ForeignKeyReport.Verdict.REFERENCE : ForeignKeyReport.Verdict.ACCIDENTAL,
         NAME_WEIGHT * agreement
             + (exceedsChance ? 1 : 0)
             + (referencesPrimaryKey(overlap) ? 2 : 0)
@@ -158,9 +173,17 @@ final class InclusionRanker {
         >= 2.0 * (valueCount - overlap.matchedValueCount()) + MIN_MISSING_ORPHAN_COUNT;
   }
 
+  /** A composite key is primary unless a unique column precedes it. */
   private boolean referencesPrimaryKey(Overlap overlap) {
-    return overlap.columns().size() > 1
-        || primaryColumns.contains(overlap.referencedColumns().getFirst());
+    int firstIndex =
+        overlap.referencedColumns().stream()
+            .mapToInt(SearchedColumn::columnIndex)
+            .min()
+            .orElseThrow();
+    return primaryColumns.stream()
+        .noneMatch(column ->
+            column.tableIndex() == overlap.getReferencedTableIndex()
+                && column.columnIndex() < firstIndex);
   }
 
   private static boolean isUnique(CountOverlaps.KeyCounts counts) {

@@ -57,6 +57,14 @@ final class TableWords {
         isPrimary ? measureAgreement(words, referencedTable.nameWords) : 0);
   }
 
+  /** Returns whether a column is named only for this table, as {@code item_id} in {@code items}. */
+  boolean namesOwnId(String name) {
+    List<String> words = splitName(name.substring(prefixLength));
+    return !words.isEmpty()
+        && words.stream()
+            .allMatch(word -> nameWords.stream().anyMatch(own -> areSimilar(own, word)));
+  }
+
   /** Further words, as in {@code origin_depot}, cost less than missing ones. */
   private static double measureAgreement(List<String> words, List<String> expectedWords) {
     double commonCount =
