@@ -309,6 +309,16 @@ class JoinCommandsTest {
   }
 
   @Test
+  void printsAStoredSearchAsADiagram() {
+    String jobId =
+        submitJob(
+            "{\"snapshot\": \"lines\", \"options\": {\"foreign_keys\": {\"tables\": [\"customers\"]}}}");
+    fixture.runCommand("job", "wait", jobId).assertSuccess();
+    assertThat(fixture.runCommand("job", "result", jobId, "--format", "mermaid").assertSuccess())
+        .contains("t1[\"customers\"]");
+  }
+
+  @Test
   void computesAgainAfterTheRightSnapshotIsRecreated() {
     for (String source : List.of("lines", "returns")) {
       createSnapshot("recreated", source);

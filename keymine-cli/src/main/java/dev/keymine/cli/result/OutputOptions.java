@@ -12,16 +12,17 @@ import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The options that choose the format of a result, and the file that it is saved in. */
 public final class OutputOptions extends OptionGroup {
-  private final OptionValue<ResultFormat> format =
+  private final OptionValue<String> format =
       declareOption(
           "--format",
           "FORMAT",
-          ResultFormat.class,
+          String.class,
           "summary (default), canonical, jsonl, csv, contract, sql, dbt, decomposition, columns, pg-statistics, snowflake or databricks.");
   private final OptionValue<Integer> top =
       declareOption(
@@ -52,6 +53,12 @@ public final class OutputOptions extends OptionGroup {
 
   /** Refuses invalid values before the result is computed. */
   public void checkOptions() {
+    ResultFormat _ = getFormat();
+    checkOptionsExceptFormat();
+  }
+
+  /** The formats of a stored result depend on its kind. */
+  void checkOptionsExceptFormat() {
     FormatOptions _ = toFormatOptions("table", ItemFilter.ALL);
     Path outputFile = getOutputFile();
     if (outputFile != null) {
@@ -73,8 +80,8 @@ public final class OutputOptions extends OptionGroup {
       ItemFilter filter,
       ProcessEnvironment environment)
       throws IOException {
-    result.writeFormat(
-        getFormat(), toFormatOptions(defaultTableName, filter), environment.standardOutput());
+    result.writeNamedFormat(
+        getFormatName(), toFormatOptions(defaultTableName, filter), environment.standardOutput());
   }
 
   /** Returns false if the result is only listed. A saved one may be summarized later. */
@@ -106,7 +113,11 @@ public final class OutputOptions extends OptionGroup {
   }
 
   public ResultFormat getFormat() {
-    return format.getOrDefault(ResultFormat.SUMMARY);
+    return ResultFormat.parse(getFormatName());
+  }
+
+  private String getFormatName() {
+    return format.getOrDefault("summary").toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   private FormatOptions toFormatOptions(String defaultTableName, ItemFilter filter) {

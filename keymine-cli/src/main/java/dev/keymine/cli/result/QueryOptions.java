@@ -51,7 +51,7 @@ public final class QueryOptions {
     OptionChecks.require(
         !(output.hasFormat() && (paged || json)),
         "--format prints the whole result, so it excludes --offset, --limit and --json");
-    output.checkOptions();
+    output.checkOptionsExceptFormat();
     output.saveResult(result);
     if (!output.hasFormat() && (paged || !filter.equals(ItemFilter.ALL))) {
       printPage(

@@ -30,10 +30,16 @@ public record ReportResult(JsonObject report) implements ResultSource {
   @Override
   public void writeFormat(ResultFormat format, FormatOptions options, OutputStream output)
       throws IOException {
+    writeNamedFormat(format.toString(), options, output);
+  }
+
+  @Override
+  public void writeNamedFormat(String name, FormatOptions options, OutputStream output)
+      throws IOException {
     if (!options.filter().acceptsAll()) {
       throw createFilterError();
     }
-    ReportFormat.parse(format.toString(), report.getEnum("kind", JobType.CHECK))
+    ReportFormat.parse(name, report.getEnum("kind", JobType.CHECK))
         .writeReport(report, options.top(), output);
   }
 

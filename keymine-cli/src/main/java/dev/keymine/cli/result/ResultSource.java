@@ -12,6 +12,11 @@ public interface ResultSource {
   void writeFormat(ResultFormat format, FormatOptions options, OutputStream output)
       throws IOException;
 
+  default void writeNamedFormat(String name, FormatOptions options, OutputStream output)
+      throws IOException {
+    writeFormat(ResultFormat.parse(name), options, output);
+  }
+
   /** Writes the result as a {@link ResultFile}. */
   void writeFile(OutputStream output) throws IOException;
 

@@ -23,9 +23,7 @@ public enum ResultFormat {
   COLUMNS("text/csv"),
   PG_STATISTICS("application/sql"),
   SNOWFLAKE("application/sql"),
-  DATABRICKS("application/sql"),
-  /** Only for the foreign keys among several tables. */
-  MERMAID("text/plain");
+  DATABRICKS("application/sql");
 
   /** The heap that a listing of all items may use. */
   public static final long DEFAULT_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -99,10 +97,6 @@ public enum ResultFormat {
       case PG_STATISTICS -> writeRanked(reader, options, StatisticsExport::format, output);
       case SNOWFLAKE -> writeRanked(reader, options, RelyExport.SNOWFLAKE::format, output);
       case DATABRICKS -> writeRanked(reader, options, RelyExport.DATABRICKS::format, output);
-      case MERMAID ->
-          throw new KeymineException(
-              ErrorCode.INVALID_ARGUMENT,
-              "The format mermaid applies only to a search for foreign keys");
     }
     output.flush();
   }
