@@ -44,7 +44,26 @@ public record SearchConfig(
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
     int baselinePageSetCount) {
-  public static final SearchConfig DEFAULT = builder().build();
+  /**
+   * With {@code -Dkeymine.smallThresholds=true}, small tables take the paths of large ones. That is
+   * slower on every table, so only the history test sets it (journal/history-test.md).
+   */
+  public static final SearchConfig DEFAULT =
+      Boolean.getBoolean("keymine.smallThresholds")
+          ? builder()
+              .setSampleRowCount(512)
+              .setMaxWaveBytes(2 << 20)
+              .setMinHeavyRowCount(256)
+              .setMinPilotBytes(16 << 10)
+              .setShuffleMode(ShuffleMode.WIDE)
+              .setCheckpointInterval(Duration.ofMillis(200))
+              .setShortJobWorkPerThread(20_000)
+              .setMaxInlineSetCount(16)
+              .setMaxUnpackedSetCount(256)
+              .setForcesNewRowChecks(true)
+              .setBaselinePageSetCount(128)
+              .build()
+          : builder().build();
 
   /** Returns a builder that starts with the default thresholds. */
   public static Builder builder() {

@@ -78,6 +78,10 @@ public final class HistoryCommand {
       @Option(names = "--min-jobs", defaultValue = "500") int minJobCount,
       @Option(names = "--min-faults", defaultValue = "200") int minFaultCount,
       @Option(
+              names = "--small-thresholds",
+              description = "Every other worker drives its jobs as if their tables were large.")
+          boolean smallThresholds,
+      @Option(
               names = "--launcher",
               defaultValue = "${sys:keymine.root}/build/keymine/bin/keymine",
               description = "The build to test.")
@@ -93,7 +97,12 @@ public final class HistoryCommand {
     try (HistoryFile history = new HistoryFile(historyFile);
         NamespaceCluster cluster =
             new NamespaceCluster(
-                directory.toAbsolutePath(), launcher, coordinatorCount, catalog, history);
+                directory.toAbsolutePath(),
+                launcher,
+                coordinatorCount,
+                smallThresholds,
+                catalog,
+                history);
         Workload workload =
             new Workload(cluster.getEndpoints(), catalog, history, LOCAL_RECOVERY_TIMEOUT)) {
       cluster.startNodes();

@@ -50,6 +50,8 @@ class HistoryTest {
             "interim results read",
             "complete jobs of kind check",
             "complete jobs of kind approximate",
+            "complete jobs of kind join",
+            "complete jobs of kind foreign_keys",
             "complete jobs of kind violations on uploads",
             "jobs: complete",
             "snapshots re-created",

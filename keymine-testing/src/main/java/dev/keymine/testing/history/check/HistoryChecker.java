@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -88,7 +89,13 @@ public final class HistoryChecker {
         snapshotChecker.checkSnapshot(SnapshotName.parse(name), snapshotEvents));
     new RecreationChecker(catalog, violations)
         .checkEvents(events.stream().filter(HistoryChecker::isRecreation).toList());
-    jobs.forEach(new JobChecker(catalog, faults, auditStartMicros, violations)::checkJob);
+    Set<SnapshotName> copiedSnapshots =
+        jobs.stream()
+            .filter(job -> job.listCounterNames().contains("copied_segments"))
+            .map(JobHistory::getSnapshot)
+            .collect(Collectors.toSet());
+    jobs.forEach(
+        new JobChecker(catalog, faults, copiedSnapshots, auditStartMicros, violations)::checkJob);
     for (JobHistory job : jobs) {
       if (!faults.isEmpty()
           && job.getSnapshot().isUploaded()
@@ -135,6 +142,7 @@ public final class HistoryChecker {
 
   private void classifyJob(JobHistory job, Consumer<String> increment) {
     increment.accept("jobs");
+    job.listCounterNames().forEach(name -> increment.accept("jobs with " + name));
     List<Event> statuses = job.listStatuses();
     if (statuses.stream().anyMatch(status -> status.showsState("held"))) {
       increment.accept("jobs seen held");

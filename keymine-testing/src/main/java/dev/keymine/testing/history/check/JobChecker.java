@@ -12,15 +12,27 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks the events of one job. {@code faults} is empty if another program injected them. */
+/**
+ * Checks the events of one job.
+ *
+ * @param faults empty if another program injected them
+ * @param copiedSnapshots those whose codes a long job has copied to other workers
+ */
 record JobChecker(
-    TableCatalog catalog, List<Event> faults, long auditStartMicros, Violations violations) {
+    TableCatalog catalog,
+    List<Event> faults,
+    Set<SnapshotName> copiedSnapshots,
+    long auditStartMicros,
+    Violations violations) {
   private static final List<String> FINAL_FIELDS =
       List.of(
           "state", "reason", "levels_checked", "key_count", "dependency_count", "result_checksum");
 
   /** The service stores submit times in milliseconds. */
   private static final long CLOCK_RESOLUTION_MICROS = 2000;
+
+  /** The files change before their worker restarts, and only then is the fault recorded. */
+  private static final long CHANGED_FILES_MARGIN_MICROS = 60_000_000;
 
   void checkJob(JobHistory job) {
     List<Event> statuses = job.listStatuses();
@@ -134,9 +146,12 @@ record JobChecker(
     if (!first.showsResult()) {
       return;
     }
-    checkShardsWereReachable(job, first);
+    job.listSnapshots().forEach(snapshot -> checkShardsWereReachable(job, snapshot, first));
     Optional<Event> firstResult = results.stream().findFirst();
-    if (job.isRuleJob()) {
+    if (job.isJoinJob()) {
+      firstResult.ifPresent(
+          result -> new JoinChecker(catalog, job, result, violations).checkReport());
+    } else if (job.isRuleJob()) {
       firstResult.ifPresent(result ->
           new ReportChecker(
                   catalog.getTable(job.getSnapshot().tableIndex()),
@@ -178,7 +193,7 @@ record JobChecker(
             + " "
             + Objects.toString(status.response().findString("reason"), "");
     JsonObject options = job.getOptions();
-    boolean hasLevels = !options.hasValue("contract") && !options.hasValue("violations");
+    boolean hasLevels = job.hasLevels();
     boolean expired =
         options.hasValue("timeout_millis")
             && status.endMicros() - job.getSubmitStartMicros() + CLOCK_RESOLUTION_MICROS
@@ -189,6 +204,7 @@ record JobChecker(
           case "partial max_lhs" -> job.getOptions().hasValue("max_lhs");
           case "partial timeout" -> expired && hasLevels;
           case "failed limit_exceeded" -> expired && !hasLevels;
+          case "failed invalid_input" -> job.isJoinJob() && overlapsChangedFiles(job, status);
           case "partial result_too_large" ->
               job.getSnapshot().tableIndex() == catalog.getFlagTableIndex();
           default ->
@@ -203,11 +219,19 @@ record JobChecker(
         "no cause for '" + outcome + "': " + status.response().findString("message"));
   }
 
+  private boolean overlapsChangedFiles(JobHistory job, Event status) {
+    return faults.stream()
+        .anyMatch(fault ->
+            fault.subject().startsWith("changed source files")
+                && fault.startMicros() - CHANGED_FILES_MARGIN_MICROS < status.endMicros()
+                && fault.endMicros() + CHANGED_FILES_MARGIN_MICROS > job.getSubmitStartMicros());
+  }
+
   /** No level can be checked while the only copy of a shard is on a worker that does not run. */
-  private void checkShardsWereReachable(JobHistory job, Event status) {
-    SnapshotName snapshot = job.getSnapshot();
+  private void checkShardsWereReachable(JobHistory job, SnapshotName snapshot, Event status) {
     if (!status.showsState("complete")
         || status.response().hasValue("reused_job")
+        || (job.hasLevels() && copiedSnapshots.contains(snapshot))
         || snapshot.isUploaded()) {
       return;
     }

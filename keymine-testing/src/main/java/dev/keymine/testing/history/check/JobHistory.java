@@ -44,6 +44,36 @@ record JobHistory(String id, List<Event> submits, List<Event> requests) {
     return listStatuses().stream().filter(Event::showsFinalState).findFirst();
   }
 
+  /** Returns the snapshots that the submit names, with the job's own first. */
+  List<SnapshotName> listSnapshots() {
+    JsonObject options = getOptions();
+    List<String> others =
+        options.hasValue("join")
+            ? List.of(options.getObject("join").getObject("references").getString("table"))
+            : options.getObject("foreign_keys").getStrings("tables");
+    return Stream.concat(Stream.of(getSnapshot()), others.stream().map(SnapshotName::parse))
+        .toList();
+  }
+
+  /** Returns the counters that any status shows as positive. */
+  List<String> listCounterNames() {
+    return listStatuses().stream()
+        .flatMap(status -> status.response().getStrings("counter_names").stream())
+        .distinct()
+        .toList();
+  }
+
+  boolean isJoinJob() {
+    return getOptions().hasValue("join") || getOptions().hasValue("foreign_keys");
+  }
+
+  /** Returns whether the job is a profile or an approximate search, which need only codes. */
+  boolean hasLevels() {
+    return !isJoinJob()
+        && !getOptions().hasValue("contract")
+        && !getOptions().hasValue("violations");
+  }
+
   boolean isRuleJob() {
     return Stream.of("contract", "violations", "max_error").anyMatch(getOptions()::hasValue);
   }

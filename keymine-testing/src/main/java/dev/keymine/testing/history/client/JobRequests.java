@@ -24,6 +24,9 @@ record JobRequests(TableCatalog catalog, KnownObjects known, Random random) {
   private static final int MAX_RULE_ROW_COUNT = 110_000;
   private static final int MAX_APPROXIMATE_ROW_COUNT = 4000;
 
+  /** Every seeded table has these columns. */
+  private static final int COMMON_COLUMN_COUNT = 9;
+
   record Request(SnapshotName snapshot, JsonObject options) {
     Event submitJob(RecordingClient client, String requestId) throws InterruptedException {
       return client.execute(
@@ -40,13 +43,27 @@ record JobRequests(TableCatalog catalog, KnownObjects known, Random random) {
     return createProfile(selectAny(known.liveSnapshots));
   }
 
+  /**
+   * Returns job {@code jobIndex} of a sequence in which two jobs on one of two {@code nights}
+   * precede two with the same options on the other, which so can reuse them.
+   */
+  Request createNightlyProfile(List<SnapshotName> nights, int jobIndex) {
+    int groupIndex = jobIndex / 4;
+    return new JobRequests(catalog, known, new Random(catalog.getSeed() + groupIndex))
+        .createProfile(nights.get((jobIndex / 2 + groupIndex) % 2));
+  }
+
   Request drawRuleJob() {
     long maxRowCount = random.nextBoolean() ? MAX_APPROXIMATE_ROW_COUNT : MAX_RULE_ROW_COUNT;
-    return createRuleJob(
-        selectAny(
-            Stream.concat(Stream.of(known.smallSnapshot), known.liveSnapshots.stream())
-                .filter(name -> catalog.getTable(name.tableIndex()).getRowCount() <= maxRowCount)
-                .toList()));
+    return createRuleJob(selectSeededSnapshot(maxRowCount));
+  }
+
+  Request drawJoinJob() {
+    boolean searches = random.nextInt(3) == 0;
+    return new Request(
+        selectSeededSnapshot(searches ? MAX_APPROXIMATE_ROW_COUNT : MAX_RULE_ROW_COUNT),
+        (searches ? createForeignKeySearch() : createJoin())
+            .set("timeout_millis", drawTimeoutMillis()));
   }
 
   /** Returns jobs without a timeout, so that these kinds complete in a run of any length. */
@@ -57,7 +74,9 @@ record JobRequests(TableCatalog catalog, KnownObjects known, Random random) {
             snapshot,
             new JsonObject()
                 .set("contract", createContract(catalog.getSeededTable(snapshot.tableIndex())))),
-        new Request(snapshot, new JsonObject().set("max_error", 20).set("max_lhs", 2)));
+        new Request(snapshot, new JsonObject().set("max_error", 20).set("max_lhs", 2)),
+        new Request(snapshot, createJoin()),
+        new Request(snapshot, createForeignKeySearch()));
   }
 
   Request drawJobOnUpload() {
@@ -65,6 +84,34 @@ record JobRequests(TableCatalog catalog, KnownObjects known, Random random) {
     Request request = random.nextBoolean() ? createProfile(upload) : createRuleJob(upload);
     request.options().set("timeout_millis", UPLOAD_TIMEOUT_MILLIS);
     return request;
+  }
+
+  private SnapshotName selectSeededSnapshot(long maxRowCount) {
+    return selectAny(
+        Stream.concat(Stream.of(known.smallSnapshot), known.liveSnapshots.stream())
+            .filter(name ->
+                catalog.getTable(name.tableIndex()) instanceof SeededTable table
+                    && table.getRowCount() <= maxRowCount)
+            .toList());
+  }
+
+  private JsonObject createJoin() {
+    List<String> columns =
+        random.ints(2, 0, COMMON_COLUMN_COUNT).distinct().mapToObj(index -> "c" + index).toList();
+    JsonObject reference =
+        new JsonObject().set("table", known.referencedSnapshot.toString()).set("columns", columns);
+    return new JsonObject()
+        .set("join", new JsonObject().set("columns", columns).set("references", reference));
+  }
+
+  private JsonObject createForeignKeySearch() {
+    return new JsonObject()
+        .set(
+            "foreign_keys",
+            new JsonObject()
+                .set("tables", List.of(known.referencedSnapshot.toString()))
+                .set("max_error", random.nextInt(100))
+                .set("profile_keys", false));
   }
 
   private Request createProfile(SnapshotName snapshot) {

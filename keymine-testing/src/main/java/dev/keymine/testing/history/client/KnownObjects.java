@@ -15,7 +15,11 @@ final class KnownObjects {
   /** A snapshot of the smallest table that is never deleted. */
   final SnapshotName smallSnapshot;
 
+  /** The right table of joins. It has no replicas, and is never deleted. */
+  final SnapshotName referencedSnapshot;
+
   KnownObjects(String runId) {
+    referencedSnapshot = new SnapshotName(runId, -2, 1, SnapshotName.Layout.SINGLE);
     smallSnapshot = new SnapshotName(runId, -1, 0, SnapshotName.Layout.REPLICATED);
   }
 

@@ -5,6 +5,7 @@ import dev.keymine.testing.history.record.Event;
 import dev.keymine.testing.history.record.HistoryFile;
 import dev.keymine.testing.history.record.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -19,6 +20,26 @@ final class RecordingClient {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Set<String> UNRECORDED_FIELDS =
       Set.of("progress", "options", "stats", "columns");
+
+  /** Each shows that a job took a path that small tables without faults do not need. */
+  private static final List<String> RECORDED_COUNTERS =
+      List.of(
+          "backups_started",
+          "candidate_routes",
+          "heavy_routes",
+          "projected_routes",
+          "checkpoints_restored",
+          "compacted_ranges",
+          "compaction_faults",
+          "compared_changed_rows",
+          "copied_segments",
+          "heavy_splits",
+          "later_waves",
+          "lost_agree_sets",
+          "new_pair_shuffles",
+          "redundant_rows",
+          "retries",
+          "wide_shuffles");
 
   private final String name;
   private final ApiEndpoints endpoints;
@@ -145,6 +166,13 @@ final class RecordingClient {
     };
   }
 
+  private static List<String> listCounterNames(JsonObject statistics) {
+    JsonObject counters = statistics.getObject("counters");
+    return RECORDED_COUNTERS.stream()
+        .filter(name -> counters.hasValue(name) && counters.getLong(name) > 0)
+        .toList();
+  }
+
   /** Drops the large fields that no promise mentions. */
   private static JsonObject trimResponse(JsonObject body) {
     JsonObject trimmed = new JsonObject();
@@ -155,6 +183,7 @@ final class RecordingClient {
     });
     if (body.hasValue("stats")) {
       trimmed.set("row_count", body.getObject("stats").getLong("row_count"));
+      trimmed.set("counter_names", listCounterNames(body.getObject("stats")));
     }
     if (body.hasValue("jobs")) {
       trimmed.set(

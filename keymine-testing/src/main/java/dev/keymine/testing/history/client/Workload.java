@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -84,6 +85,17 @@ public final class Workload implements AutoCloseable {
             runId,
             new Random(seeds.nextLong()),
             /* uploading= */ true);
+    jobClients.add(createJobClient("join-jobs", JobRequests::drawJoinJob, seeds.nextLong()));
+    List<SnapshotName> nights =
+        List.of(
+            new SnapshotName(runId, -3, catalog.getSkewedTableIndex(0), /* replicated= */ true),
+            new SnapshotName(runId, -4, catalog.getSkewedTableIndex(1), /* replicated= */ true));
+    AtomicInteger nightlyJobCount = new AtomicInteger();
+    jobClients.add(
+        createJobClient(
+            "nightly-jobs",
+            requests -> requests.createNightlyProfile(nights, nightlyJobCount.getAndIncrement()),
+            seeds.nextLong()));
     waitForTask(
         "The first snapshots",
         startTask(() -> {
@@ -98,8 +110,12 @@ public final class Workload implements AutoCloseable {
           uploadClient.createSnapshot();
           uploadClient.createPermanentSnapshot(flagSnapshot);
           uploadClient.createPermanentSnapshot(known.smallSnapshot);
+          uploadClient.createPermanentSnapshot(known.referencedSnapshot);
+          for (SnapshotName night : nights) {
+            uploadClient.createPermanentSnapshot(night);
+          }
         }));
-    int expectedCount = catalog.getTableCount() + 3;
+    int expectedCount = catalog.getTableCount() + 4 + nights.size();
     if (known.allSnapshots.size() < expectedCount) {
       throw new IllegalStateException(
           "Only %d of %d snapshots were created; the history has the responses"

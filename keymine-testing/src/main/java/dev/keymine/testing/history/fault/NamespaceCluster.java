@@ -43,6 +43,7 @@ public final class NamespaceCluster implements AutoCloseable {
       Path directory,
       Path launcher,
       int coordinatorCount,
+      boolean smallThresholds,
       TableCatalog catalog,
       HistoryFile history)
       throws IOException, InterruptedException, GeneralSecurityException {
@@ -73,7 +74,8 @@ public final class NamespaceCluster implements AutoCloseable {
     Path library =
         SimulatedDisk.compileLibrary(Path.of(System.getProperty("keymine.root")), directory);
     for (String id : coordinatorIds) {
-      coordinators.add(createNode("coordinator", id, library, List.of()));
+      coordinators.add(
+          createNode("coordinator", id, library, List.of(), /* smallThresholds= */ false));
     }
     for (String id : catalog.getWorkerIds()) {
       Path dataRoot = getDataRoot(id);
@@ -89,7 +91,8 @@ public final class NamespaceCluster implements AutoCloseable {
                   "--port",
                   Integer.toString(VirtualNetwork.NODE_PORT),
                   "--cache-size",
-                  "1g")));
+                  "1g"),
+              smallThresholds && workers.size() % 2 == 0));
     }
   }
 
@@ -209,7 +212,8 @@ public final class NamespaceCluster implements AutoCloseable {
         PROBE_TIMEOUT);
   }
 
-  private ClusterNode createNode(String role, String id, Path library, List<String> arguments)
+  private ClusterNode createNode(
+      String role, String id, Path library, List<String> arguments, boolean smallThresholds)
       throws IOException {
     SimulatedDisk disk = new SimulatedDisk(directory.resolve("nodes").resolve(id), library);
     List<String> command =
@@ -228,6 +232,9 @@ public final class NamespaceCluster implements AutoCloseable {
                 "--state-directory",
                 disk.getStateDirectory().toString()));
     command.addAll(arguments);
+    if (smallThresholds) {
+      command.add("--copy-after=300ms");
+    }
     ProcessBuilder builder =
         disk.recordSyncs(network.createProcess(id, command))
             .redirectErrorStream(true)
@@ -238,7 +245,10 @@ public final class NamespaceCluster implements AutoCloseable {
         .environment()
         .merge(
             "KEYMINE_JAVA_OPTIONS",
-            "-Xms64m -XX:ActiveProcessorCount=2 -Xmx" + (role.equals("worker") ? "640m" : "384m"),
+            "-Xms64m -XX:ActiveProcessorCount=2 -Xmx"
+                + (role.equals("worker") ? "640m" : "384m")
+                + " -Dkeymine.smallThresholds="
+                + smallThresholds,
             (inherited, own) -> inherited + " " + own);
     return new ClusterNode(id, disk, builder, history);
   }

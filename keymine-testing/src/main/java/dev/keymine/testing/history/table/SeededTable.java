@@ -88,7 +88,7 @@ public final class SeededTable implements HistoryTable {
     return shardCount + (hasLateShard ? 1 : 0);
   }
 
-  boolean isLateShard(int shardIndex) {
+  private boolean isLateShard(int shardIndex) {
     return shardIndex == shardCount;
   }
 

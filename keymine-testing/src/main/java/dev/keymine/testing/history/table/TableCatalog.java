@@ -6,7 +6,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,10 @@ public final class TableCatalog {
 
   private final long seed;
   private final List<String> workerIds;
-  private final List<SeededTable> tables = new ArrayList<>();
+  private final List<HistoryTable> tables = new ArrayList<>();
+
+  /** By the index of each table with a late shard, that of the table without it. */
+  private final Map<Integer, Integer> firstNightIndexes = new HashMap<>();
 
   /** A copy of a shard. {@code path} is relative to the worker's data root. */
   public record Location(String workerId, String path) {}
@@ -42,8 +47,10 @@ public final class TableCatalog {
               random.nextLong(), random.nextInt(3, 11), rowCount / SeededTable.BLOCK_ROWS));
     }
     for (int tableIndex : NEXT_NIGHT_INDEXES) {
-      tables.add(tables.get(tableIndex).createNextNight());
+      addNextNight(tableIndex, getSeededTable(tableIndex).createNextNight());
     }
+    tables.add(new SkewedTable(seed, /* hasLateShard= */ false));
+    addNextNight(tables.size() - 1, new SkewedTable(seed, /* hasLateShard= */ true));
   }
 
   public static TableCatalog parseJson(JsonObject json) {
@@ -62,9 +69,14 @@ public final class TableCatalog {
     return workerIds;
   }
 
-  /** Returns the number of seeded tables. */
+  /** Returns the number of tables whose search ends. */
   public int getTableCount() {
     return tables.size();
+  }
+
+  /** Returns the index of the {@link SkewedTable} of {@code night} 0 or 1. */
+  public int getSkewedTableIndex(int night) {
+    return tables.size() - 2 + night;
   }
 
   public int getFlagTableIndex() {
@@ -72,11 +84,11 @@ public final class TableCatalog {
   }
 
   public HistoryTable getTable(int tableIndex) {
-    return tableIndex == getFlagTableIndex() ? new FlagTable(seed) : getSeededTable(tableIndex);
+    return tableIndex == getFlagTableIndex() ? new FlagTable(seed) : tables.get(tableIndex);
   }
 
   public SeededTable getSeededTable(int tableIndex) {
-    return tables.get(tableIndex);
+    return (SeededTable) tables.get(tableIndex);
   }
 
   /** Returns the glob of the primary copies, or of both copies. */
@@ -125,22 +137,25 @@ public final class TableCatalog {
     }
   }
 
+  private void addNextNight(int firstNightIndex, HistoryTable table) {
+    firstNightIndexes.put(tables.size(), firstNightIndex);
+    tables.add(table);
+  }
+
   private String getDirectory(int tableIndex) {
     return "history-" + seed + "/table-" + getFirstNight(tableIndex);
   }
 
   /** Returns the index of the table whose files the given one has. */
   private int getFirstNight(int tableIndex) {
-    return isNextNight(tableIndex)
-        ? NEXT_NIGHT_INDEXES[tableIndex - ROW_COUNTS.length]
-        : tableIndex;
+    return firstNightIndexes.getOrDefault(tableIndex, tableIndex);
   }
 
   private boolean isNextNight(int tableIndex) {
-    return tableIndex >= ROW_COUNTS.length && tableIndex < tables.size();
+    return firstNightIndexes.containsKey(tableIndex);
   }
 
   private boolean isLateShard(int tableIndex, int shardIndex) {
-    return isNextNight(tableIndex) && getSeededTable(tableIndex).isLateShard(shardIndex);
+    return isNextNight(tableIndex) && shardIndex == getTable(tableIndex).getShardCount() - 1;
   }
 }

@@ -276,6 +276,28 @@ class HistoryCheckerTest {
         .isEqualTo(isValid ? List.of() : List.of(Promise.WHOLE_SNAPSHOT));
   }
 
+  /** Columns 0 and 1 are a key but for one row. */
+  @ParameterizedTest
+  @CsvSource({"2, true", "1, false"})
+  void checksTheRowCountOfASelfJoin(int extraRowCount, boolean isValid) {
+    List<String> columns = List.of("c0", "c1");
+    JsonObject reference = new JsonObject().set("table", SNAPSHOT).set("columns", columns);
+    options.set("join", new JsonObject().set("columns", columns).set("references", reference));
+    JsonObject side =
+        new JsonObject()
+            .set("matched_row_count", TABLE.getRowCount())
+            .set("matched_value_count", TABLE.getRowCount() - 1)
+            .set("orphan_row_count", 0)
+            .set("orphan_value_count", 0);
+    JsonObject report =
+        new JsonObject()
+            .set("left", side)
+            .set("right", side)
+            .set("result_row_count", TABLE.getRowCount() + extraRowCount);
+    assertThat(auditJob(createStatus("complete"), report))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.EXACT_REPORT));
+  }
+
   private void addRecreation(String snapshotId, String jobSnapshotId) {
     events.add(
         new Event(
