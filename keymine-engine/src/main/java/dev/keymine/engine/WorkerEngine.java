@@ -24,6 +24,7 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
 import dev.keymine.engine.validation.ValidationOperators;
 import dev.keymine.engine.validation.band.CandidateOperators;
+import dev.keymine.engine.validation.band.DeviantOperators;
 import dev.keymine.engine.validation.count.CountOperators;
 import dev.keymine.engine.validation.fingerprint.FingerprintOperators;
 import dev.keymine.engine.validation.witness.WitnessOperators;
@@ -79,6 +80,7 @@ public final class WorkerEngine implements AutoCloseable {
     new FingerprintOperators(context, shuffles).registerHandlers(router);
     new WitnessOperators(context, shuffles).registerHandlers(router);
     new CandidateOperators(context).registerHandlers(router);
+    new DeviantOperators(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
     new ValidationOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);

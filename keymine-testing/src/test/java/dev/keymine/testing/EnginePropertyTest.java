@@ -168,7 +168,7 @@ class EnginePropertyTest {
             "projected_routes",
             "suspect_rows",
             "heavy_routes",
-            "restricted_routes",
+            "deviant_rows",
             "replaced_routes")) {
       assertCounted(counter, 5);
     }

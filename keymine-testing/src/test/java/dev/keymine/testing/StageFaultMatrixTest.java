@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,8 @@ class StageFaultMatrixTest {
   private enum Workload {
     LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
     HEAVY_VALUES(Map.of("heavy_splits", 1L)),
-    LONG_JOB(Map.of("copied_segments", 1L, "later_waves", 1L));
+    LONG_JOB(Map.of("copied_segments", 1L, "later_waves", 1L)),
+    NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L));
 
     @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
     final Map<String, Long> minCounts;
@@ -82,6 +84,7 @@ class StageFaultMatrixTest {
                 .setMaxRegionItemCount(1)
                 .build();
         case HEAVY_VALUES -> builder.setSampleRowCount(128).setMinHeavyRowCount(16).build();
+        case NEAR_RULE -> builder.setShortJobWorkPerThread(0).setMinPilotBytes(1).build();
         case LONG_JOB -> builder.build();
       };
     }
@@ -133,10 +136,21 @@ class StageFaultMatrixTest {
             random
                 .ints(2, workload == Workload.HEAVY_VALUES ? -10 : 0, 40)
                 .mapToObj(value -> Integer.toString(Math.max(0, value)));
+        if (workload == Workload.NEAR_RULE) {
+          values = Stream.concat(values, listNearRuleValues(rows.size(), random));
+        }
         rows.add(Stream.concat(row.stream(), values).toList());
       }
       return new RandomTable(rows.getFirst().size(), rows);
     }
+  }
+
+  /** The first value determines the second, except in row 0, whose other values are its own. */
+  private static Stream<String> listNearRuleValues(int rowIndex, SplittableRandom random) {
+    IntStream others = IntStream.concat(IntStream.of(rowIndex % 2), random.ints(5, 0, 2));
+    return Stream.concat(
+        Stream.of("v" + rowIndex % 4),
+        others.mapToObj(value -> rowIndex == 0 ? "deviant" : "v" + value));
   }
 
   @BeforeAll

@@ -38,6 +38,7 @@ public final class BandSearch {
   private final int level;
   private final AgreeSetBuffer agreeSets;
   private final NarrowRoutes narrow;
+  private final NearRuleFinder rules;
   private final CandidateLister lister;
   private final RoutePlanner planner;
   private final RouteSearch search;
@@ -60,6 +61,7 @@ public final class BandSearch {
     this.level = level;
     agreeSets = new AgreeSetBuffer(state);
     narrow = new NarrowRoutes(session, state, validator);
+    rules = new NearRuleFinder(session, state, validator);
     lister = new CandidateLister(session, state, level);
     planner =
         new RoutePlanner(state, sample, new StreamFactory(session, state.space), session.rowCount);
@@ -82,11 +84,13 @@ public final class BandSearch {
                   return route;
                 });
         listCandidates();
+        decideNearRules();
       }
     }
     for (boolean first = true; hasCandidates(); first = false) {
       lister.setUndecided(decideCandidates(first));
       listCandidates();
+      decideNearRules();
     }
     return candidates != null;
   }
@@ -107,6 +111,12 @@ public final class BandSearch {
                 listed == null ? -1 : listed.size(),
                 state.cover.countSets(),
                 (System.nanoTime() - startNanos) / 1_000_000));
+  }
+
+  private void decideNearRules() {
+    if (candidates != null && rules.decideRules(candidates)) {
+      listCandidates();
+    }
   }
 
   private Route createRoot() {
@@ -176,8 +186,8 @@ public final class BandSearch {
               route, spreads ? search.estimateBytes(route) : Double.POSITIVE_INFINITY)) {
             undecided.addAll(route.candidates());
           } else {
-            Route restricted = narrow.restrictRoute(route);
-            steps.add(lane -> lane.decideRoute(restricted, relaxes, spreads));
+
+            steps.add(lane -> lane.decideRoute(route, relaxes, spreads));
           }
         }
       }
@@ -186,7 +196,9 @@ public final class BandSearch {
         undecided.addAll(remainder.undecided());
         if (remainder.heavyRows() != null) {
           session.statistics.addCount("heavy_routes", 1);
-          unrouted.add(remainder.heavyRows());
+          if (!DeviantSearch.decideRoute(session, state, remainder.heavyRows())) {
+            unrouted.add(remainder.heavyRows());
+          }
         }
       }
     }

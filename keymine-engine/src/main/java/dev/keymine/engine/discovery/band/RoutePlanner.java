@@ -47,8 +47,8 @@ final class RoutePlanner {
     List<ColumnSet> choices = new ArrayList<>();
     int[] counts = new int[weights.length];
     for (Item item : items) {
-Deadlines.throwIfInterrupted();
-choices.add(state.space.computeClosure(item.lhs()).intersect(allowed));
+      Deadlines.throwIfInterrupted();
+      choices.add(state.space.computeClosure(item.lhs()).intersect(allowed));
       for (int bit : choices.getLast().toArray()) {
         counts[bit]++;
       }

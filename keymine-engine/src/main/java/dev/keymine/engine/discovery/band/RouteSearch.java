@@ -22,6 +22,9 @@ final class RouteSearch {
   /** The share of the pairs on which a projection is planned. */
   private static final double TRIAL_SHARE = 1.0 / 256;
 
+  /** With a larger share of the table in one bucket, a trial misses too many suspects. */
+  private static final double MAX_TRIED_BUCKET_SHARE = 1.0 / 128;
+
   /** What a further scan and a shuffle of a few rows cost, as bytes of each record. */
   private static final int SCAN_BYTES = 4;
 
@@ -93,9 +96,12 @@ final class RouteSearch {
     if (Arrays.stream(rowCounts).sum() * wideBytes < (double) session.config.minPilotBytes()) {
       return checkWholeRows(new RouteShuffler.Rows(List.of(route), rowCounts), FINAL_PAIR_LIMIT);
     }
+    double maxRowCount =
+        Math.max(
+            (double) session.config.minHeavyRowCount(), MAX_TRIED_BUCKET_SHARE * session.rowCount);
     ProjectedSearch projected = new ProjectedSearch(session, state, shuffler, route);
     Projection projection =
-        relaxes
+        relaxes && Arrays.stream(rowCounts).allMatch(count -> count <= maxRowCount)
             ? projected.planProjection(shuffler.selectPilot(route, rowCounts, TRIAL_SHARE))
             : projected.createExactProjection();
     ProjectedSearch.Outcome outcome = projected.findSuspects(rowCounts, projection);

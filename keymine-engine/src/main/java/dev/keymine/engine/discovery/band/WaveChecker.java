@@ -1,8 +1,8 @@
 package dev.keymine.engine.discovery.band;
 
-import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.validation.band.CheckCandidates;
@@ -58,7 +58,7 @@ final class WaveChecker {
     path = state.space.computeClosure(route.columns());
     List<Item> items = new ArrayList<>();
     for (Item item : route.candidates()) {
-Deadlines.throwIfInterrupted();
+      Deadlines.throwIfInterrupted();
       items.add(new Item(item.lhs().minus(path).union(route.columns()), item.rhs()));
     }
     candidates = Item.toBlock(path.words().length, items);

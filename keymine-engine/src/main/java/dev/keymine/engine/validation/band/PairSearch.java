@@ -1,8 +1,8 @@
 package dev.keymine.engine.validation.band;
 
-import java.util.Arrays;
 import dev.keymine.engine.validation.band.CandidateTree.Branches;
 import dev.keymine.engine.validation.band.CandidateTree.Node;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Compares pairs of rows, and looks up the candidates that they violate. For one thread. */
@@ -94,10 +94,10 @@ final class PairSearch {
    */
   void listViolations(Node node, int candidate, int[] rows, int start, int end) {
     int[] ordered = Arrays.copyOfRange(rows, start, end);
-int maxCount = MAX_LISTED_PAIR_COUNT / ordered.length;
-int deviantCount = moveDeviantsFirst(ordered, tree.getOpenRhs(candidate).words(), maxCount);
-boolean exhaustive = deviantCount <= maxCount;
-for (int first = 0; first < (exhaustive ? deviantCount : 1); first++) {
+    int maxCount = MAX_LISTED_PAIR_COUNT / ordered.length;
+    int deviantCount = moveDeviantsFirst(ordered, tree.getOpenRhs(candidate).words(), maxCount);
+    boolean exhaustive = deviantCount <= maxCount;
+    for (int first = 0; first < (exhaustive ? deviantCount : 1); first++) {
       for (int second = first + 1; second < ordered.length; second++) {
         if (pairs.addPair(ordered[first], ordered[second])
             && !checkPairs(node, candidate, exhaustive)) {
@@ -113,21 +113,24 @@ for (int first = 0; first < (exhaustive ? deviantCount : 1); first++) {
     }
   }
 
-  /** Returns the number of rows that differ on {@code rhs} from the middle one, but stops above {@code maxCount}. */
-private int moveDeviantsFirst(int[] rows, long[] rhs, int maxCount) {
- int[] pair = {rows[rows.length / 2], 0};
- int count = 0;
- for (int i = 0; i < rows.length && count <= maxCount; i++) {
-  pair[1] = rows[i];
-  if (fields.hasDifference(records, pair, 0, 2, rhs)) {
-    rows[i] = rows[count];
-    rows[count++] = pair[1];
+  /**
+   * Returns the number of rows that differ on {@code rhs} from the middle one, but stops above
+   * {@code maxCount}.
+   */
+  private int moveDeviantsFirst(int[] rows, long[] rhs, int maxCount) {
+    int[] pair = {rows[rows.length / 2], 0};
+    int count = 0;
+    for (int i = 0; i < rows.length && count <= maxCount; i++) {
+      pair[1] = rows[i];
+      if (fields.hasDifference(records, pair, 0, 2, rhs)) {
+        rows[i] = rows[count];
+        rows[count++] = pair[1];
+      }
+    }
+    return count;
   }
- }
- return count;
-}
 
-/** Checks one candidate on the pending pairs, and returns whether it still has an open RHS. */
+  /** Checks one candidate on the pending pairs, and returns whether it still has an open RHS. */
   private boolean checkPairs(Node node, int candidate, boolean exhaustive) {
     compareAllColumns();
     for (int i = 0; i < pairs.size; i++) {

@@ -1,0 +1,223 @@
+package dev.keymine.engine.discovery.band;
+
+import dev.keymine.engine.discovery.checks.FingerprintValidator;
+import dev.keymine.engine.discovery.knowledge.SearchState;
+import dev.keymine.engine.discovery.knowledge.StreamFactory;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.SendQueue;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.ShuffleKey;
+import dev.keymine.engine.validation.band.DeviantProtocol.CompareDeviants;
+import dev.keymine.engine.validation.band.DeviantProtocol.Comparison;
+import dev.keymine.engine.validation.band.DeviantProtocol.Deviants;
+import dev.keymine.engine.validation.band.DeviantProtocol.FindDeviants;
+import dev.keymine.engine.validation.band.DeviantProtocol.Groups;
+import dev.keymine.engine.validation.band.DeviantProtocol.Row;
+import dev.keymine.engine.validation.driver.FingerprintCheck;
+import dev.keymine.lattice.ColumnSet;
+import dev.keymine.lattice.Item;
+import dev.keymine.lattice.ItemBlock;
+import dev.keymine.rpc.Request;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds all violations of a rule in a few groups of rows, however large those are. Each shard
+ * holder compares its own rows with their deviant rows.
+ */
+final class DeviantSearch {
+  private static final int MAX_DEVIANT_COUNT = 1024;
+  private static final int MAX_PAIRS_PER_TABLE_ROW = 4;
+  private static final int MAX_ROUTE_RHS_COUNT = 3;
+
+  /** The usual RHS of a group is the most frequent among this many rows of each holder. */
+  private static final int VOTE_COUNT = 3;
+
+  private final ClusterSession session;
+  private final SearchState state;
+  private final int rhsBit;
+  private final List<BucketFilter> scope;
+  private final ShuffleKey lhs;
+  private final long[] lhsValues;
+  private final int[] columnIndexes;
+
+  private DeviantSearch(
+      ClusterSession session,
+      SearchState state,
+      List<BucketFilter> scope,
+      ShuffleKey lhs,
+      long[] lhsValues,
+      int rhsBit) {
+    this.scope = scope;
+    this.session = session;
+    this.state = state;
+    this.rhsBit = rhsBit;
+    this.lhs = lhs;
+    this.lhsValues = lhsValues;
+    columnIndexes =
+        state.space.getRepresentatives(
+            state.universe.without(ItemBlock.KEY_BIT), session.table.getEncoding());
+  }
+
+  /** Returns whether {@code lhs -> rhsBit} is decided, or else has too many violations. */
+  static boolean decideRule(
+      ClusterSession session,
+      SearchState state,
+      FingerprintValidator validator,
+      ColumnSet lhs,
+      int rhsBit) {
+    FingerprintCheck check =
+        validator.findConflicts(new Item(lhs, state.space.getEmptySet().with(rhsBit)));
+    boolean decided =
+        check.isVerified()
+            || (!check.hasOverflowed()
+                && new DeviantSearch(
+                        session,
+                        state,
+                        List.of(),
+                        check.getPlan().key(),
+                        check.listConflictingKeys(Integer.MAX_VALUE),
+                        rhsBit)
+                    .addViolations());
+    if (decided) {
+      state.addDecided(new Item(lhs, state.space.closures().get(rhsBit).minus(lhs)));
+    }
+    return decided;
+  }
+
+  /** Returns whether the candidates of {@code route} are decided on the heavy rows of its scope. */
+  static boolean decideRoute(ClusterSession session, SearchState state, Route route) {
+    ColumnSet rhs =
+        Route.reduceRhs(
+            state,
+            route.uniteColumns(Item::rhs).minus(state.space.computeClosure(route.columns())));
+    if (rhs.contains(ItemBlock.KEY_BIT) || rhs.size() > MAX_ROUTE_RHS_COUNT) {
+      return false;
+    }
+    ShuffleKey key = new StreamFactory(session, state.space).createRouteKey(route.columns());
+    return Arrays.stream(rhs.toArray())
+        .allMatch(rhsBit -> {
+          long[] values =
+              new DeviantSearch(session, state, route.scope(), key, new long[0], rhsBit)
+                  .findDeviants(null, 0).stream()
+                      .flatMap(reply -> reply.otherLhsValues().stream())
+                      .mapToLong(Long::longValue)
+                      .distinct()
+                      .toArray();
+          return new DeviantSearch(session, state, route.scope(), key, values, rhsBit)
+              .addViolations();
+        });
+  }
+
+  /** Returns whether the cover then has all violations. */
+  private boolean addViolations() {
+    if (lhsValues.length > MAX_DEVIANT_COUNT / VOTE_COUNT) {
+      return false;
+    }
+    List<Deviants> votes = findDeviants(null, VOTE_COUNT);
+    List<Row> deviants =
+        listRows(findDeviants(chooseUsualCodes(listRows(votes)), Integer.MAX_VALUE));
+    double pairCount = 0;
+    for (Row deviant : deviants) {
+      // Such a row would have to be told from itself.
+      if (session.options.nullsDistinct() && getRhsCode(deviant) == EncodedShard.NULL_CODE) {
+        return false;
+      }
+      pairCount +=
+          (double) votes.stream().mapToLong(reply -> reply.groupSizes()[deviant.group()]).sum();
+    }
+    return deviants.size() <= MAX_DEVIANT_COUNT
+        && pairCount <= (double) MAX_PAIRS_PER_TABLE_ROW * session.rowCount
+        && compareDeviants(deviants);
+  }
+
+  private long[] chooseUsualCodes(List<Row> votes) {
+    long[] codes = new long[lhsValues.length];
+    int[] bestCounts = new int[codes.length];
+    Map<List<Long>, Integer> counts = new HashMap<>();
+    for (Row vote : votes) {
+      int count = counts.merge(List.of((long) vote.group(), getRhsCode(vote)), 1, Integer::sum);
+      if (count > bestCounts[vote.group()]) {
+        bestCounts[vote.group()] = count;
+        codes[vote.group()] = getRhsCode(vote);
+      }
+    }
+    // Two NULLs that equal nothing violate the rule, so NULL cannot be usual.
+    long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
+    return Arrays.stream(codes).map(code -> code == unequalCode ? -1 : code).toArray();
+  }
+
+  private List<Deviants> findDeviants(long @Nullable [] usualCodes, int groupLimit) {
+    return scanTable(
+        groups -> new FindDeviants(groups, usualCodes, groupLimit, MAX_DEVIANT_COUNT + 1));
+  }
+
+  private boolean compareDeviants(List<Row> deviants) {
+    int[] digestColumnIndexes = state.findDigestColumnIndexes();
+    int setLimit = state.getWitnessBudget(1, 0);
+    List<Comparison> replies =
+        scanTable(groups ->
+            new CompareDeviants(
+                groups,
+                deviants,
+                state.cover.getRhs(),
+                Objects.requireNonNullElse(digestColumnIndexes, new int[0]),
+                setLimit));
+    AgreeSetBuffer agreeSets = new AgreeSetBuffer(state);
+    for (Comparison reply : replies) {
+      if (digestColumnIndexes != null) {
+        state.recordWitnesses(reply.witnesses());
+      }
+      agreeSets.addSets(reply.witnesses().agreeSets());
+    }
+    agreeSets.flushSets();
+    session.statistics.addCount("deviant_rows", deviants.size());
+    return replies.stream().allMatch(Comparison::complete);
+  }
+
+  private <R extends ScanReceipt> List<R> scanTable(Function<Groups, Request<R>> createRequest) {
+    return session.table.retryAttempt(() -> {
+      Queue<R> replies = new ConcurrentLinkedQueue<>();
+      session.stages.scanTable(
+          session.table.holders.getShardIndexesByWorker(),
+          SendQueue.Ticket.UNQUEUED,
+          (workerId, partIds) ->
+              session
+                  .client
+                  .getTransport()
+                  .call(workerId, createRequest.apply(createGroups(partIds))),
+          replies::add);
+      return List.copyOf(replies);
+    });
+  }
+
+  private Groups createGroups(int[] partIds) {
+    return new Groups(
+        session.tag,
+        session.table.getEncoding().id(),
+        partIds,
+        scope,
+        lhs,
+        lhsValues,
+        rhsBit,
+        columnIndexes,
+        session.options.nullsDistinct());
+  }
+
+  private long getRhsCode(Row row) {
+    return row.codes()[rhsBit - 1];
+  }
+
+  private static List<Row> listRows(List<Deviants> replies) {
+    return replies.stream().flatMap(reply -> reply.rows().stream()).toList();
+  }
+}
