@@ -14,9 +14,12 @@ import java.util.function.ObjIntConsumer;
  * Replaces the scalar kernels by the vector ones once those are compiled, since interpreted vector
  * code is a hundred times slower. Both give the same results.
  */
-final class KernelLoader {
+public final class KernelLoader {
   private static final String MODULE_NAME = "jdk.incubator.vector";
-  private static final int SET_COUNT = 203;
+  /** In rows times the square of the columns. */
+private static final long MIN_TABLE_SIZE = 150_000_000;
+
+private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
   private static final int CALLS_PER_TRIAL = 64;
 
@@ -35,9 +38,12 @@ final class KernelLoader {
     return kernels;
   }
 
-  /** Loads and compiles the vector kernels in the background, once. */
-  static void startLoading() {
-    if (!STARTED.getAndSet(true)) {
+  /**
+   * Loads and compiles the vector kernels in the background, once, unless the search of a table of
+   * this size is likely to end first. That takes over a second.
+   */
+  public static void startLoading(long rowCount, int columnCount) {
+    if (rowCount * columnCount * columnCount >= MIN_TABLE_SIZE && !STARTED.getAndSet(true)) {
       Thread.ofPlatform().daemon().name("kernel-loader").start(KernelLoader::loadAndCompile);
     }
   }

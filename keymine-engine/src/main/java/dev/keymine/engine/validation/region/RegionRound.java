@@ -21,8 +21,7 @@ public final class RegionRound {
   /** The work between two looks at the clock, the memory and the idle threads, in chunks. */
   private static final int CHUNKS_PER_STEP = 4;
 
-  /** A search of fewer chunks of rows ends before the vector kernels would be compiled. */
-  private static final int MIN_VECTOR_CHUNK_COUNT = 6;
+  
 
   /** A round with at most this many rows starts on the calling thread. */
   private static final int MAX_SMALL_ROW_COUNT = 256;
@@ -76,9 +75,7 @@ public final class RegionRound {
     RoundBudget budget =
         RoundBudget.create(
             task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
-    if (rowCount >= (long) MIN_VECTOR_CHUNK_COUNT * task.limits().chunkRowCount()
-        && !task.region().allowed().isEmpty()) {
-      KernelLoader.startLoading();
+    if (!task.region().allowed().isEmpty()) { KernelLoader.startLoading(rowCount, task.sentColumns().size());
     }
     memory.reserve(budget.totalBytes());
     try {
