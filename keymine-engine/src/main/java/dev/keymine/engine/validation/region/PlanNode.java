@@ -34,8 +34,11 @@ final class PlanNode {
 
   volatile @Nullable PairScreen screen;
 
-  /** What the groups without a screen have cost. Threads may lose each other's updates. */
-  float unscreenedCost;
+  /** What the groups have cost, in compared pairs. Threads may lose each other's updates. */
+  float groupCost;
+
+  /** The {@link #groupCost} at which a thread last planned a screen. */
+  float screenPlanningCost;
 
   private final AtomicReferenceArray<PlanNode> children;
 

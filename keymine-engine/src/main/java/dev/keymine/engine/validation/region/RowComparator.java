@@ -2,6 +2,7 @@ package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.validation.protocol.ValidateRows;
+import java.util.Arrays;
 
 /**
  * Reads and compares the records of a wide stream. A pair of rows is one word with the offsets of
@@ -38,8 +39,12 @@ final class RowComparator {
     }
   }
 
-  int getOffset(int column) {
-    return offsets[column];
+  int[] listOffsets(int[] columns) {
+    return Arrays.stream(columns).map(column -> offsets[column]).toArray();
+  }
+
+  int[] listCodeBits(int[] columns) {
+    return Arrays.stream(columns).map(column -> codeBits[column]).toArray();
   }
 
   int getCodeBits(int column) {
