@@ -18,10 +18,12 @@ enum GroupMethod {
   /** The group is split by each branch. */
   SPLIT;
 
+  static final double SCREENED_PAIR_COST = 0.08;
+
   /** The most pairs of one step. */
   private static final int MAX_PAIR_COUNT = 1 << 22;
 
-  /** For a row that is split. */
+  /** For a row that is split, or gets a signature. */
   private static final double ROW_COST = 0.5;
 
   /** For a row that is split into a subgroup, which is then scanned. */
@@ -69,7 +71,7 @@ enum GroupMethod {
     double screenCost = Double.POSITIVE_INFINITY;
     if (screen != null) {
       List<Branch> branches = node.plan.branches();
-      double scanCost = pairCount * (screen.getPairCost() + 2 * screen.passRate);
+      double scanCost = pairCount * (SCREENED_PAIR_COST + 2 * screen.passRate);
       int paddedSize = size + SPLIT_OVERHEAD_ROW_COUNT;
       double firstBranchesCost = 0;
       double lastBranchesCost = 0;
@@ -91,8 +93,7 @@ enum GroupMethod {
                       + CHILD_SCREEN_SHARE * rate * scanCost);
         }
       }
-      screenCost =
-          firstBranchesCost + (screen.getRowCost() + screen.exceptions.size()) * size + scanCost;
+      screenCost = firstBranchesCost + ROW_COST * size + scanCost;
       splitCost = Math.min(splitCost, firstBranchesCost + lastBranchesCost);
     }
     if (partnerCount < GroupScan.MAX_LISTED_COUNT

@@ -106,8 +106,6 @@ final class GroupScan {
 
   /** Returns {@code count} compared random pairs with a partner, valid until the next call. */
   SetBuffer samplePairs(int count) {
-    pairs.size = 0;
-    pairs.reserveSets(count);
     pairs.size = count;
     for (int i = 0; i < count; i++) {
       int first =

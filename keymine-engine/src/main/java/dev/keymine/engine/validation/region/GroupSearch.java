@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * GroupMethod} ends in pairs for the {@link PairFilter}.
  */
 final class GroupSearch {
-  private static final int MAX_SCREENED_SIZE = 8192;
+  private static final int MAX_SCREENED_SIZE = 2048;
 
   /** With only new rows as partners, a group of this many chunks is still worth screening. */
   private static final int SCREENED_CHUNK_COUNT = 2;
@@ -34,7 +34,7 @@ final class GroupSearch {
 
   private final GroupScan scan;
   private final ScreenPlanner screenPlanner;
-  private final WeightScreenPlanner weightPlanner;
+  private final long[] screenedPairs;
   private GroupStack stack = new GroupStack(0, new int[0]);
   private long[] records = {};
   private long screenWorkCount;
@@ -54,7 +54,7 @@ final class GroupSearch {
                 ? Math.min(MAX_SCREENED_SIZE, limits.chunkRowCount())
                 : SCREENED_CHUNK_COUNT * limits.chunkRowCount());
     screenPlanner = new ScreenPlanner(round.sets, round.comparator, round.task.closures());
-    weightPlanner = new WeightScreenPlanner(round);
+    screenedPairs = new long[Signatures.BLOCK_SIZE * scan.signatures.capacity];
   }
 
   /** Returns the rows that were split and the pairs that were compared. */
@@ -192,57 +192,29 @@ final class GroupSearch {
   /** Returns the screen of a group's node, once its groups have cost as much as planning one. */
   private @Nullable PairScreen findScreen(Group group) {
     PlanNode node = group.node();
-    if (node.plan.region().isLimited() || node.screen instanceof WeightScreen) {
-      return node.screen;
-    }
-    float cost =
-        node.groupCost
-            + (float)
-                GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
-    node.groupCost = cost;
-    double tableCost = ScreenPlanner.estimateCost(node, round.budget.limits());
-    if (cost > tableCost && node.screenPlanningCost == 0) {
-      node.screenPlanningCost = cost;
-      node.tree.setScreen(
-          node,
-          screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE)));
-    } else if (cost > WG * tableCost
-        && cost > 4 * node.screenPlanningCost
-        && group.getSize() >= MG) {
-      node.screenPlanningCost = cost;
-      WeightScreen screen =
-          weightPlanner.planScreen(
-              node, scan.samplePairs(WeightScreenPlanner.SAMPLE_SIZE), (long) (cost * WB));
-      if (screen != null && measurePassRate(group, screen) < MP) {
-        node.tree.setScreen(node, screen);
+    if (node.screen == null && !node.plan.region().isLimited()) {
+      node.unscreenedCost +=
+          (float) GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
+      if (node.unscreenedCost > ScreenPlanner.estimateCost(node, round.budget.limits())) {
+        node.unscreenedCost = 0;
+        node.tree.setScreen(
+            node,
+            screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE)));
       }
     }
     return node.screen;
   }
 
-  static final int WG = 8, MG = 128, WB = 6;
-  static final double MP = 30 / 1000.0;
-
-  private double measurePassRate(Group group, PairScreen screen) {
-    long[] agreeSets = scan.signatures.words.clone();
-    screen.computeSignatures(records, stack.rows, group.start(), scan.signatures);
-    int count = screen.screenPairs(KernelLoader.getKernels(), scan.signatures, 0, 128);
-    screen.passRate = (float) (count / GroupMethod.countPairs(group.getSize(), 127));
-    System.arraycopy(agreeSets, 0, scan.signatures.words, 0, agreeSets.length);
-    return screen.passRate;
-  }
-
   private void screenPairs(Group group, PairScreen screen) {
     scan.movePartners();
     screen.computeSignatures(records, stack.rows, group.start(), scan.signatures);
-    int blockSize = screen.getBlockSize();
-    int stepSize = Math.ceilDiv(2048, group.getSize()) * blockSize;
-    int end = Math.ceilDiv(scan.getPartnerCount(), blockSize) * blockSize;
+    int stepSize = scan.signatures.capacity / group.getSize() * Signatures.BLOCK_SIZE;
+    int end = Math.ceilDiv(scan.getPartnerCount(), Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
     long passCount = 0;
     for (int i = 0; i < end; i += stepSize) {
       int count =
-          screen.screenPairs(
-              KernelLoader.getKernels(), scan.signatures, i, Math.min(end, i + stepSize));
+          KernelLoader.getKernels()
+              .screenPairs(screen, scan.signatures, i, Math.min(end, i + stepSize), screenedPairs);
       passCount += count;
       for (int from = 0; from < count; from += BLOCK_SIZE) {
         listScreenedPairs(group, from, Math.min(count, from + BLOCK_SIZE));
@@ -250,12 +222,7 @@ final class GroupSearch {
     }
     double pairCount = GroupMethod.countPairs(group.getSize(), scan.getPartnerCount());
     screen.updatePassRate((double) passCount, pairCount);
-    screenWorkCount += (long) (pairCount * screen.getPairCost());
-    for (PlanNode exception : screen.exceptions) {
-      stack.push(
-          new Group(
-              exception, 0, 1, group.start(), group.end(), group.constants(), 0, group.newEnd()));
-    }
+    screenWorkCount += (long) (pairCount * GroupMethod.SCREENED_PAIR_COST);
     if (screen.branchIndex > 0) {
       stack.push(group.selectBranches(0, screen.branchIndex));
     }
@@ -264,11 +231,10 @@ final class GroupSearch {
   private void listScreenedPairs(Group group, int from, int to) {
     int offset = filter.addPairs(group.node(), to - from) - from;
     long[] target = filter.getRows();
-    long[] pairs = scan.signatures.pairs;
     int[] rows = stack.rows;
     int start = group.start();
     for (int i = from; i < to; i++) {
-      long pair = pairs[i];
+      long pair = screenedPairs[i];
       target[offset + i] =
           (long) rows[start + (int) pair] << 32 | rows[start + (int) (pair >>> 32)];
     }

@@ -3,7 +3,6 @@ package dev.keymine.engine.validation.region;
 import dev.keymine.common.Futures;
 import dev.keymine.common.Hashes;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.lattice.ColumnSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,11 +16,10 @@ import java.util.function.ObjIntConsumer;
  */
 public final class KernelLoader {
   private static final String MODULE_NAME = "jdk.incubator.vector";
-
   /** In rows times the square of the columns. */
-  private static final long MIN_TABLE_SIZE = 150_000_000;
+private static final long MIN_TABLE_SIZE = 150_000_000;
 
-  private static final int SET_COUNT = 203;
+private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
   private static final int CALLS_PER_TRIAL = 64;
 
@@ -124,23 +122,13 @@ public final class KernelLoader {
     Arrays.fill(group.distanceLimits, 0, 2, 1);
     group.size = RECORD_COUNT;
     long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
-    TableScreen screen =
-        new TableScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
-    ColumnSet none = ColumnSet.empty(1);
-    WeightScreen weighted =
-        new WeightScreen(
-            0,
-            List.of(),
-            ColumnWeights.createZero(none),
-            new int[Long.SIZE],
-            new int[0],
-            new int[0]);
+    PairScreen screen =
+        new PairScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
     Kernels.Filter filter = new Kernels.Filter(2, 2, 1);
     return new ArrayList<>(
         List.of(
             createComparison(FieldMasks.BLOCK_WORD_COUNT - 1, rows),
             createComparison(2 * FieldMasks.BLOCK_WORD_COUNT - 1, rows),
-            (kernel, _) -> kernel.matchBlock(weighted, group, 0),
             (kernel, _) -> kernel.screenPairs(screen, group, 0, RECORD_COUNT / 4, pairs),
             (kernel, i) ->
                 kernel.copyMatching(

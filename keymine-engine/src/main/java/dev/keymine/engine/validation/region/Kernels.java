@@ -38,35 +38,10 @@ class Kernels {
    * screen}, each as two indexes in {@code group}, and returns their number. The range is a
    * multiple of eight long, and {@code pairs} has room for its product with the group's size.
    */
-  int screenPairs(TableScreen screen, Signatures group, int start, int end, long[] pairs) {
+  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
     int count = 0;
     for (int i = start; i < end; i++) {
       count = screen.addPassing(group.words, i, group.size, pairs, count);
-    }
-    return count;
-  }
-
-  /** Writes the {@link Signatures#matches} of the rows from {@code block} on, and counts them. */
-  int matchBlock(WeightScreen screen, Signatures group, int block) {
-    int[] planes = group.planes;
-    int stride = group.getStride();
-    int limits = WeightScreen.PLANE_COUNT * stride;
-    int count = 0;
-    for (int later = block + 1; later < group.size; later++) {
-      long passing = 0;
-      for (int row = block; row < Math.min(later, block + Signatures.MAX_BLOCK_SIZE); row++) {
-        int difference = 0;
-        for (int offset = 0; offset < limits; offset += stride) {
-          difference |= planes[offset + row] ^ planes[offset + later];
-        }
-        if (screen.sumWeights(difference)
-            < Math.max(planes[limits + row], planes[limits + later])) {
-          passing |= 1L << (row - block);
-        }
-      }
-      if (passing != 0) {
-        group.matches[count++] = (long) later << 32 | passing;
-      }
     }
     return count;
   }

@@ -163,7 +163,7 @@ final class PairChecker {
   }
 
   private Plan createPlan(PairRegion region, ColumnOrder order, SetBuffer sets) {
-    ColumnSet open = sets.findUnrefuted(region.rhs());
+    ColumnSet open = findOpenRhs(region, sets);
 
     List<Branch> branches = planner.planBranches(sets, region.removeRhs(open), order.columns());
     Collections.reverse(branches);
@@ -198,6 +198,12 @@ final class PairChecker {
       }
     }
     return columns;
+  }
+
+  private ColumnSet findOpenRhs(PairRegion region, SetBuffer sets) {
+    long[] open = region.rhs().words().clone();
+    var _ = sets.removeRefuted(emptySet, open);
+    return new ColumnSet(open);
   }
 
   /**
@@ -257,7 +263,7 @@ final class PairChecker {
 
   /** Reports the pairs that violate an RHS for the path alone, and returns those that stay open. */
   private ColumnSet checkPath(PairRegion region, SetBuffer pairs, int depth) {
-    ColumnSet open = setsByDepth.get(depth).findUnrefuted(region.rhs());
+    ColumnSet open = findOpenRhs(region, setsByDepth.get(depth));
     for (int i = 0; i < pairs.size && !open.isEmpty(); i++) {
       if (SetList.countMissing(pairs.words, i, open.words()) > 0) {
         var _ = SetList.retainMembers(pairs.words, i, open.words());

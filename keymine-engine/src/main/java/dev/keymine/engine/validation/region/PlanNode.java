@@ -34,11 +34,8 @@ final class PlanNode {
 
   volatile @Nullable PairScreen screen;
 
-  /** What the groups have cost, in compared pairs. Threads may lose each other's updates. */
-  float groupCost;
-
-  /** The {@link #groupCost} at which a thread last planned a screen. */
-  float screenPlanningCost;
+  /** What the groups without a screen have cost. Threads may lose each other's updates. */
+  float unscreenedCost;
 
   private final AtomicReferenceArray<PlanNode> children;
 

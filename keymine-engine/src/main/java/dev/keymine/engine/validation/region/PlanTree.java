@@ -103,10 +103,6 @@ final class PlanTree {
     }
   }
 
-  synchronized void addCost(long scannedSetCount) {
-    cost += scannedSetCount;
-  }
-
   synchronized void setScreen(PlanNode node, PairScreen screen) {
     node.screen = screen;
     byteCount += screen.getByteCount();

@@ -2,7 +2,6 @@ package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.validation.protocol.ValidateRows;
-import java.util.Arrays;
 
 /**
  * Reads and compares the records of a wide stream. A pair of rows is one word with the offsets of
@@ -39,12 +38,8 @@ final class RowComparator {
     }
   }
 
-  int[] listOffsets(int[] columns) {
-    return Arrays.stream(columns).map(column -> offsets[column]).toArray();
-  }
-
-  int[] listCodeBits(int[] columns) {
-    return Arrays.stream(columns).map(column -> codeBits[column]).toArray();
+  int getOffset(int column) {
+    return offsets[column];
   }
 
   int getCodeBits(int column) {

@@ -6,7 +6,7 @@ import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
 import java.util.List;
 
-/** Chooses the smallest {@link TableScreen} of a node that decides the most branches. */
+/** Chooses the smallest {@link PairScreen} of a node that decides the most branches. */
 final class ScreenPlanner {
   private static final int MIN_COLUMN_COUNT = 8;
 
@@ -40,10 +40,10 @@ final class ScreenPlanner {
   }
 
   /** Returns a screen for {@code plan}, given compared {@code samples} of its pairs. */
-  TableScreen planScreen(Plan plan, long[] records, SetBuffer samples) {
+  PairScreen planScreen(Plan plan, long[] records, SetBuffer samples) {
     var _ = index.selectSets(plan.region(), sets);
     int branchCount = plan.branches().size();
-    int maxCount = TableScreen.MAX_COLUMN_COUNT;
+    int maxCount = PairScreen.MAX_COLUMN_COUNT;
     int branchIndex = Math.max(0, branchCount + MIN_TAIL_COLUMN_COUNT - maxCount);
     int columnCount = Math.clamp(branchCount + MIN_TAIL_COLUMN_COUNT, MIN_COLUMN_COUNT, maxCount);
     while (true) {
@@ -51,11 +51,11 @@ final class ScreenPlanner {
       int[] usable = planner.listUsableColumns(rest, plan.order().columns());
       int[] columns = chooseColumns(usable, columnCount);
       long[] openRhs = planner.tabulateOpenRhs(sets, rest.rhs(), usable, columns);
-      TableScreen screen =
-          new TableScreen(
+      PairScreen screen =
+          new PairScreen(
               branchIndex,
-              comparator.listOffsets(columns),
-              comparator.listCodeBits(columns),
+              Arrays.stream(columns).map(comparator::getOffset).toArray(),
+              Arrays.stream(columns).map(comparator::getCodeBits).toArray(),
               openRhs,
               records,
               samples);

@@ -84,13 +84,6 @@ final class SetBuffer {
     addMatching(source, 0, source.size, region, /* excludedMask= */ -1);
   }
 
-  /** Returns the members of {@code rhs} that every set has. */
-  ColumnSet findUnrefuted(ColumnSet rhs) {
-    long[] open = rhs.words().clone();
-    var _ = removeRefuted(new long[open.length], open);
-    return new ColumnSet(open);
-  }
-
   /**
    * Removes from {@code rhs} what the sets refute for {@code lhs}, and returns whether anything is
    * left. A set that refutes something moves halfway to the front.

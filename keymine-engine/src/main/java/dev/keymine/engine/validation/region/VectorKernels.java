@@ -1,11 +1,7 @@
 package dev.keymine.engine.validation.region;
 
-import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
-import static jdk.incubator.vector.VectorOperators.XOR;
-
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -15,7 +11,6 @@ import jdk.incubator.vector.VectorSpecies;
 final class VectorKernels extends Kernels {
   private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_512;
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
   private static final int LANE_COUNT = FieldMasks.BLOCK_WORD_COUNT;
 
   private static final long[] LANE_INDEXES = {0, 1, 2, 3, 4, 5, 6, 7};
@@ -72,7 +67,7 @@ final class VectorKernels extends Kernels {
       }
       LongVector difference =
           LongVector.fromArray(WORDS, records, first + offset)
-              .lanewise(XOR, LongVector.fromArray(WORDS, records, second + offset));
+              .lanewise(VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + offset));
       ByteVector flags = difference.and(lowBits).add(lowBits).or(difference).reinterpretAsBytes();
       sets[i] &=
           bytes0
@@ -110,10 +105,11 @@ final class VectorKernels extends Kernels {
       }
       LongVector difference =
           LongVector.fromArray(WORDS, records, first + offset)
-              .lanewise(XOR, LongVector.fromArray(WORDS, records, second + offset));
+              .lanewise(VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + offset));
       LongVector next =
           LongVector.fromArray(WORDS, records, first + nextOffset)
-              .lanewise(XOR, LongVector.fromArray(WORDS, records, second + nextOffset));
+              .lanewise(
+                  VectorOperators.XOR, LongVector.fromArray(WORDS, records, second + nextOffset));
       ByteVector flags = difference.and(lowBits).add(lowBits).or(difference).reinterpretAsBytes();
       ByteVector nextFlags = next.and(nextLowBits).add(nextLowBits).or(next).reinterpretAsBytes();
       sets[i] &=
@@ -131,13 +127,13 @@ final class VectorKernels extends Kernels {
 
   /** Counts the differing fields first, which leaves a fifth of the pairs to the table. */
   @Override
-  int screenPairs(TableScreen screen, Signatures group, int start, int end, long[] pairs) {
+  int screenPairs(PairScreen screen, Signatures group, int start, int end, long[] pairs) {
     return screen.retainPassing(
         group.words, pairs, listClosePairs(screen, group, start, end, pairs));
   }
 
   private static int listClosePairs(
-      TableScreen screen, Signatures group, int start, int end, long[] pairs) {
+      PairScreen screen, Signatures group, int start, int end, long[] pairs) {
     long[] signatures = group.words;
     long[] limits = group.distanceLimits;
     int size = group.size;
@@ -150,14 +146,15 @@ final class VectorKernels extends Kernels {
       LongVector rows = LongVector.fromArray(WORDS, signatures, i);
       LongVector rowLimits = LongVector.fromArray(WORDS, limits, i);
       for (int j = i + 1; j < size; j++) {
-        LongVector difference = rows.lanewise(XOR, LongVector.broadcast(WORDS, signatures[j]));
+        LongVector difference =
+            rows.lanewise(VectorOperators.XOR, LongVector.broadcast(WORDS, signatures[j]));
         VectorMask<Long> close =
             difference
                 .and(lowBits)
                 .add(lowBits)
                 .or(difference)
                 .and(highBits)
-                .lanewise(BIT_COUNT)
+                .lanewise(VectorOperators.BIT_COUNT)
                 .lt(rowLimits.max(LongVector.broadcast(WORDS, limits[j])));
         lanes
             .add(LongVector.broadcast(WORDS, (long) j << 32 | i))
@@ -165,77 +162,6 @@ final class VectorKernels extends Kernels {
             .intoArray(pairs, count);
         count += close.trueCount();
       }
-    }
-    return count;
-  }
-
-  /** The block's planes stay in registers, which neither an array nor a helper would allow. */
-  @Override
-  int matchBlock(WeightScreen screen, Signatures group, int block) {
-    int[] planes = group.planes;
-    long[] matches = group.matches;
-    int stride = group.getStride();
-    int half = block + INTS.length();
-    int limits = WeightScreen.PLANE_COUNT * stride;
-    IntVector ones = IntVector.broadcast(INTS, screen.ones);
-    IntVector twos = IntVector.broadcast(INTS, screen.twos);
-    IntVector fours = IntVector.broadcast(INTS, screen.fours);
-    IntVector low0 = IntVector.fromArray(INTS, planes, block);
-    IntVector high0 = IntVector.fromArray(INTS, planes, half);
-    IntVector low1 = IntVector.fromArray(INTS, planes, block + stride);
-    IntVector high1 = IntVector.fromArray(INTS, planes, half + stride);
-    IntVector low2 = IntVector.fromArray(INTS, planes, block + 2 * stride);
-    IntVector high2 = IntVector.fromArray(INTS, planes, half + 2 * stride);
-    IntVector low3 = IntVector.fromArray(INTS, planes, block + 3 * stride);
-    IntVector high3 = IntVector.fromArray(INTS, planes, half + 3 * stride);
-    IntVector low4 = IntVector.fromArray(INTS, planes, block + 4 * stride);
-    IntVector high4 = IntVector.fromArray(INTS, planes, half + 4 * stride);
-    IntVector low5 = IntVector.fromArray(INTS, planes, block + 5 * stride);
-    IntVector high5 = IntVector.fromArray(INTS, planes, half + 5 * stride);
-    IntVector low6 = IntVector.fromArray(INTS, planes, block + 6 * stride);
-    IntVector high6 = IntVector.fromArray(INTS, planes, half + 6 * stride);
-    IntVector low7 = IntVector.fromArray(INTS, planes, block + 7 * stride);
-    IntVector high7 = IntVector.fromArray(INTS, planes, half + 7 * stride);
-    IntVector lowLimits = IntVector.fromArray(INTS, planes, limits + block);
-    IntVector highLimits = IntVector.fromArray(INTS, planes, limits + half);
-    int count = 0;
-    for (int later = block + 1, size = group.size; later < size; later++) {
-      IntVector plane = IntVector.broadcast(INTS, planes[later]);
-      IntVector low = low0.lanewise(XOR, plane);
-      IntVector high = high0.lanewise(XOR, plane);
-      plane = IntVector.broadcast(INTS, planes[later + stride]);
-      low = low.or(low1.lanewise(XOR, plane));
-      high = high.or(high1.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 2 * stride]);
-      low = low.or(low2.lanewise(XOR, plane));
-      high = high.or(high2.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 3 * stride]);
-      low = low.or(low3.lanewise(XOR, plane));
-      high = high.or(high3.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 4 * stride]);
-      low = low.or(low4.lanewise(XOR, plane));
-      high = high.or(high4.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 5 * stride]);
-      low = low.or(low5.lanewise(XOR, plane));
-      high = high.or(high5.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 6 * stride]);
-      low = low.or(low6.lanewise(XOR, plane));
-      high = high.or(high6.lanewise(XOR, plane));
-      plane = IntVector.broadcast(INTS, planes[later + 7 * stride]);
-      low = low.or(low7.lanewise(XOR, plane));
-      high = high.or(high7.lanewise(XOR, plane));
-      IntVector limit = IntVector.broadcast(INTS, planes[limits + later]);
-      IntVector lowFours = low.and(fours).lanewise(BIT_COUNT);
-      IntVector highFours = high.and(fours).lanewise(BIT_COUNT);
-      IntVector lowTwos = low.and(twos).lanewise(BIT_COUNT).add(lowFours).add(lowFours);
-      IntVector highTwos = high.and(twos).lanewise(BIT_COUNT).add(highFours).add(highFours);
-      low = low.and(ones).lanewise(BIT_COUNT).add(lowTwos).add(lowTwos);
-      high = high.and(ones).lanewise(BIT_COUNT).add(highTwos).add(highTwos);
-      long passing =
-          low.lt(lowLimits.max(limit)).toLong()
-              | high.lt(highLimits.max(limit)).toLong() << INTS.length();
-      matches[count] = (long) later << 32 | passing;
-      count += (int) (-passing >>> 63);
     }
     return count;
   }

@@ -92,9 +92,9 @@ class PairScreenTest {
                 task.closures())
             .planScreen(plan, records, scan.samplePairs(PairFilter.BATCH_SIZE));
     screen.computeSignatures(records, stack.rows, 0, scan.signatures);
-    int end = Math.ceilDiv(size, screen.getBlockSize()) * screen.getBlockSize();
-    int count = screen.screenPairs(kernels, scan.signatures, 0, end);
-    long[] pairs = scan.signatures.pairs;
+    int end = Math.ceilDiv(size, Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
+    long[] pairs = new long[end * size];
+    int count = kernels.screenPairs(screen, scan.signatures, 0, end, pairs);
     return new HashSet<>(Arrays.stream(pairs, 0, count).boxed().toList());
   }
 }
