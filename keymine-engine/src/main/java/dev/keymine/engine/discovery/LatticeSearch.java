@@ -1,5 +1,6 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.engine.validation.region.KernelLoader;
 import dev.keymine.api.PartialReason;
 import dev.keymine.engine.discovery.band.BandSearch;
 import dev.keymine.engine.discovery.checks.BasisSearch;
@@ -20,7 +21,6 @@ import dev.keymine.engine.ranking.DescribeColumns;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.validation.protocol.PairRegion;
-import dev.keymine.engine.validation.region.KernelLoader;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
@@ -172,8 +172,7 @@ final class LatticeSearch {
     if (columnShapes.isEmpty() && session.listener.needsRanking()) {
       columnShapes = DescribeColumns.collectShapes(session);
     }
-    session.phases.startPhase("seed");
-    KernelLoader.startLoading(session.rowCount, selectedColumns.length);
+    session.phases.startPhase("seed"); KernelLoader.startLoading(session.rowCount, selectedColumns.length);
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;

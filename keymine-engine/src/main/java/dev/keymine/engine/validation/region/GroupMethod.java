@@ -18,7 +18,7 @@ enum GroupMethod {
   /** The group is split by each branch. */
   SPLIT;
 
-  static final double SCREENED_PAIR_COST = 80 / 1000.0;
+  static final double SCREENED_PAIR_COST = 0.08;
 
   /** The most pairs of one step. */
   private static final int MAX_PAIR_COUNT = 1 << 22;
@@ -30,7 +30,7 @@ enum GroupMethod {
   private static final double SUBGROUP_ROW_COST = 2.5;
 
   /** For a row that is split, with its share of the pairs of the smallest subgroups. */
-  private static final double SUBTREE_ROW_COST = 12 / 10.0;
+  private static final double SUBTREE_ROW_COST = 4;
 
   /** A split costs as much as this many more rows. */
   private static final int SPLIT_OVERHEAD_ROW_COUNT = 20;

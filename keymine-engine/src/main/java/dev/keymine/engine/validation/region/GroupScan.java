@@ -1,8 +1,5 @@
 package dev.keymine.engine.validation.region;
 
-import dev.keymine.common.Hashes;
-import dev.keymine.engine.encoding.EncodedShard;
-import dev.keymine.engine.validation.region.GroupFacts.Dependency;
 import dev.keymine.engine.validation.region.GroupStack.Group;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
@@ -89,36 +86,6 @@ final class GroupScan {
       }
     }
     return differingCount < MAX_LISTED_COUNT;
-  }
-
-  /** Returns all that {@code column} determines in a group that fits the signatures. */
-  Dependency findDependency(int column) {
-    int size = end - start;
-    int slotBits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(size);
-    // By slot, the position of the first row with its code, counted from 1.
-    char[] firstPositions = new char[1 << slotBits];
-    long[] codes = new long[size];
-    comparator.readCodes(records, rows, start, size, column, codes);
-    pairs.size = 0;
-    pairs.reserveSets(size);
-    long[] target = pairs.words[comparator.setWordCount];
-    for (int i = 0; i < size; i++) {
-      int slot = (int) ((codes[i] * Hashes.MULTIPLIER) >>> -slotBits);
-      while (firstPositions[slot] != 0 && codes[firstPositions[slot] - 1] != codes[i]) {
-        slot = (slot + 1) & (firstPositions.length - 1);
-      }
-      if (firstPositions[slot] == 0) {
-        firstPositions[slot] = (char) (i + 1);
-      } else if (!comparator.nullsDistinct || codes[i] != EncodedShard.NULL_CODE) {
-        target[pairs.size++] =
-            (long) rows[start + firstPositions[slot] - 1] << 32 | rows[start + i];
-      }
-    }
-    rowCount += size + pairs.size;
-    comparator.comparePairs(records, pairs);
-    long[] rhs = new long[comparator.setWordCount];
-    Arrays.setAll(rhs, w -> intersectWords(pairs.words[w], pairs.size));
-    return new Dependency(column, new ColumnSet(rhs));
   }
 
   /** Moves the partners to the start of the group. */

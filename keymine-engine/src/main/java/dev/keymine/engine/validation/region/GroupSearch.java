@@ -3,7 +3,6 @@ package dev.keymine.engine.validation.region;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
-import dev.keymine.engine.validation.region.GroupFacts.Dependency;
 import dev.keymine.engine.validation.region.GroupStack.Group;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Arrays;
@@ -93,16 +92,14 @@ final class GroupSearch {
   private void searchBranch(Group group) {
     Branch branch = group.getBranch();
     PlanNode node = group.node();
-    boolean constant =
-        group.shift() == Long.SIZE || group.facts().constants().contains(branch.column());
+    boolean constant = group.shift() == Long.SIZE || group.constants().contains(branch.column());
     // Without a limit, the later branches exclude the pairs of this one.
     if (group.branchIndex() + 1 < group.endBranchIndex()
         && (!constant || node.plan.region().isLimited())) {
       stack.push(group.selectBranches(group.branchIndex() + 1, group.endBranchIndex()));
     }
     boolean needsOldPairs = node.plan.oldPairBranches().contains(branch.column());
-    if (group.facts().determines(branch.column(), branch.rhs())
-        || (!needsOldPairs && group.newEnd() == 0)) {
+    if (group.constants().containsAll(branch.rhs()) || (!needsOldPairs && group.newEnd() == 0)) {
       return;
     }
     PlanNode child = round.findChild(node, group.branchIndex());
@@ -154,9 +151,9 @@ final class GroupSearch {
     }
     int branchCount = child.plan.branches().size();
     if (branchCount > 0) {
-      GroupFacts facts = new GroupFacts(constants, group.facts().dependencies());
       searchGroup(
-          new Group(child, 0, branchCount, group.start(), group.end(), facts, 0, group.newEnd()));
+          new Group(
+              child, 0, branchCount, group.start(), group.end(), constants, 0, group.newEnd()));
     }
   }
 
@@ -167,23 +164,7 @@ final class GroupSearch {
       stack.push(group);
       return;
     }
-    PairScreen screen = scan.signatures.size == 0 ? null : node.screen;
-    GroupFacts facts = group.facts();
-    for (int i = 0; screen != null && i < screen.assumptions.size(); i++) {
-      Dependency assumed = screen.assumptions.get(i);
-      if (!facts.determines(assumed.column(), assumed.rhs())) {
-        facts = facts.withDependency(scan.findDependency(assumed.column()));
-        screen = facts.determines(assumed.column(), assumed.rhs()) ? screen : null;
-      }
-    }
-    if (screen == null && scan.signatures.size > 0 && !node.plan.region().isLimited()) {
-      screen = planScreenIfDue(group);
-    }
-    applyMethod(group.withFacts(facts), screen);
-  }
-
-  private void applyMethod(Group group, @Nullable PairScreen screen) {
-    PlanNode node = group.node();
+    PairScreen screen = scan.signatures.size == 0 ? null : findScreen(group);
     GroupMethod method =
         chooseMethod(
             group, screen, group.newEnd() == 0 ? GroupMethod.Pairs.OLD : GroupMethod.Pairs.ALL);
@@ -208,18 +189,20 @@ final class GroupSearch {
         group.node(), screen, group.getSize(), scan.getPartnerCount(), pairs);
   }
 
-  /** Plans a screen for this group, once the node's groups without one have cost as much. */
-  private @Nullable PairScreen planScreenIfDue(Group group) {
+  /** Returns the screen of a group's node, once its groups have cost as much as planning one. */
+  private @Nullable PairScreen findScreen(Group group) {
     PlanNode node = group.node();
-    node.unscreenedCost +=
-        (float) GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
-    if (node.unscreenedCost <= ScreenPlanner.estimateCost(node, round.budget.limits())) {
-      return null;
+    if (node.screen == null && !node.plan.region().isLimited()) {
+      node.unscreenedCost +=
+          (float) GroupMethod.estimateUnscreenedCost(node, group.getSize(), scan.getPartnerCount());
+      if (node.unscreenedCost > ScreenPlanner.estimateCost(node, round.budget.limits())) {
+        node.unscreenedCost = 0;
+        node.tree.setScreen(
+            node,
+            screenPlanner.planScreen(node.plan, records, scan.samplePairs(PairFilter.BATCH_SIZE)));
+      }
     }
-    node.unscreenedCost = 0;
-    PairScreen screen = screenPlanner.planScreen(node, records, scan);
-    node.tree.setScreen(node, screen);
-    return screen;
+    return node.screen;
   }
 
   private void screenPairs(Group group, PairScreen screen) {

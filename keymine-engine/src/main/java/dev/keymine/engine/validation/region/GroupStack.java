@@ -1,6 +1,7 @@
 package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
+import dev.keymine.lattice.ColumnSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,7 @@ final class GroupStack {
    * The rows from {@code start} to {@code end}, which are to be split by the branches of {@code
    * node} from {@code branchIndex} to {@code endBranchIndex}.
    *
+   * @param constants some of the columns on which all rows agree
    * @param shift the codes of the first of those branches are equal below this bit
    * @param newEnd the rows below this offset are new, and their pairs are still to be listed
    */
@@ -28,7 +30,7 @@ final class GroupStack {
       int endBranchIndex,
       int start,
       int end,
-      GroupFacts facts,
+      ColumnSet constants,
       int shift,
       int newEnd) {
     int getSize() {
@@ -39,22 +41,18 @@ final class GroupStack {
       return node.plan.branches().get(branchIndex);
     }
 
-    Group withFacts(GroupFacts more) {
-      return new Group(node, branchIndex, endBranchIndex, start, end, more, shift, newEnd);
-    }
-
     Group selectBranches(int from, int to) {
-      return new Group(node, from, to, start, end, facts, 0, newEnd);
+      return new Group(node, from, to, start, end, constants, 0, newEnd);
     }
 
     /** Returns the branches from {@code from} on, for which the new pairs have been listed. */
     Group selectOldPairs(int from) {
-      return new Group(node, from, endBranchIndex, start, end, facts, 0, 0);
+      return new Group(node, from, endBranchIndex, start, end, constants, 0, 0);
     }
 
     /** Returns some of the rows, copied to another range, for only the first branch. */
     Group createPiece(int from, int to, int equalBits) {
-      return new Group(node, branchIndex, branchIndex + 1, from, to, facts, equalBits, newEnd);
+      return new Group(node, branchIndex, branchIndex + 1, from, to, constants, equalBits, newEnd);
     }
 
     private long estimateWork() {
@@ -145,7 +143,7 @@ final class GroupStack {
             group.endBranchIndex,
             start,
             start + group.getSize(),
-            group.facts,
+            group.constants,
             group.shift,
             group.newEnd);
     System.arraycopy(source, group.start, reserveCopy(copy), start, group.getSize());

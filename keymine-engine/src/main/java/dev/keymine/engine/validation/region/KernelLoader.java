@@ -16,11 +16,10 @@ import java.util.function.ObjIntConsumer;
  */
 public final class KernelLoader {
   private static final String MODULE_NAME = "jdk.incubator.vector";
-
   /** In rows times the square of the columns. */
-  private static final long MIN_TABLE_SIZE = 150_000_000;
+private static final long MIN_TABLE_SIZE = 150_000_000;
 
-  private static final int SET_COUNT = 203;
+private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
   private static final int CALLS_PER_TRIAL = 64;
 
@@ -124,7 +123,7 @@ public final class KernelLoader {
     group.size = RECORD_COUNT;
     long[] pairs = new long[RECORD_COUNT * RECORD_COUNT];
     PairScreen screen =
-        new PairScreen(0, List.of(), new int[0], new int[0], new long[1], sets, new SetBuffer(2));
+        new PairScreen(0, new int[0], new int[0], new long[1], sets, new SetBuffer(2));
     Kernels.Filter filter = new Kernels.Filter(2, 2, 1);
     return new ArrayList<>(
         List.of(

@@ -1,10 +1,8 @@
 package dev.keymine.engine.validation.region;
 
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
-import dev.keymine.engine.validation.region.GroupFacts.Dependency;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * Decides the last branches of a node for nearly all pairs of a group, in a few instructions each.
@@ -18,6 +16,7 @@ import java.util.List;
  * signature marks those on which the row differs from the first of its group.
  */
 final class PairScreen {
+  static final int MAX_COLUMN_COUNT = 14;
 
   private static final int MAX_FIELD_BITS = 8;
   private static final int RECENT_PAIR_COUNT = 1 << 16;
@@ -25,9 +24,6 @@ final class PairScreen {
 
   /** The first branch of the node that this screen decides. */
   final int branchIndex;
-
-  /** What must hold in a group for this screen to apply. */
-  final List<Dependency> assumptions;
 
   /** The share of the recent pairs that has passed. Threads may lose each other's updates. */
   float passRate;
@@ -56,14 +52,12 @@ final class PairScreen {
    */
   PairScreen(
       int branchIndex,
-      List<Dependency> assumptions,
       int[] offsets,
       int[] codeBits,
       long[] openRhs,
       long[] records,
       SetBuffer samples) {
     this.branchIndex = branchIndex;
-    this.assumptions = assumptions;
     int[] widths = chooseWidths(codeBits);
     BitSet taken = new BitSet();
     long high = 0;
@@ -93,9 +87,7 @@ final class PairScreen {
     }
     int passCount = 0;
     for (int i = 0; i < samples.size; i++) {
-      // Another pair stands for the differences from the group's first row.
-      long differing = ~(samples.words[0][i] & samples.words[0][(i + 1) % samples.size]);
-      passCount += (markRhs(sampledRhs[i]) & markRhs(differing)) == 0 ? 0 : 1;
+      passCount += (markRhs(sampledRhs[i]) & markRhs(~samples.words[0][i])) == 0 ? 0 : 1;
     }
     passRate = (float) passCount / samples.size;
   }
@@ -181,8 +173,7 @@ final class PairScreen {
     return (int) (Long.compress(rhs, markedRhs) | (others | -others) >>> 63);
   }
 
-  /** Returns the element of {@code openRhs} for each of {@code samples}. */
-  long[] lookUpSamples(long[] openRhs, long[] records, SetBuffer samples) {
+  private long[] lookUpSamples(long[] openRhs, long[] records, SetBuffer samples) {
     long[] pairs = samples.words[samples.words.length - 1];
     int[] rows = new int[2 * samples.size];
     Arrays.setAll(rows, i -> (int) (pairs[i / 2] >>> (i % 2 * Integer.SIZE)));

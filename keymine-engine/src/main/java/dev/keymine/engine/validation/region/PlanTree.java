@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
 import dev.keymine.lattice.ColumnSet;
 import java.lang.invoke.VarHandle;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +94,7 @@ final class PlanTree {
 
   /** Makes a node of this tree a child of {@code parent}, which may be in an older tree. */
   synchronized void attachNode(PlanNode node, PlanNode parent) {
-    node.parent = new WeakReference<>(parent);
+    node.parent = parent;
     parent.setChild(node.branchIndex, node);
     // Under a limit, a pair belongs to every branch that it agrees on, so it takes no link.
     if (equals(parent.tree) && !parent.plan.region().isLimited()) {
@@ -113,7 +112,7 @@ final class PlanTree {
   /** Removes the references between the nodes, of which searches keep only their own paths. */
   synchronized void unlinkNodes() {
     for (int i = 0; i < nodeCount; i++) {
-      PlanNode parent = nodes[i].parent.get();
+      PlanNode parent = nodes[i].parent;
       if (parent != null) {
         parent.setChild(nodes[i].branchIndex, null);
       }

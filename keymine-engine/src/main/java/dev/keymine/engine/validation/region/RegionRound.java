@@ -5,12 +5,12 @@ import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
 import dev.keymine.lattice.PackedSets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One reducer's search of one region: it divides the work among the threads. */
@@ -20,6 +20,8 @@ public final class RegionRound {
 
   /** The work between two looks at the clock, the memory and the idle threads, in chunks. */
   private static final int CHUNKS_PER_STEP = 4;
+
+  
 
   /** A round with at most this many rows starts on the calling thread. */
   private static final int MAX_SMALL_ROW_COUNT = 256;
@@ -73,8 +75,7 @@ public final class RegionRound {
     RoundBudget budget =
         RoundBudget.create(
             task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
-    if (!task.region().allowed().isEmpty()) {
-      KernelLoader.startLoading(rowCount, task.sentColumns().size());
+    if (!task.region().allowed().isEmpty()) { KernelLoader.startLoading(rowCount, task.sentColumns().size());
     }
     memory.reserve(budget.totalBytes());
     try {
@@ -100,7 +101,7 @@ public final class RegionRound {
   private void queuePartitions(boolean[] skipped, int[] newEnds) {
     GroupSearch search = new GroupSearch(state);
     PlanNode root = search.checker.addRouteNodes(null);
-    GroupFacts facts = new GroupFacts(state.task.route().retainBelow(0), List.of());
+    ColumnSet empty = state.task.route().retainBelow(0);
     int shift = state.task.route().isEmpty() ? Long.SIZE : 0;
     synchronized (this) {
       idleSearches.add(search);
@@ -109,7 +110,7 @@ public final class RegionRound {
           openWorkCounts[i]++;
           GroupStack stack = new GroupStack(i, new int[0]);
           stack.push(
-              new GroupStack.Group(root, 0, 1, 0, state.countRows(i), facts, shift, newEnds[i]));
+              new GroupStack.Group(root, 0, 1, 0, state.countRows(i), empty, shift, newEnds[i]));
           queuedWork.addLast(stack);
         }
       }

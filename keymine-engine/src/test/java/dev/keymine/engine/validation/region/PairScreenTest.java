@@ -83,15 +83,14 @@ class PairScreenTest {
         scan.scanGroup(
             records,
             stack,
-            new GroupStack.Group(
-                node, 0, 0, 0, size, new GroupFacts(stream.empty, List.of()), 0, 0),
+            new GroupStack.Group(node, 0, 0, 0, size, stream.empty, 0, 0),
             stream.empty.with(ItemBlock.KEY_BIT));
     PairScreen screen =
         new ScreenPlanner(
                 new SetIndex(task.agreeSets(), task.region().allowed()),
                 comparator,
                 task.closures())
-            .planScreen(node, records, scan);
+            .planScreen(plan, records, scan.samplePairs(PairFilter.BATCH_SIZE));
     screen.computeSignatures(records, stack.rows, 0, scan.signatures);
     int end = Math.ceilDiv(size, Signatures.BLOCK_SIZE) * Signatures.BLOCK_SIZE;
     long[] pairs = new long[end * size];
