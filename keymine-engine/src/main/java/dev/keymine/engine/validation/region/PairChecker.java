@@ -116,7 +116,7 @@ final class PairChecker {
 
   /** Replaces {@code node}, since an RHS that is open in its plan has been refuted. */
   PlanNode replaceNode(PlanNode node) {
-    return addNode(node.parent, node.branchIndex, node.plan.region(), node.plan.order());
+    return addNode(node.parent.get(), node.branchIndex, node.plan.region(), node.plan.order());
   }
 
   /** Lets pair {@code index} of {@code pairs} wait at {@code node}, until that has enough. */

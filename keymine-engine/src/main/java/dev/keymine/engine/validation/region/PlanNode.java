@@ -2,6 +2,7 @@ package dev.keymine.engine.validation.region;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanNode {
   private static final long[] NO_WORDS = {};
+  private static final WeakReference<PlanNode> NO_PARENT = new WeakReference<>(null);
 
   final PlanTree tree;
   final Plan plan;
 
-  /** The node of which this is branch {@link #branchIndex}, or null for the first of a route. */
-  volatile @Nullable PlanNode parent;
+  /**
+   * The node of which this is branch {@link #branchIndex}, if any. It must not keep an old tree.
+   */
+  volatile WeakReference<PlanNode> parent = NO_PARENT;
 
   final int branchIndex;
 

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
 import dev.keymine.lattice.ColumnSet;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ final class PlanTree {
 
   /** Makes a node of this tree a child of {@code parent}, which may be in an older tree. */
   synchronized void attachNode(PlanNode node, PlanNode parent) {
-    node.parent = parent;
+    node.parent = new WeakReference<>(parent);
     parent.setChild(node.branchIndex, node);
     // Under a limit, a pair belongs to every branch that it agrees on, so it takes no link.
     if (equals(parent.tree) && !parent.plan.region().isLimited()) {
@@ -112,7 +113,7 @@ final class PlanTree {
   /** Removes the references between the nodes, of which searches keep only their own paths. */
   synchronized void unlinkNodes() {
     for (int i = 0; i < nodeCount; i++) {
-      PlanNode parent = nodes[i].parent;
+      PlanNode parent = nodes[i].parent.get();
       if (parent != null) {
         parent.setChild(nodes[i].branchIndex, null);
       }
