@@ -8,5 +8,5 @@ package dev.keymine.engine.validation.protocol;
  * @param planCost what planning a node costs beyond its agree sets, in scanned sets
  */
 public record ValidationLimits(int chunkRowCount, int maxPairedGroupSize, int planCost) {
-  public static final ValidationLimits DEFAULT = new ValidationLimits(8192, 10, 4096);
+  public static final ValidationLimits DEFAULT = new ValidationLimits(8192, 7, 4096);
 }

@@ -30,7 +30,7 @@ enum GroupMethod {
   private static final double SUBGROUP_ROW_COST = 2.5;
 
   /** For a row that is split, with its share of the pairs of the smallest subgroups. */
-  private static final double SUBTREE_ROW_COST = 4;
+  private static final double SUBTREE_ROW_COST = 2;
 
   /** A split costs as much as this many more rows. */
   private static final int SPLIT_OVERHEAD_ROW_COUNT = 20;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * GroupMethod} ends in pairs for the {@link PairFilter}.
  */
 final class GroupSearch {
-  private static final int MAX_SCREENED_SIZE = 2048;
+  private static final int MAX_SCREENED_SIZE = 4096;
 
   /** With only new rows as partners, a group of this many chunks is still worth screening. */
   private static final int SCREENED_CHUNK_COUNT = 2;

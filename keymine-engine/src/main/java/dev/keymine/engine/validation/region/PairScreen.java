@@ -87,7 +87,9 @@ final class PairScreen {
     }
     int passCount = 0;
     for (int i = 0; i < samples.size; i++) {
-      passCount += (markRhs(sampledRhs[i]) & markRhs(~samples.words[0][i])) == 0 ? 0 : 1;
+      // Another pair stands for the differences from the group's first row.
+long differing = ~(samples.words[0][i] & samples.words[0][(i + 1) % samples.size]);
+passCount += (markRhs(sampledRhs[i]) & markRhs(differing)) == 0 ? 0 : 1;
     }
     passRate = (float) passCount / samples.size;
   }
