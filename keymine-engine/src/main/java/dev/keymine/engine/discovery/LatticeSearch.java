@@ -1,6 +1,5 @@
 package dev.keymine.engine.discovery;
 
-import dev.keymine.engine.validation.region.KernelLoader;
 import dev.keymine.api.PartialReason;
 import dev.keymine.engine.discovery.band.BandSearch;
 import dev.keymine.engine.discovery.checks.BasisSearch;
@@ -21,6 +20,7 @@ import dev.keymine.engine.ranking.DescribeColumns;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.region.KernelLoader;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
@@ -172,7 +172,8 @@ final class LatticeSearch {
     if (columnShapes.isEmpty() && session.listener.needsRanking()) {
       columnShapes = DescribeColumns.collectShapes(session);
     }
-    session.phases.startPhase("seed"); KernelLoader.startLoading(session.rowCount, selectedColumns.length);
+    session.phases.startPhase("seed");
+    KernelLoader.startLoading(session.rowCount, selectedColumns.length);
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;
@@ -244,19 +245,7 @@ final class LatticeSearch {
       }
     }
     storeFinishedLevels();
-    SearchPlanner planner =
-        new SearchPlanner(
-            session.rowCount,
-            known.space.getRepeatingColumns().size(),
-            targetLevel,
-            // From a baseline, the main pass costs little more than the shuffles of a band.
-            known.pairScope != null
-                    && known.pairScope.keepsMostSets()
-                    && !session.config.forcesNewRowChecks()
-                ? Double.POSITIVE_INFINITY
-                : (double) session.config.shortJobWorkPerThread()
-                    * session.workers.getMaxThreadCount()
-                    * session.workers.listReducerIds().size());
+    SearchPlanner planner = SearchPlanner.create(session, known, targetLevel);
     if (timeoutNanos > 0
         && getRemainingNanos() / 4 < SINGLE_LEVEL_TIME.toNanos()
         && getCheckedLevel() == 1
@@ -285,13 +274,14 @@ final class LatticeSearch {
     long reservedNanos =
         Math.clamp(SINGLE_LEVEL_TIME.toNanos(), remainingNanos / 4, remainingNanos / 3 * 2);
     Duration undisturbed = Duration.ofNanos(remainingNanos - reservedNanos);
-    if (!Deadlines.runWithin(undisturbed, () -> runPass(pass, regions))) {
+    if (!Deadlines.runWithin(undisturbed, () -> searchPass(pass, regions))) {
       singleLevelsOnly =
           remainingBandSeconds < 0 || remainingBandSeconds * 1e9 > getRemainingNanos();
       if (!singleLevelsOnly) {
-        runPass(pass, regions);
+        searchPass(pass, regions);
       }
     }
+    storeIfFinished(pass);
   }
 
   private RegionSearch createRegionSearch(SearchState known, RowSample sample) {
@@ -314,6 +304,17 @@ final class LatticeSearch {
   }
 
   private void runPass(SearchPlanner.Pass pass, RegionSearch regions) {
+    searchPass(pass, regions);
+    storeIfFinished(pass);
+  }
+
+  private void storeIfFinished(SearchPlanner.Pass pass) {
+    if (Objects.requireNonNull(state).finished.level() >= pass.level()) {
+      storeLevels(pass.level());
+    }
+  }
+
+  private void searchPass(SearchPlanner.Pass pass, RegionSearch regions) {
     SearchState known = Objects.requireNonNull(state);
     int level = pass.level();
     session.statistics.addCount("bands", 1);
@@ -332,7 +333,6 @@ final class LatticeSearch {
         || searchCandidates(level, regions)
         || regions.searchPivots(() -> known.getOpenRegion(level), progress)) {
       known.finished = known.finished.addLevel(level);
-      storeLevels(level);
     }
     work =
         level == targetLevel ? work.addMain(progress.getWork()) : work.addBand(progress.getWork());

@@ -1,7 +1,8 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.regions.RegionSearch;
-import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.driver.ClusterSession;
 
 /**
  * Chooses each pass of the search from counted work, never from the clock.
@@ -10,11 +11,20 @@ import dev.keymine.engine.validation.protocol.PairRegion;
  * <em>band</em> searches only the low levels, which people act on, and which a stopped job keeps.
  *
  * @param columnCount the columns that a composite LHS can have
+ * @param largeTableWork a table whose shuffles take more work starts with a band
  * @param shortJobWork a main pass of at most this much work needs no band
  */
-record SearchPlanner(long rowCount, int columnCount, int targetLevel, double shortJobWork) {
+record SearchPlanner(
+    long rowCount, int columnCount, int targetLevel, double largeTableWork, double shortJobWork) {
 
-  private static final int REFUTING_SHUFFLE_COUNT = 6;
+  /** On one worker, the band of a smaller table can cost as much as its main pass. */
+  private static final int LARGE_TABLE_FACTOR = 3;
+
+  /**
+   * On a cluster, a unit of work takes this many times as long, since reducers repeat the plans.
+   */
+  private static final int CLUSTER_WORK_DIVISOR = 3;
+
   private static final int MAX_LARGE_BAND_LEVEL = 4;
   private static final double MAX_LARGE_BAND_SET_COUNT = 1e6;
 
@@ -44,27 +54,40 @@ record SearchPlanner(long rowCount, int columnCount, int targetLevel, double sho
     }
   }
 
+  static SearchPlanner create(ClusterSession session, SearchState state, int targetLevel) {
+    // From a baseline, the main pass costs little more than the shuffles of a band.
+    boolean needsNoBand =
+        state.pairScope != null
+            && state.pairScope.keepsMostSets()
+            && !session.config.forcesNewRowChecks();
+    double workerWork =
+        needsNoBand
+            ? Double.POSITIVE_INFINITY
+            : (double) session.config.shortJobWorkPerThread() * session.workers.getMaxThreadCount();
+    double clusterFactor = (double) session.workers.listReducerIds().size() / CLUSTER_WORK_DIVISOR;
+    return new SearchPlanner(
+        session.rowCount,
+        state.space.getRepeatingColumns().size(),
+        targetLevel,
+        workerWork * Math.max(LARGE_TABLE_FACTOR, clusterFactor),
+        workerWork * Math.max(1, clusterFactor));
+  }
+
   /** Returns the pass that follows when the levels up to {@code checkedLevel} are whole. */
   Pass planPass(int checkedLevel, Work work) {
     double shuffleWork = (double) RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
-    return shuffleWork * columnCount > shortJobWork
-        ? planForLargeTable(checkedLevel, work, shuffleWork)
+    return shuffleWork * columnCount > largeTableWork
+        ? planForLargeTable(checkedLevel)
         : planForSmallTable(checkedLevel, work);
   }
 
   /** Each band repeats many shuffles, so there is only one. */
-  private Pass planForLargeTable(int checkedLevel, Work work, double shuffleWork) {
-    // The first pivots refute most false candidates. After them, single checks replace some
-    // shuffles.
-    double workLimit =
-        work.main + work.bands == 0
-            ? REFUTING_SHUFFLE_COUNT * shuffleWork
-            : Double.POSITIVE_INFINITY;
+  private Pass planForLargeTable(int checkedLevel) {
     int level = chooseBandLevel();
     if (checkedLevel < level && level < targetLevel) {
-      return new Pass(level, workLimit, "the table is large, so the low levels go first");
+      return planBand(level, "the table is large, so the low levels go first");
     }
-    return planMainPass(targetLevel == PairRegion.UNLIMITED ? Double.POSITIVE_INFINITY : workLimit);
+    return planMainPass(Double.POSITIVE_INFINITY);
   }
 
   private Pass planForSmallTable(int checkedLevel, Work work) {

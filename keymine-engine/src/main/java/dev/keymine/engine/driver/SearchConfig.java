@@ -96,7 +96,7 @@ public record SearchConfig(
     private ShuffleMode shuffleMode = ShuffleMode.CHEAPEST;
     private ValidationLimits validation = ValidationLimits.DEFAULT;
     private Duration checkpointInterval = Duration.ofSeconds(1);
-    private long shortJobWorkPerThread = 3_000_000_000L;
+    private long shortJobWorkPerThread = 1_000_000_000L;
     private int maxInlineSetCount = 1 << 16;
     private int maxUnpackedSetCount = 1 << 19;
     private Duration stragglerMargin = Duration.ofSeconds(3);

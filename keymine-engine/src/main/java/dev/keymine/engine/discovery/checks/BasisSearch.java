@@ -92,15 +92,6 @@ public final class BasisSearch {
         || (!startsLocally && witnesses.addWitnesses() && check.getAsBoolean());
   }
 
-  /**
-   * Returns true once all candidates within {@code columns} hold, or false if that would cost more
-   * than a shuffle by {@code route}.
-   */
-  public boolean replaceShuffle(ColumnSet route, ColumnSet columns, int level) {
-    spentBytes = 0;
-    return checkCandidates(columns, level, _ -> validator.estimateWideBytes(route));
-  }
-
   private boolean checkCandidates(
       ColumnSet columns, int level, ToDoubleFunction<List<Item>> estimateBudget) {
     List<Region> parts = new Region(state.space.getEmptySet(), columns, level).splitRegion();

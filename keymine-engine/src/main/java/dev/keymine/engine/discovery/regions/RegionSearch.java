@@ -1,6 +1,5 @@
 package dev.keymine.engine.discovery.regions;
 
-import dev.keymine.engine.discovery.checks.BasisSearch;
 import dev.keymine.engine.discovery.checks.FingerprintValidator;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.knowledge.StreamFactory;
@@ -68,18 +67,7 @@ public final class RegionSearch {
     if (shuffler.chooseReducerCount((double) session.rowCount, tableBytes) > 1
         || tableBytes > shuffler.getWaveCapacityBytes()
         || state.pairScope != null) {
-      PairRegion region = root.get();
-      RegionSplit split = createSplit(region);
-      // Without a limit, a pivot relies on all pairs of the earlier ones, which single checks do
-      // not find.
-      if (region.isLimited() && !state.finished.pivots().isEmpty()) {
-        BasisSearch checks = new BasisSearch(session, state, narrow);
-        int partCount = split.countParts();
-        split.dropCheckedBranches(
-            (route, columns) -> checks.replaceShuffle(route, columns, region.extensionLimit()));
-        session.statistics.addCount("replaced_shuffles", partCount - split.countParts());
-      }
-      return new RegionScheduler(split, wide::searchPart, listener)
+      return new RegionScheduler(createSplit(root.get()), wide::searchPart, listener)
           .searchPivots(shuffler.createExtraLanes());
     }
     if (createSplit(root.get()).countParts() == 0) {

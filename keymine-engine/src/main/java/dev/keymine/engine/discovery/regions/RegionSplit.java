@@ -4,10 +4,7 @@ import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.rounds.RegionPart;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.region.BranchPlanner.Branch;
-import dev.keymine.lattice.ColumnSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
 
 /** A region whose rows are too many for one reducer. It hands out one part for each branch. */
 final class RegionSplit {
@@ -44,32 +41,6 @@ final class RegionSplit {
       branches = state.planBranches(rest, order);
     }
     return branches.size();
-  }
-
-  /**
-   * Offers {@code checker} each branch, from the first, and drops those that it accepts. The others
-   * then include the dropped columns, and are not planned again.
-   *
-   * @param checker tries to finish all subsets of the second set, given those without the first
-   */
-  void dropCheckedBranches(BiPredicate<ColumnSet, ColumnSet> checker) {
-    int partCount = countParts();
-    ColumnSet finished = rest.allowed();
-    for (Branch branch : branches) {
-      finished = finished.without(branch.column());
-    }
-    List<Branch> others = new ArrayList<>();
-    for (Branch branch : branches) {
-      if (checker.test(whole.route().with(branch.column()), finished.with(branch.column()))) {
-        finished = finished.with(branch.column());
-      } else {
-        others.add(new Branch(branch.column(), rest.rhs()));
-      }
-    }
-    if (others.size() < partCount) {
-      branches = others;
-      plannedSetCount = Long.MAX_VALUE;
-    }
   }
 
   /** Removes the next of the parts that {@link #countParts} has counted. */

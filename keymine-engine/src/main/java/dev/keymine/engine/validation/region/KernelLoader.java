@@ -16,10 +16,11 @@ import java.util.function.ObjIntConsumer;
  */
 public final class KernelLoader {
   private static final String MODULE_NAME = "jdk.incubator.vector";
-  /** In rows times the square of the columns. */
-private static final long MIN_TABLE_SIZE = 150_000_000;
 
-private static final int SET_COUNT = 203;
+  /** In rows times the square of the columns. */
+  private static final long MIN_TABLE_SIZE = 150_000_000;
+
+  private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
   private static final int CALLS_PER_TRIAL = 64;
 

@@ -88,8 +88,8 @@ final class PairScreen {
     int passCount = 0;
     for (int i = 0; i < samples.size; i++) {
       // Another pair stands for the differences from the group's first row.
-long differing = ~(samples.words[0][i] & samples.words[0][(i + 1) % samples.size]);
-passCount += (markRhs(sampledRhs[i]) & markRhs(differing)) == 0 ? 0 : 1;
+      long differing = ~(samples.words[0][i] & samples.words[0][(i + 1) % samples.size]);
+      passCount += (markRhs(sampledRhs[i]) & markRhs(differing)) == 0 ? 0 : 1;
     }
     passRate = (float) passCount / samples.size;
   }

@@ -21,8 +21,6 @@ public final class RegionRound {
   /** The work between two looks at the clock, the memory and the idle threads, in chunks. */
   private static final int CHUNKS_PER_STEP = 4;
 
-  
-
   /** A round with at most this many rows starts on the calling thread. */
   private static final int MAX_SMALL_ROW_COUNT = 256;
 
@@ -75,7 +73,8 @@ public final class RegionRound {
     RoundBudget budget =
         RoundBudget.create(
             task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
-    if (!task.region().allowed().isEmpty()) { KernelLoader.startLoading(rowCount, task.sentColumns().size());
+    if (!task.region().allowed().isEmpty()) {
+      KernelLoader.startLoading(rowCount, task.sentColumns().size());
     }
     memory.reserve(budget.totalBytes());
     try {
