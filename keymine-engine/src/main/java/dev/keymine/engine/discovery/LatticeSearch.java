@@ -246,12 +246,7 @@ final class LatticeSearch {
     }
     storeFinishedLevels();
     SearchPlanner planner = SearchPlanner.create(session, known, targetLevel);
-    if (timeoutNanos > 0
-        && getRemainingNanos() / 4 < SINGLE_LEVEL_TIME.toNanos()
-        && getCheckedLevel() == 1
-        && targetLevel > 2) {
-      runWithinTimeout(planner.planBand(2, "the timeout is short"), regions);
-    }
+    
     while (!hasReachedTarget()) {
       reportInterimResult();
       int nextLevel = getCheckedLevel() + 1;
