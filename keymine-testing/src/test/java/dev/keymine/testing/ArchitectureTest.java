@@ -8,8 +8,10 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,20 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("dev.keymine.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** These share the loop for short ranges that {@code Segment.copyBytes} avoids. */
+  @Test
+  void noClassUsesTheShortLoopsOfMemorySegment() {
+    assertThat(
+            CLASSES.stream()
+                .flatMap(type -> type.getMethodCallsFromSelf().stream())
+                .filter(call -> call.getTargetOwner().isEquivalentTo(MemorySegment.class))
+                .filter(call ->
+                    Set.of("copyFrom", "fill", "mismatch").contains(call.getName())
+                        || (call.getName().equals("copy")
+                            && call.getTarget().getParameterTypes().size() == 5)))
+        .isEmpty();
   }
 
   @ParameterizedTest

@@ -54,7 +54,7 @@ record CheckpointFile(Path path) {
         output.writeInt(segment.getByteCount());
         for (int offset = 0; offset < segment.getByteCount(); offset += buffer.length) {
           int length = Math.min(buffer.length, segment.getByteCount() - offset);
-          MemorySegment.copy(segment.memory(), offset, MemorySegment.ofArray(buffer), 0, length);
+          Segment.copyBytes(segment.memory(), offset, MemorySegment.ofArray(buffer), 0, length);
           output.write(buffer, 0, length);
         }
       }
@@ -109,7 +109,7 @@ record CheckpointFile(Path path) {
     for (int offset = 0; offset < byteCount; offset += buffer.length) {
       int length = Math.min(buffer.length, byteCount - offset);
       input.readFully(buffer, 0, length);
-      MemorySegment.copy(MemorySegment.ofArray(buffer), 0, segment.memory(), offset, length);
+      Segment.copyBytes(MemorySegment.ofArray(buffer), 0, segment.memory(), offset, length);
     }
     return segment;
   }

@@ -54,7 +54,7 @@ final class MessageReader {
       return attachment;
     }
     Segment segment = type.allocateSegment(length);
-    MemorySegment.copy(MemorySegment.ofBuffer(body), 0, segment.memory(), 0, length);
+    Segment.copyBytes(MemorySegment.ofBuffer(body), 0, segment.memory(), 0, length);
     body.position(body.position() + length);
     return segment;
   }

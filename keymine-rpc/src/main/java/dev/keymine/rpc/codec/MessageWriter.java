@@ -53,7 +53,7 @@ final class MessageWriter {
     int length = segment.getByteCount();
     writeInt(length);
     ByteBuffer target = reserveBytes(length);
-    MemorySegment.copy(segment.memory(), 0, MemorySegment.ofBuffer(target), 0, length);
+    Segment.copyBytes(segment.memory(), 0, MemorySegment.ofBuffer(target), 0, length);
     target.position(target.position() + length);
   }
 

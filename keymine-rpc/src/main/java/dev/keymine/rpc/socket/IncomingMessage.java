@@ -37,7 +37,7 @@ final class IncomingMessage {
       }
       int length = Math.min(missingBytes, source.remaining());
       if (!outOfMemory) {
-        MemorySegment.copy(MemorySegment.ofBuffer(source), 0, unfilled, 0, length);
+        Segment.copyBytes(MemorySegment.ofBuffer(source), 0, unfilled, 0, length);
         unfilled = unfilled.asSlice(length);
       }
       source.position(source.position() + length);

@@ -32,7 +32,7 @@ final class OutgoingMessage {
         unsent = segments.next().memory();
       }
       int length = (int) Math.min(unsent.byteSize(), target.remaining());
-      MemorySegment.copy(unsent, 0, MemorySegment.ofBuffer(target), 0, length);
+      Segment.copyBytes(unsent, 0, MemorySegment.ofBuffer(target), 0, length);
       target.position(target.position() + length);
       unsent = unsent.asSlice(length);
     }
