@@ -169,6 +169,7 @@ class EnginePropertyTest {
             "suspect_rows",
             "heavy_routes",
             "deviant_rows",
+            "reduced_routes",
             "replaced_routes")) {
       assertCounted(counter, 5);
     }

@@ -246,7 +246,7 @@ final class LatticeSearch {
     }
     storeFinishedLevels();
     SearchPlanner planner = SearchPlanner.create(session, known, targetLevel);
-    
+
     while (!hasReachedTarget()) {
       reportInterimResult();
       int nextLevel = getCheckedLevel() + 1;

@@ -196,9 +196,7 @@ public final class BandSearch {
         undecided.addAll(remainder.undecided());
         if (remainder.heavyRows() != null) {
           session.statistics.addCount("heavy_routes", 1);
-          if (!DeviantSearch.decideRoute(session, state, remainder.heavyRows())) {
-            unrouted.add(remainder.heavyRows());
-          }
+          unrouted.add(DeviantSearch.reduceRoute(session, state, remainder.heavyRows()));
         }
       }
     }

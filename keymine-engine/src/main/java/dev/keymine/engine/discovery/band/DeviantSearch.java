@@ -20,7 +20,9 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.rpc.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ final class DeviantSearch {
   private static final int MAX_DEVIANT_COUNT = 1024;
   private static final int MAX_PAIRS_PER_TABLE_ROW = 4;
   private static final int MAX_ROUTE_RHS_COUNT = 3;
+
+  /** An RHS is tried on heavy rows if this share of their candidates has it. */
+  private static final double MIN_RHS_SHARE = 0.2;
 
   /** The usual RHS of a group is the most frequent among this many rows of each holder. */
   private static final int VOTE_COUNT = 3;
@@ -94,28 +100,47 @@ final class DeviantSearch {
     return decided;
   }
 
-  /** Returns whether the candidates of {@code route} are decided on the heavy rows of its scope. */
-  static boolean decideRoute(ClusterSession session, SearchState state, Route route) {
-    ColumnSet rhs =
-        Route.reduceRhs(
-            state,
-            route.uniteColumns(Item::rhs).minus(state.space.computeClosure(route.columns())));
-    if (rhs.contains(ItemBlock.KEY_BIT) || rhs.size() > MAX_ROUTE_RHS_COUNT) {
-      return false;
+  /**
+   * Decides the most common right-hand sides of a route of heavy rows, and returns the rest of it.
+   */
+  static Route reduceRoute(ClusterSession session, SearchState state, Route route) {
+    int[] counts = new int[state.space.getBitCount()];
+    for (Item item : route.candidates()) {
+      Arrays.stream(Route.reduceRhs(state, item.rhs()).toArray()).forEach(bit -> counts[bit]++);
+    }
+    List<Integer> rhsBits =
+        IntStream.range(1, counts.length)
+            .filter(bit -> counts[bit] > MIN_RHS_SHARE * route.candidates().size())
+            .boxed()
+            .sorted(Comparator.reverseOrder())
+            .limit(MAX_ROUTE_RHS_COUNT)
+            .toList();
+    if (rhsBits.isEmpty()) {
+      return route;
     }
     ShuffleKey key = new StreamFactory(session, state.space).createRouteKey(route.columns());
-    return Arrays.stream(rhs.toArray())
-        .allMatch(rhsBit -> {
-          long[] values =
-              new DeviantSearch(session, state, route.scope(), key, new long[0], rhsBit)
-                  .findDeviants(null, 0).stream()
-                      .flatMap(reply -> reply.otherLhsValues().stream())
-                      .mapToLong(Long::longValue)
-                      .distinct()
-                      .toArray();
-          return new DeviantSearch(session, state, route.scope(), key, values, rhsBit)
-              .addViolations();
-        });
+    long[] values =
+        new DeviantSearch(session, state, route.scope(), key, new long[0], rhsBits.getFirst())
+            .findDeviants(null, 0).stream()
+                .flatMap(reply -> reply.otherLhsValues().stream())
+                .mapToLong(Long::longValue)
+                .distinct()
+                .toArray();
+    ColumnSet openRhs = state.universe;
+    for (int rhsBit : rhsBits) {
+      if (openRhs.contains(rhsBit)
+          && new DeviantSearch(session, state, route.scope(), key, values, rhsBit)
+              .addViolations()) {
+        openRhs = openRhs.minus(state.space.closures().get(rhsBit));
+        session.statistics.addCount("reduced_routes", 1);
+      }
+    }
+    List<Item> open = new ArrayList<>();
+    for (Item item : route.candidates()) {
+      open.add(new Item(item.lhs(), item.rhs().intersect(openRhs)));
+    }
+    open.removeIf(item -> item.rhs().isEmpty());
+    return route.replaceCandidates(open);
   }
 
   /** Returns whether the cover then has all violations. */
@@ -137,7 +162,7 @@ final class DeviantSearch {
     }
     return deviants.size() <= MAX_DEVIANT_COUNT
         && pairCount <= (double) MAX_PAIRS_PER_TABLE_ROW * session.rowCount
-        && compareDeviants(deviants);
+        && (deviants.isEmpty() || compareDeviants(deviants));
   }
 
   private long[] chooseUsualCodes(List<Row> votes) {
