@@ -10,7 +10,7 @@ kept 200 times the cover, and 45% of its time was lookups.
 
 ## Design
 
-[The architecture](../docs/architecture.md#regions) describes it. Three things differ from the prototype.
+The first kernel differed from the prototype in three things. [The second](shared-plans.md) has replaced it; its code is in bb408be2.
 
 | Change | Why |
 |---|---|
@@ -77,14 +77,8 @@ Each was turned off alone. User CPU seconds of the whole process on 4 cores, sin
 The first three stay. Sparse seeding gains at most 15%, on one table. It stays until it is measured on a cluster, where each narrow shuffle that it saves costs more.
 The trie, the joins, the pair scan, anomalies, pilots and near-dependencies were removed together with the candidates, and not timed one by one.
 
-## What is left
+## Short timeouts
 
-- 640 million rows of seed 2027 are unfinished. The first 10 of 33 pivots took 150 to 370 operations a row each and found about 17 million sets; the next
-  six were heading for 600 to 900. The driver can hold about 39 million sets.
-- A timeout can interrupt the final enumeration, which then starts again.
-- A level limit forbids dropping the pairs of earlier branches. `inventory_wide` with `--max-lhs 5` therefore costs three times its complete search.
-- A band sends whole rows, 109 bytes each. Sending only the LHS columns has not been tried.
-- About half of the splits on seed 1 and on `tpch_wide` serve fewer than 16 right-hand sides, columns that rarely differ. Pairing only their minority rows has not been tried.
-- Plans use only single-column dependencies. Four one-hot variables took 2.2 billion operations for no new set, since their chains of branches multiply.
-  Single checks now take such candidates, but a table that also has accidental results would still pay.
-- Beyond a node's capacity, its rows come in batches that each repeat the plans below it. On the cluster, filtering and planning were about 30% of a reducer's samples.
+A table of 120 columns and 1,500 rows had only level 1 after its timeout of 6 s in two of four loaded test runs, because regions with a level limit took seconds for level 2.
+Running level 2 before the main pass passed 11 of 12 runs, but one job took 16.6 s: level-limited planning ignored interrupts. With that fixed, and level 2 from a list
+of candidates (0.2 s), six concurrent runs on 12 loaded cores passed without the special case, so it was removed.

@@ -23,7 +23,12 @@ public final class RegionSearch {
   public static final int WORK_PER_SHUFFLED_ROW = 64;
 
   /** On resident rows, the next pivot starts while the last threads finish the one before. */
-  private static final int RESIDENT_LANE_COUNT = 2;
+  private static final int MIN_RESIDENT_LANE_COUNT = 2;
+
+  /** Beyond that, a pivot keeps this many threads busy, and may need this much of the pool. */
+  private static final int THREADS_PER_LANE = 5;
+
+  private static final long BYTES_PER_LANE = 1L << 30;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -87,9 +92,17 @@ public final class RegionSearch {
               };
           finished.set(
               new RegionScheduler(createSplit(root.get()), search, listener)
-                  .searchPivots(Collections.nCopies(RESIDENT_LANE_COUNT, shuffler)));
+                  .searchPivots(Collections.nCopies(countResidentLanes(), shuffler)));
         });
     return finished.get();
+  }
+
+  private int countResidentLanes() {
+    long count =
+        Math.min(
+            session.workers.getMaxThreadCount() / THREADS_PER_LANE,
+            session.workers.getMinMemoryBytes() / BYTES_PER_LANE);
+    return Math.max(MIN_RESIDENT_LANE_COUNT, (int) count);
   }
 
   private RegionSplit createSplit(PairRegion root) {

@@ -1,7 +1,7 @@
 package dev.keymine.engine.validation.protocol;
 
 /**
- * Thresholds of a reducer's search; journal/region-search.md has their measurements.
+ * Thresholds of a reducer's search; journal/shared-plans.md has their measurements.
  *
  * @param chunkRowCount a larger group is cut into pieces before it is split; below 32,768
  * @param maxPairedGroupSize all pairs of a group of at most this many rows are compared

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a group of rows is searched at its node. Costs are in pairs that are compared and filtered;
- * journal/region-search.md has their measurements.
+ * journal/shared-plans.md has their measurements.
  */
 enum GroupMethod {
   /** All pairs with a partner are compared. */
