@@ -40,6 +40,31 @@ result checksum, for 48,150 keys and 9,504,727 dependencies.
 
 These losses took a quarter of the workers from a job of two minutes. They do not show the cost of one machine in 32.
 
+## On 12 machines
+
+`natural` seed 2027, 18 million rows, on three groups of 12 cloud VMs of 4 cores, with copies after 20 s. Single runs; each row compares runs on the same machines.
+Four of the nine runs had [wrong codes](short-copies.md) for a few thousand rows of one column, marked *. The five others gave one checksum.
+
+Reducers used to get equal bytes, and a lane held its memory on all of them until its slowest had finished. They now get equal work, release their rows
+one by one, and are not raced merely for having more work. These changes were timed only together:
+
+| Group | Main pass, before and after | Busy cores in it | Backups started |
+|---|---|---|---|
+| 1 | 130 s, 119 s | 79%, 85% | 14, 0 |
+| 2 | 130 s*, 121 s* | 84%, 85% | 8, 0 |
+| 3 | 126 s, 124 s | 82%, 84% | 7, 0 |
+
+With 1.5 million rows a machine, memory never limited the lanes, so the gain of the early release is unmeasured.
+
+| Fault | Whole job | Without the fault | Cost |
+|---|---|---|---|
+| A machine destroyed after 65 s | 175 s* | 168 s | 4% |
+| A worker limited to one core | 211 s* | 168 s | 26% |
+| A link at 200 Mbit/s | 231 s | 168 s | 38% |
+
+The last two miss the target in a job of three minutes. With the slow link, 28 of the 63 s were lost before the first pivot ended, when few copies existed. Later, the slow
+sender's estimate twice rose above 60% of the median, which gave it all its rows back. No job of ten minutes was measured.
+
 ## What failed
 
 - With replicated files, one survivor of 32 got 12.5% more rows, not 6%. The balancer stopped at its tolerance and took the first target

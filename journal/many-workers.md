@@ -127,3 +127,14 @@ With 64 MB heaps at 5edbc3c, a worker's peak RSS had a median of 124 MB, and its
 
 On 50 machines of 2 cores, with TLS and 64 MB heaps, 1,000 workers profiled 10 million rows exactly in 505 s. During the snapshot the
 leader used up to 1.3 cores and lost its term; the client's retry succeeded.
+
+## A `natural` table
+
+Seed 2027, 100,000 rows in 1,000 shards. In one process, 1,000 workers with pools of 120 MiB completed in 63 s, with the counts of a single worker.
+
+1,000 processes with TLS and heaps of 200 MB, on 23 machines of 4 cores, had levels 0 to 5 and 25 of 30 pivots after 921 s, and were then stopped. The machines
+were mostly idle: the row count gave the table 4 reducers of one thread, whose waves took up to 96 s. The reducers now double after such a wave. That
+run has not been repeated.
+
+The driver keeps nothing for a pair of workers. Each request of a wave still lists the reducers or the senders' attempts, so its traffic grows with
+senders times reducers: by calculation, about 1 MB a wave at 200 workers, and 20 MB at 1,000.

@@ -16,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -93,6 +94,7 @@ public final class StageRunner {
           ticket.awaitAdmission(senderId);
           long startNanos = System.nanoTime();
           race.runTask(
+                  /* workFactor= */ 1,
                   () -> List.of(call.apply(senderId, partIds)),
                   () -> callReplicas(senderId, partIds, call))
               .forEach(accept);
@@ -113,6 +115,15 @@ public final class StageRunner {
    */
   public <R> List<TimedReply<R>> runReducers(
       List<String> workerIds, IntFunction<R> call, BiFunction<Integer, String, R> callBackup) {
+    return runReducers(workerIds, call, _ -> 1, callBackup);
+  }
+
+  /** The same, for tasks that should take {@code getWorkFactor} times as long as the median one. */
+  public <R> List<TimedReply<R>> runReducers(
+      List<String> workerIds,
+      IntFunction<R> call,
+      IntToDoubleFunction getWorkFactor,
+      BiFunction<Integer, String, R> callBackup) {
     StragglerRace race = new StragglerRace(session, workerIds.size());
     Queue<String> idleIds = new ConcurrentLinkedQueue<>();
     BiFunction<String, R, R> markIdle =
@@ -127,6 +138,7 @@ public final class StageRunner {
           long startNanos = System.nanoTime();
           R reply =
               race.runTask(
+                  getWorkFactor.applyAsDouble(index),
                   () -> markIdle.apply(workerIds.get(index), call.apply(index)),
                   () -> {
                     String backupId = idleIds.remove();

@@ -31,8 +31,8 @@ final class StragglerRace {
   private final int taskCount;
   private final int quorum;
 
-  /** The duration that makes a task a straggler, which is known once the quorum has finished. */
-  private final CompletableFuture<Long> thresholdNanos = new CompletableFuture<>();
+  /** The duration of the median task, which is known once the quorum has finished. */
+  private final CompletableFuture<Long> medianNanos = new CompletableFuture<>();
 
   @GuardedBy("this")
   private final List<Long> taskNanos = new ArrayList<>();
@@ -46,8 +46,10 @@ final class StragglerRace {
   /**
    * Returns the first result of {@code primary} or {@code backup}, after the other has been
    * interrupted and has returned. Only a failure of {@code primary} fails the task.
+   *
+   * @param workFactor how many times as long as the median task it should take
    */
-  <R> R runTask(Supplier<R> primary, Supplier<R> backup) {
+  <R> R runTask(double workFactor, Supplier<R> primary, Supplier<R> backup) {
     if (taskCount == 1) {
       return primary.get();
     }
@@ -56,9 +58,13 @@ final class StragglerRace {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       executor.execute(() -> Futures.completeWith(winner, primary));
       try {
-        Futures.await(CompletableFuture.anyOf(winner, thresholdNanos));
+        Futures.await(CompletableFuture.anyOf(winner, medianNanos));
         if (!winner.isDone()) {
-          executor.execute(() -> runBackup(startNanos + thresholdNanos.join(), backup, winner));
+          long dueNanos =
+              startNanos
+                  + (long) (MEDIAN_FACTOR * workFactor * medianNanos.join())
+                  + session.config.stragglerMargin().toNanos();
+          executor.execute(() -> runBackup(dueNanos, backup, winner));
         }
         R result = Futures.await(winner);
         recordDuration(System.nanoTime() - startNanos);
@@ -87,8 +93,7 @@ final class StragglerRace {
     taskNanos.add(nanos);
     if (taskNanos.size() == quorum) {
       Collections.sort(taskNanos);
-      thresholdNanos.complete(
-          MEDIAN_FACTOR * taskNanos.get(quorum / 2) + session.config.stragglerMargin().toNanos());
+      medianNanos.complete(taskNanos.get(quorum / 2));
     }
   }
 }

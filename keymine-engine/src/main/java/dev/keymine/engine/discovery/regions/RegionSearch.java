@@ -73,7 +73,7 @@ public final class RegionSearch {
         || tableBytes > shuffler.getWaveCapacityBytes()
         || state.pairScope != null) {
       return new RegionScheduler(createSplit(root.get()), wide::searchPart, listener)
-          .searchPivots(shuffler.createExtraLanes());
+          .searchPivots(shuffler.createRegionLanes());
     }
     if (createSplit(root.get()).countParts() == 0) {
       return true;

@@ -22,6 +22,9 @@ public final class WaveSearch {
   /** Each slice of a wave ends at this many times the partitions of the one before. */
   private static final int SLICE_GROWTH = 4;
 
+  /** The first slice is omitted if the largest bucket has over this many times its rows. */
+  private static final int MAX_BUCKET_SLICE_RATIO = 2;
+
   private final TaskSender tasks;
   private final Wave wave;
   private final int streamIndex;
@@ -48,22 +51,27 @@ public final class WaveSearch {
   }
 
   /**
-   * Finishes {@code part} on all rows of the wave.
+   * Finishes {@code part} on all rows of the wave. A wave of several reducers can serve no further
+   * part.
    *
    * @param sliced whether small slices go first. Reducers do not see each other's agree sets, and
    *     so report many that are not maximal while the cover knows little of the region.
    */
   public void searchPart(RegionPart part, boolean sliced) {
     int start = 0;
-    int firstEnd =
-        Math.ceilDiv(
-            Arrays.stream(partitionCounts).reduce(1, Math::max), SLICE_GROWTH * SLICE_GROWTH);
+    int maxCount = Arrays.stream(partitionCounts).reduce(1, Math::max);
+    int firstEnd = Math.ceilDiv(maxCount, SLICE_GROWTH * SLICE_GROWTH);
+    // All reducers would wait for one whose slice has a large group.
+    double minEnd = maxCount * wave.getLargestBucketShare() / MAX_BUCKET_SLICE_RATIO;
+    while (firstEnd < Math.min(minEnd, maxCount)) {
+      firstEnd *= SLICE_GROWTH;
+    }
     for (int end = sliced && partitionCounts.length > 1 ? firstEnd : MAX_PARTITION_COUNT;
         start < MAX_PARTITION_COUNT;
         end *= SLICE_GROWTH) {
       Map<Integer, boolean[]> pending = selectPartitions(start, end);
       while (!pending.isEmpty()) {
-        runRound(part, pending);
+        runRound(part, pending, /* isLastSlice= */ end >= maxCount);
       }
       start = end;
     }
@@ -73,7 +81,7 @@ public final class WaveSearch {
   public boolean trySearchPart(RegionPart part) {
     Map<Integer, boolean[]> pending = selectPartitions(0, MAX_PARTITION_COUNT);
     if (!pending.isEmpty()) {
-      runRound(part, pending);
+      runRound(part, pending, /* isLastSlice= */ false);
     }
     return pending.isEmpty();
   }
@@ -93,7 +101,7 @@ public final class WaveSearch {
   }
 
   /** Searches the {@code pending} partitions once, and removes those that are finished. */
-  private void runRound(RegionPart part, Map<Integer, boolean[]> pending) {
+  private void runRound(RegionPart part, Map<Integer, boolean[]> pending, boolean isLastSlice) {
     List<Integer> indexes = List.copyOf(pending.keySet());
     List<String> workerIds = new ArrayList<>();
     indexes.forEach(index -> workerIds.add(wave.getPart(index).getWorkerId()));
@@ -106,7 +114,8 @@ public final class WaveSearch {
                 task.createRequest(
                     rows.getInput(streamIndex),
                     rows.getRecordCount(streamIndex),
-                    Objects.requireNonNull(pending.get(index))));
+                    Objects.requireNonNull(pending.get(index))),
+            reply -> isLastSlice && reply.isFinished());
     tasks.addReplies(part, replies);
     for (int i = 0; i < replies.size(); i++) {
       pending.put(indexes.get(i), replies.get(i).finished());

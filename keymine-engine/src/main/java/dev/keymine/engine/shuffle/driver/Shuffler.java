@@ -19,7 +19,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -80,6 +80,14 @@ public final class Shuffler {
   /** A retained table goes to further reducers once a wave has taken this long to reduce. */
   private static final long MAX_LOCAL_REDUCE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /**
+   * The reducers double after a wave that took them this long, and twice as long as its sending.
+   */
+  private static final long MAX_REDUCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The work of searching a region in a group grows with about this power of its size. */
+  private static final double REGION_WORK_EXPONENT = 1.35;
+
   /** A slower worker is a reducer only if the others are too few. */
   private static final double MIN_PREFERRED_SPEED = 0.7;
 
@@ -92,10 +100,14 @@ public final class Shuffler {
 
   private final int laneCount;
 
-  private final Semaphore largeWavePermits;
+  private final ReducerLoads loads;
+  private final double workExponent;
 
   /** By worker, the bytes of the encoding and the estimated bytes of all waves so far. */
   private final Map<String, Double> assignedBytes;
+
+  /** Shared by all lanes. */
+  private final AtomicInteger minReducerCount;
 
   private volatile boolean reducesLocally;
 
@@ -105,16 +117,22 @@ public final class Shuffler {
     this.session = session;
     speeds = new ReducerSpeeds();
     assignedBytes = new ConcurrentHashMap<>();
-    largeWavePermits = new Semaphore(1);
+    minReducerCount = new AtomicInteger(1);
+    // The scheduler alone limits the waves outside lanes.
+    loads = new ReducerLoads(1, Double.POSITIVE_INFINITY);
+    workExponent = 1;
     laneIndex = 0;
     laneCount = 0;
   }
 
-  private Shuffler(Shuffler parent, int laneIndex, int laneCount, Semaphore largeWavePermits) {
+  private Shuffler(
+      Shuffler parent, int laneIndex, int laneCount, ReducerLoads loads, double workExponent) {
     session = parent.session;
     speeds = parent.speeds;
     assignedBytes = parent.assignedBytes;
-    this.largeWavePermits = largeWavePermits;
+    minReducerCount = parent.minReducerCount;
+    this.loads = loads;
+    this.workExponent = workExponent;
     saveProgress = () -> {};
     this.laneIndex = laneIndex;
     this.laneCount = laneCount;
@@ -125,27 +143,36 @@ public final class Shuffler {
    * one wave at a time, and saves no progress.
    */
   public List<Shuffler> createLanes() {
-    return createLanes(MIN_LANE_COUNT);
+    return createLanes(MIN_LANE_COUNT, /* exponent= */ 1);
   }
 
   /**
-   * The same, with extra lanes if memory allows. No more lanes than before have a large wave at
-   * once, and the others hide the latency of small ones.
+   * The same, with extra lanes if memory allows. They hide the latency of small waves, and use the
+   * reducers that have finished their part of a large one.
    */
   public List<Shuffler> createExtraLanes() {
-    return createLanes(
-        session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES
-            ? 2 * MIN_LANE_COUNT
-            : MIN_LANE_COUNT);
+    return createLanes(countExtraLanes(), /* exponent= */ 1);
   }
 
-  private List<Shuffler> createLanes(int minCount) {
+  /** The same, for reducers that search regions, whose work grows faster than a group's rows. */
+  public List<Shuffler> createRegionLanes() {
+    return createLanes(countExtraLanes(), REGION_WORK_EXPONENT);
+  }
+
+  private int countExtraLanes() {
+    return session.workers.getMinMemoryBytes() >= MIN_EXTRA_LANE_MEMORY_BYTES
+        ? 2 * MIN_LANE_COUNT
+        : MIN_LANE_COUNT;
+  }
+
+  private List<Shuffler> createLanes(int minCount, double exponent) {
     int threadCount =
         session.workers.listReducerIds().size() > 1 ? 0 : session.workers.getMaxThreadCount();
     int count = Math.clamp(threadCount / THREADS_PER_LANE, MIN_LANE_COUNT, MAX_LANE_COUNT);
-    Semaphore permits = new Semaphore(count, true);
+    ReducerLoads laneLoads =
+        new ReducerLoads(count, computeCapacityBytes(LANES_MEMORY_SHARE / count));
     return IntStream.rangeClosed(1, canOverlapWaves() ? Math.max(count, minCount) : 1)
-        .mapToObj(index -> new Shuffler(this, index, count, permits))
+        .mapToObj(index -> new Shuffler(this, index, count, laneLoads, exponent))
         .toList();
   }
 
@@ -163,6 +190,10 @@ public final class Shuffler {
         !canOverlapWaves()
             ? SEQUENTIAL_WAVE_MEMORY_SHARE
             : laneIndex > 0 ? LANES_MEMORY_SHARE / laneCount : WAVE_MEMORY_SHARE;
+    return computeCapacityBytes(share);
+  }
+
+  private double computeCapacityBytes(double share) {
     return Math.min(
         MAX_CAPACITY_BYTES,
         session.workers.getMinMemoryBytes() * share / RecordLayout.MEMORY_FACTOR);
@@ -211,7 +242,7 @@ public final class Shuffler {
             ? session.options.reducerCount()
             : Math.ceil(
                 Math.max(
-                    Math.sqrt(streamRowCount / BLOCK_ROW_COUNT),
+                    Math.max(minReducerCount.get(), Math.sqrt(streamRowCount / BLOCK_ROW_COUNT)),
                     totalBytes / getWaveCapacityBytes() / 8));
     return (int) Math.clamp(count, 1, session.workers.listReducerIds().size());
   }
@@ -284,6 +315,10 @@ public final class Shuffler {
     long residentNanos = System.nanoTime();
     reduce.accept(wave);
     reducesLocally &= System.nanoTime() - residentNanos < MAX_LOCAL_REDUCE_NANOS;
+    if (wave.summarizeReducerMillis().getAverage() * 1e6
+        > Math.max(MAX_REDUCE_NANOS, 2 * (residentNanos - startNanos))) {
+      minReducerCount.accumulateAndGet(2 * wave.getReducerCount(), Math::max);
+    }
     if (wave.getReducerCount() > 1
         && System.nanoTime() - startNanos >= ReducerSpeeds.MIN_MEASURED_NANOS) {
       speeds.updateSpeeds(wave.measureReducers());
@@ -306,38 +341,35 @@ public final class Shuffler {
 
   private PendingWave<ShufflePlan> startWave(
       ShufflePlan plan, double capacityBytes, Consumer<Wave> reduce) {
-    boolean isLarge = isLarge(plan);
-    int permitCount = laneIndex > 0 && isLarge ? 1 : 0;
-    if (permitCount > 0) {
-      Futures.acquirePermits(largeWavePermits, permitCount);
+    Wave wave =
+        Futures.callWithPermits(loads.admissionPermit, 1, () -> admitWave(plan, capacityBytes));
+    return new PendingWave<>(
+        wave.getRemainder(), wave.getMaxBytes(), () -> reduceWave(wave, reduce), wave::close);
+  }
+
+  private Wave admitWave(ShufflePlan plan, double capacityBytes) {
+    int count = plan.reducerCount();
+    double reducerBytes = plan.sumBytes() / count;
+    Set<String> availableIds =
+        loads.awaitAvailableWorkers(
+            listReducerPool(count), count, reducerBytes / Math.ceil(reducerBytes / capacityBytes));
+    List<String> reducerIds = new ArrayList<>(chooseReducers(count, availableIds));
+    if (!Collections.disjoint(reducerIds, availableIds)) {
+      reducerIds.retainAll(availableIds);
     }
-    try {
-      List<String> reducerIds = chooseReducers(plan.reducerCount(), Set.of());
-      WaveAssignment assignment =
-          WaveAssignment.create(
-              plan.bucketBytes(), reducerIds, speeds.computeShares(reducerIds), capacityBytes);
-      for (int i = 0; i < reducerIds.size(); i++) {
-        addAssignedBytes(reducerIds.get(i), assignment.reducerBytes()[i]);
-      }
-      Wave wave =
-          new Wave(
-              session,
-              plan,
-              assignment,
-              isLarge ? session.stages.sendQueue.enqueueStage() : SendQueue.Ticket.UNQUEUED,
-              laneIndex);
-      return new PendingWave<>(
-          wave.getRemainder(),
-          assignment.getMaxBytes(),
-          () -> reduceWave(wave, reduce),
-          () -> {
-            wave.close();
-            largeWavePermits.release(permitCount);
-          });
-    } catch (RuntimeException | Error e) {
-      largeWavePermits.release(permitCount);
-      throw e;
+    WaveAssignment assignment =
+        WaveAssignment.create(
+            plan.bucketBytes(),
+            workExponent,
+            new WaveAssignment.Reducers(
+                reducerIds, speeds.computeShares(reducerIds), loads.estimateBacklogs(reducerIds)),
+            capacityBytes);
+    for (int i = 0; i < reducerIds.size(); i++) {
+      addAssignedBytes(reducerIds.get(i), assignment.reducerBytes()[i]);
     }
+    SendQueue.Ticket ticket =
+        isLarge(plan) ? session.stages.sendQueue.enqueueStage() : SendQueue.Ticket.UNQUEUED;
+    return new Wave(session, plan, assignment, ticket, laneIndex, loads);
   }
 
   /** Records that a wave will send about {@code bytes} to {@code workerId}. */

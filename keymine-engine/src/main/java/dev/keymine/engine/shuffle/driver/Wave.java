@@ -6,12 +6,16 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.SendQueue;
 import dev.keymine.engine.driver.StageRunner;
+import dev.keymine.engine.shuffle.protocol.CloseExchange;
 import dev.keymine.engine.shuffle.protocol.ReadReduceTime;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.Request;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -19,9 +23,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +35,9 @@ import java.util.stream.IntStream;
  * rows of a straggling reducer are sent again, to a reducer that has finished. Thread-safe.
  */
 public final class Wave implements AutoCloseable {
+  /** A reducer with more work than the median one is raced up to this many times later. */
+  private static final double MAX_WORK_FACTOR = 16;
+
   private final ClusterSession session;
   private final ShufflePlan plan;
   private final WaveAssignment assignment;
@@ -42,6 +51,13 @@ public final class Wave implements AutoCloseable {
   private final Map<Integer, Part> movedParts = new ConcurrentHashMap<>();
 
   private final AtomicLongArray elapsedNanos;
+  private final ReducerLoads loads;
+
+  /** By reducer index, and then those of backups. */
+  private final List<ReducerLoads.Part> loadParts = new CopyOnWriteArrayList<>();
+
+  /** By worker id, the compute time of the reducers whose rows were released early. */
+  private final Map<String, Long> releasedNanos = new ConcurrentHashMap<>();
 
   /** The rows of one of the wave's reducers, on the worker that holds them now. */
   public record Part(List<StreamPlan> streams, Delivery delivery, int indexInDelivery) {
@@ -71,7 +87,17 @@ public final class Wave implements AutoCloseable {
       ShufflePlan plan,
       WaveAssignment assignment,
       SendQueue.Ticket ticket,
-      int laneIndex) {
+      int laneIndex,
+      ReducerLoads loads) {
+    this.loads = loads;
+    loadParts.addAll(
+        IntStream.range(0, assignment.reducerIds().size())
+            .mapToObj(i ->
+                loads.addPart(
+                    assignment.reducerIds().get(i),
+                    assignment.reducerBytes()[i],
+                    assignment.reducerWork()[i]))
+            .toList());
     this.laneIndex = laneIndex;
     this.session = session;
     this.plan = plan;
@@ -91,6 +117,16 @@ public final class Wave implements AutoCloseable {
   /** Returns a number that no concurrently reduced wave of the job has. */
   public int getLaneIndex() {
     return laneIndex;
+  }
+
+  double getMaxBytes() {
+    return assignment.getMaxBytes();
+  }
+
+  /** Returns the size of the wave's largest bucket, as a share of the mean reducer's rows. */
+  public double getLargestBucketShare() {
+    return Arrays.stream(plan.bucketBytes()).max().orElse(0)
+        / Arrays.stream(assignment.reducerBytes()).average().orElseThrow();
   }
 
   long getSendMillis() {
@@ -125,6 +161,21 @@ public final class Wave implements AutoCloseable {
   /** Sends each of some reducers a request about its rows, and returns the replies in order. */
   public <R> List<R> callReducers(
       List<Integer> reducerIndexes, BiFunction<Integer, Part, Request<R>> createRequest) {
+    return callReducers(reducerIndexes, createRequest, _ -> false);
+  }
+
+  /** The same; after a reply that {@code isLast} accepts, the reducer's rows may be released. */
+  public <R> List<R> callReducers(
+      List<Integer> reducerIndexes,
+      BiFunction<Integer, Part, Request<R>> createRequest,
+      Predicate<R> isLast) {
+    double medianWork =
+        reducerIndexes.stream()
+            .mapToDouble(i -> assignment.reducerWork()[i])
+            .sorted()
+            .skip(reducerIndexes.size() / 2)
+            .findFirst()
+            .orElse(0);
     List<Part> parts = reducerIndexes.stream().map(this::getPart).toList();
     List<String> workerIds = parts.stream().map(Part::getWorkerId).toList();
     BiFunction<Integer, Part, R> call =
@@ -137,11 +188,24 @@ public final class Wave implements AutoCloseable {
     for (StageRunner.TimedReply<R> timed :
         session.stages.runReducers(
             workerIds,
-            i ->
-                callWithFailover(
-                    reducerIndexes.get(i), parts.get(i), workerIds, part -> call.apply(i, part)),
-            (i, workerId) ->
-                callBackup(reducerIndexes.get(i), workerId, part -> call.apply(i, part)))) {
+            i -> {
+              R reply =
+                  callWithFailover(
+                      reducerIndexes.get(i), parts.get(i), workerIds, part -> call.apply(i, part));
+              if (isLast.test(reply)) {
+                releaseRows(reducerIndexes.get(i));
+              }
+              return reply;
+            },
+            i -> Math.clamp(loads.sumWork(workerIds.get(i)) / (medianWork + 1), 1, MAX_WORK_FACTOR),
+            (i, workerId) -> {
+              if (!loads.canHold(workerId, assignment.reducerBytes()[reducerIndexes.get(i)])) {
+                throw new KeymineException(
+                    ErrorCode.MEMORY_EXHAUSTED,
+                    "The waves on " + workerId + " leave no memory for a backup");
+              }
+              return callBackup(reducerIndexes.get(i), workerId, part -> call.apply(i, part));
+            })) {
       elapsedNanos.addAndGet(reducerIndexes.get(replies.size()), timed.elapsedNanos());
       replies.add(timed.reply());
     }
@@ -170,14 +234,10 @@ public final class Wave implements AutoCloseable {
    */
   List<ReducerSpeeds.Measurement> measureReducers() {
     Delivery delivered = delivery.awaitResult();
-    Map<String, Long> computeNanos;
-    try {
-      computeNanos =
-          session.client.queryAvailableWorkers(
-              delivered.reducerIds(), new ReadReduceTime(session.tag, delivered.lease().waveId));
-    } catch (KeymineException e) {
-      return List.of();
-    }
+    Map<String, Long> computeNanos = new HashMap<>(releasedNanos);
+    computeNanos.putAll(
+        readComputeNanos(
+            delivered.reducerIds().stream().filter(id -> !releasedNanos.containsKey(id)).toList()));
     long[] receiveNanos = delivered.receiveNanos();
     long outlierNanos = ReducerSpeeds.computeOutlierNanos(receiveNanos);
     List<ReducerSpeeds.Measurement> measurements = new ArrayList<>();
@@ -189,8 +249,13 @@ public final class Wave implements AutoCloseable {
               ? elapsedNanos.get(index)
               : computeNanos.getOrDefault(workerId, elapsedNanos.get(index));
       long linkNanos = receiveNanos[index] > outlierNanos ? receiveNanos[index] : 0;
+      double workPerByte =
+          linkNanos > nanos
+              ? 1
+              : assignment.reducerWork()[index] / (assignment.reducerBytes()[index] + 1);
       measurements.add(
-          new ReducerSpeeds.Measurement(workerId, countRecords(index), Math.max(nanos, linkNanos)));
+          new ReducerSpeeds.Measurement(
+              workerId, (long) (workPerByte * countRecords(index)), Math.max(nanos, linkNanos)));
     }
     return measurements;
   }
@@ -199,8 +264,37 @@ public final class Wave implements AutoCloseable {
   @Override
   public void close() {
     delivery.close();
+    loadParts.forEach(ReducerLoads.Part::release);
     for (Delivery open = openDeliveries.poll(); open != null; open = openDeliveries.poll()) {
       open.lease().close();
+    }
+  }
+
+  /** Gives the memory of a reducer that has finished a long wave to the waves of other lanes. */
+  private void releaseRows(int reducerIndex) {
+    long minNanos =
+        Math.min(ReducerSpeeds.MIN_MEASURED_NANOS, session.config.stragglerMargin().toNanos());
+    if (getReducerCount() == 1 || System.nanoTime() - startNanos < minNanos) {
+      return;
+    }
+    String workerId = assignment.reducerIds().get(reducerIndex);
+    Long computeNanos = readComputeNanos(List.of(workerId)).get(workerId);
+    if (computeNanos != null) {
+      releasedNanos.put(workerId, computeNanos);
+      session.client.notifyWorker(
+          workerId, new CloseExchange(session.tag, delivery.awaitResult().lease().waveId));
+      loadParts.get(reducerIndex).release();
+      session.statistics.addCount("released_parts", 1);
+    }
+  }
+
+  /** Returns nothing after a failure. */
+  private Map<String, Long> readComputeNanos(List<String> workerIds) {
+    try {
+      return session.client.queryAvailableWorkers(
+          workerIds, new ReadReduceTime(session.tag, delivery.awaitResult().lease().waveId));
+    } catch (KeymineException e) {
+      return Map.of();
     }
   }
 
@@ -227,7 +321,14 @@ public final class Wave implements AutoCloseable {
       try {
         session.table.reassignLostRows();
         // The lanes lose the reducer together, and one worker could not hold all their rows.
-        R reply = callBackup(reducerIndex, otherIds.get(laneIndex % otherIds.size()), call);
+        Collections.rotate(otherIds, laneIndex);
+        double bytes = assignment.reducerBytes()[reducerIndex];
+        String backupId =
+            otherIds.stream()
+                .filter(id -> loads.canHold(id, bytes))
+                .findFirst()
+                .orElse(otherIds.getFirst());
+        R reply = callBackup(reducerIndex, backupId, call);
         session.statistics.addCount("reducer_failovers", 1);
         return reply;
       } catch (RuntimeException e) {
@@ -238,6 +339,9 @@ public final class Wave implements AutoCloseable {
   }
 
   private <R> R callBackup(int reducerIndex, String workerId, Function<Part, R> call) {
+    double bytes = assignment.reducerBytes()[reducerIndex];
+
+    loadParts.add(loads.addPart(workerId, bytes, assignment.reducerWork()[reducerIndex]));
     Delivery copy =
         deliverRows(assignment.moveBuckets(reducerIndex, workerId), SendQueue.Ticket.UNQUEUED);
     if (copy.receipts().stream().anyMatch(SendRows.StreamReceipt::truncated)) {
