@@ -200,6 +200,7 @@ public final class ResultBuilder {
         if (!WorkerClient.isWorkerFault(e)) {
           throw e;
         }
+        session.log.logDetail(() -> "enumeration worker=%s failed: %s".formatted(workerId, e));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return;
