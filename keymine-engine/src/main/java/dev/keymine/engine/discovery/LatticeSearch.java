@@ -173,7 +173,8 @@ final class LatticeSearch {
       columnShapes = DescribeColumns.collectShapes(session);
     }
     session.phases.startPhase("seed");
-    KernelLoader.startLoading(session.rowCount, selectedColumns.length);
+    KernelLoader.startLoadingEarly(
+        session.rowCount, selectedColumns.length, session.compute.getThreadCount());
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;

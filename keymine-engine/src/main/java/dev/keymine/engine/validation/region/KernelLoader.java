@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -18,7 +19,11 @@ public final class KernelLoader {
   private static final String MODULE_NAME = "jdk.incubator.vector";
 
   /** In rows times the square of the columns. */
-  private static final long MIN_TABLE_SIZE = 150_000_000;
+  private static final long MIN_TABLE_SIZE = 300_000_000;
+
+  private static final int MIN_THREAD_COUNT = 8;
+  private static final long MIN_WORK_COUNT = 30_000_000;
+  private static final AtomicLong WORK_COUNT = new AtomicLong();
 
   private static final int SET_COUNT = 203;
   private static final int RECORD_COUNT = 64;
@@ -39,12 +44,22 @@ public final class KernelLoader {
     return kernels;
   }
 
-  /**
-   * Loads and compiles the vector kernels in the background, once, unless the search of a table of
-   * this size is likely to end first. That takes over a second.
-   */
-  public static void startLoading(long rowCount, int columnCount) {
-    if (rowCount * columnCount * columnCount >= MIN_TABLE_SIZE && !STARTED.getAndSet(true)) {
+  /** Starts loading before the search of a large table, if some threads are likely to be idle. */
+  public static void startLoadingEarly(long rowCount, int columnCount, int threadCount) {
+    if (rowCount * columnCount * columnCount >= MIN_TABLE_SIZE && threadCount >= MIN_THREAD_COUNT) {
+      startLoading();
+    }
+  }
+
+  /** Starts loading once the searches of this process have cost as much, about a CPU second. */
+  static void countWork(long workCount) {
+    if (!STARTED.get() && WORK_COUNT.addAndGet(workCount) >= MIN_WORK_COUNT) {
+      startLoading();
+    }
+  }
+
+  private static void startLoading() {
+    if (!STARTED.getAndSet(true)) {
       Thread.ofPlatform().daemon().name("kernel-loader").start(KernelLoader::loadAndCompile);
     }
   }

@@ -73,9 +73,7 @@ public final class RegionRound {
     RoundBudget budget =
         RoundBudget.create(
             task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
-    if (!task.region().allowed().isEmpty()) {
-      KernelLoader.startLoading(rowCount, task.sentColumns().size());
-    }
+
     memory.reserve(budget.totalBytes());
     try {
       RegionRound round = new RegionRound(task, partitions, budget, compute);

@@ -127,6 +127,7 @@ final class RoundState {
    * Starts a new tree if this one is too large, or new agree sets are likely to repay its plans.
    */
   synchronized void countWork(long workCount) {
+    KernelLoader.countWork(workCount);
     treeWorkCount += workCount;
     long setCount = (long) task.agreeSets()[0].length + sets.getWitnessCount();
     double newShare = 1 - (double) tree.initialSetCount / setCount;
