@@ -21,7 +21,8 @@ CPU seconds of the search phase, single runs on a loaded machine, with equal che
 | `tpch_wide`, 5 | 28 | 26 |
 | `sensors`, 4 | 25 | 24 |
 
-The list never lost, so no rule chooses between them. Against c6bb435, whole process, three alternating runs on 4 cores without the AOT cache:
+We first concluded that the list never loses. With `--max-lhs 7`, seed 1 has millions of candidates, and it timed out after 60 s against 16. Regions now take a band with over two candidates a row.
+ Against c6bb435, whole process, three alternating runs on 4 cores without the AOT cache:
 
 | `--max-lhs 5` | Seconds | c6bb435 |
 |---|---|---|

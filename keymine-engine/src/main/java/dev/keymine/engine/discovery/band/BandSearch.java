@@ -43,7 +43,7 @@ public final class BandSearch {
   private final RoutePlanner planner;
   private final RouteSearch search;
 
-  /** The open candidates, or null if they do not fit the memory. */
+  /** The open candidates, or null if they are too many. */
   private @Nullable List<Item> candidates;
 
   public BandSearch(

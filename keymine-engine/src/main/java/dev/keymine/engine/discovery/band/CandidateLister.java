@@ -25,6 +25,13 @@ final class CandidateLister {
   /** A reducer holds the candidates of several routes, each in a tree. */
   private static final int POOL_BYTES_PER_CANDIDATE_WORD = 1024;
 
+  /** The driver holds a candidate in this many forms. */
+  private static final int LIST_COPY_COUNT = 4;
+
+  // With more candidates than these allow, their rounds cost more than a search by regions.
+  private static final int MIN_LIMIT = 1 << 18;
+  private static final int CANDIDATES_PER_ROW = 2;
+
   private static final int SLICE_SIZE = 1024;
 
   /** The cover is compacted first if this fraction of it is new. */
@@ -60,7 +67,7 @@ final class CandidateLister {
     }
   }
 
-  /** Returns the candidates that extend an undecided item, or null if they do not fit. */
+  /** Returns the candidates that extend an undecided item, or null if they are too many. */
   @Nullable List<Item> listCandidates() {
     List<Item> open = new ArrayList<>();
     if (undecidedRhs.isEmpty()) {
@@ -68,7 +75,9 @@ final class CandidateLister {
     }
     long limit =
         Math.min(
-            state.getBatchSize(),
+            Math.min(
+                Math.ceilDiv(state.getBatchSize(), LIST_COPY_COUNT),
+                MIN_LIMIT + CANDIDATES_PER_ROW * session.rowCount),
             session.workers.getMinMemoryBytes()
                 / POOL_BYTES_PER_CANDIDATE_WORD
                 / empty.words().length);
