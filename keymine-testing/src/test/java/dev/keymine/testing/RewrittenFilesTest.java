@@ -281,7 +281,8 @@ class RewrittenFilesTest {
     }
 
     void awaitRestart() throws InterruptedException {
-      if (restart instanceof Thread thread) {
+      Thread thread = restart;
+      if (thread != null) {
         thread.join();
       }
     }

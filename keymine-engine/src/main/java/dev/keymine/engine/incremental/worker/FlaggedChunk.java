@@ -6,20 +6,40 @@ import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.worker.RowSelection;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Rows of one chunk, as a shard of a single chunk that also has the columns of {@link NewRows}.
- *
- * @param newRows indexes in {@code source}
- * @param selectedRows the same for the rows of this view, or null for all
- */
-record FlaggedChunk(
-    Chunk source, long firstRowId, BitSet newRows, @Nullable BitSet selectedRows, int rowCount)
-    implements EncodedShard {
+/** Rows of one chunk, as a shard of a single chunk that also has the columns of {@link NewRows}. */
+final class FlaggedChunk implements EncodedShard {
+  /** Indexes in the source. */
+  final BitSet newRows;
+
+  final int rowCount;
+
+  private final Chunk source;
+  private final long firstRowId;
+
+  /** The indexes in the source of the rows of this view, or null for all. */
+  private final @Nullable BitSet selectedRows;
+
+  /**
+   * The views of all chunks exist at once, so one that is not being read keeps only a bit for a
+   * row.
+   */
+  private volatile WeakReference<int[]> cachedSourceRows = new WeakReference<>(null);
+
+  private FlaggedChunk(
+      Chunk source, long firstRowId, BitSet newRows, @Nullable BitSet selectedRows) {
+    this.source = source;
+    this.firstRowId = firstRowId;
+    this.newRows = newRows;
+    this.selectedRows = selectedRows;
+    rowCount = selectedRows == null ? source.getRowCount() : selectedRows.cardinality();
+  }
+
   /** Returns a view of all rows of each of the {@code chunks} of whole parts. */
   static List<FlaggedChunk> flagChunks(List<Chunk> chunks, NewRows newRows) {
     long[] firstRows = Chunk.listFirstRows(chunks);
@@ -28,11 +48,7 @@ record FlaggedChunk(
       long firstRowId = NewRows.createRowId(chunk.shardIndex(), firstRows[flagged.size()]);
       flagged.add(
           new FlaggedChunk(
-              chunk,
-              firstRowId,
-              newRows.selectRange(firstRowId, chunk.getRowCount()),
-              null,
-              chunk.getRowCount()));
+              chunk, firstRowId, newRows.selectRange(firstRowId, chunk.getRowCount()), null));
     }
     return flagged;
   }
@@ -51,7 +67,7 @@ record FlaggedChunk(
     }
     BitSet selected = BitSet.valueOf(words);
     selected.or(newRows);
-    return new FlaggedChunk(source, firstRowId, newRows, selected, selected.cardinality());
+    return new FlaggedChunk(source, firstRowId, newRows, selected);
   }
 
   Chunk toChunk() {
@@ -91,13 +107,17 @@ record FlaggedChunk(
     gatherSourceCodes(columnIndex, sourceRows, count, codes);
   }
 
-  /** The views of all chunks exist at once, so each keeps only a bit for a row. */
   private int[] listSourceRows() {
+    int[] cached = cachedSourceRows.get();
+    if (cached != null) {
+      return cached;
+    }
     int[] rows = new int[rowCount];
     for (int i = 0, row = -1; i < rows.length; i++) {
       row = selectedRows == null ? i : selectedRows.nextSetBit(row + 1);
       rows[i] = row;
     }
+    cachedSourceRows = new WeakReference<>(rows);
     return rows;
   }
 

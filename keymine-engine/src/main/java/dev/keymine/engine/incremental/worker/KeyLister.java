@@ -108,8 +108,8 @@ final class KeyLister {
         compute,
         chunks,
         (rows, i) -> {
-          BitSet newRows = views.get(i).newRows();
-          int rowCount = views.get(i).rowCount();
+          BitSet newRows = views.get(i).newRows;
+          int rowCount = views.get(i).rowCount;
           int selectedCount =
               selectsNewRows ? newRows.cardinality() : rowCount - newRows.cardinality();
           if (selectedCount == 0) {

@@ -26,7 +26,7 @@ public final class ScopedRows {
           compute, chunks, (buffers, i) -> views[i] = views[i].filterOldRows(key, filter, buffers));
     }
     return Arrays.stream(views)
-        .filter(view -> view.rowCount() > 0)
+        .filter(view -> view.rowCount > 0)
         .map(FlaggedChunk::toChunk)
         .toList();
   }
