@@ -188,7 +188,8 @@ class RewrittenFilesTest {
               WORKER_COUNT);
       config =
           SearchConfig.builder()
-              .setSampleRowCount(16)
+              .setSampleRowCount(chooseElement(random, 16, 64))
+              .setMinHeavyRowCount(1)
               .setShuffleMode(mode)
               .setValidation(
                   new ValidationLimits(
@@ -208,15 +209,22 @@ class RewrittenFilesTest {
               chooseElement(random, 4, 64));
     }
 
-    /** Creates independent columns, so that many agree sets have a single witness. */
+    /**
+     * Creates independent columns, so that many agree sets have a single witness. In a third of the
+     * tables, each has one value or NULL on half of the rows.
+     */
     private static RandomTable createTable(SplittableRandom random) {
       int[] valueCounts =
           IntStream.generate(() -> chooseElement(random, 2, 3, 5, 12, 60, 5000)).limit(9).toArray();
+      boolean skewed = random.nextInt(3) == 0;
       List<List<String>> rows = new ArrayList<>();
       for (int count = random.nextInt(100, 400); count > 0; count--) {
         rows.add(
             Arrays.stream(valueCounts)
-                .map(random::nextInt)
+                .map(valueCount ->
+                    !skewed
+                        ? random.nextInt(valueCount)
+                        : random.nextBoolean() ? valueCount % 3 : random.nextInt(60))
                 .mapToObj(value -> value == 0 ? null : "v" + value)
                 .toList());
       }

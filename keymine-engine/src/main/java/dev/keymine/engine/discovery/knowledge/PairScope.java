@@ -7,6 +7,7 @@ import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
@@ -79,6 +80,11 @@ public final class PairScope {
   /** Returns whether so few sets are lost that probes for near-duplicate rows would add nothing. */
   public boolean keepsMostSets() {
     return lostSets[0].length <= MAX_LOST_SET_SHARE * inheritance.validSets().countSets();
+  }
+
+  /** Returns how many new rows pass {@code filters}. Thread-safe. */
+  public long countNewRows(List<BucketFilter> filters) {
+    return keys.countNewRows(filters);
   }
 
   public boolean hasNewRows() {

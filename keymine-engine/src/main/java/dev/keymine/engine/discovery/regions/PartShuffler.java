@@ -7,6 +7,7 @@ import dev.keymine.engine.discovery.knowledge.StreamFactory;
 import dev.keymine.engine.discovery.rounds.RegionPart;
 import dev.keymine.engine.discovery.rounds.WaveSearch;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.shuffle.driver.RowSample;
@@ -39,6 +40,9 @@ final class PartShuffler {
 
   /** Columns that are less selective would need too many splits to balance the load. */
   private static final double MIN_SPREADING_BITS = 0.5;
+
+  /** The copies of a heavy value's new rows may take this share of a reducer's capacity. */
+  private static final double MAX_COPIED_SHARE = 0.4;
 
   private final ClusterSession session;
   private final SearchState state;
@@ -76,6 +80,17 @@ final class PartShuffler {
       return null;
     }
     RegionPart heavyPart = part.addFilter(heavy);
+    ShufflePlan lightRows = plan.shuffle.selectBuckets(bucket -> !heavy.selectedBuckets()[bucket]);
+    if (scope != null
+        && !needsOldPairs(part, scope)
+        && trySpreadRows(
+            heavyPart,
+            plan.shuffle.selectBuckets(bucket -> heavy.selectedBuckets()[bucket]),
+            scope,
+            lane)) {
+      shuffleRows(part, lightRows, lane);
+      return null;
+    }
     double[] gains = measureSelectivity(heavyPart);
     // Senders merge the rows of a narrow check, so it alone copes with a heavy value of a whole
     // LHS.
@@ -95,8 +110,44 @@ final class PartShuffler {
       return searchPart(part, /* balanced= */ false, lane);
     }
     session.statistics.addCount("heavy_splits", 1);
-    shuffleRows(part, plan.shuffle.selectBuckets(bucket -> !heavy.selectedBuckets()[bucket]), lane);
+    shuffleRows(part, lightRows, lane);
     return new RegionSplit(state, new RegionPart(rest, part.route(), heavyPart.scope()), order);
+  }
+
+  /**
+   * Searches the new pairs of heavy values with one shuffle instead of one for each branch, if each
+   * reducer can hold all their new rows beside its share of the old ones.
+   */
+  private boolean trySpreadRows(
+      RegionPart part, ShufflePlan heavyRows, PairScope scope, Shuffler lane) {
+    StreamPlan stream = heavyRows.streams().getFirst();
+    double newBytes = scope.countNewRows(part.scope()) * stream.layout().getPlannedBytes();
+    if (newBytes == 0 || newBytes > MAX_COPIED_SHARE * lane.getMemoryCapacityBytes()) {
+      return newBytes == 0;
+    }
+    session.statistics.addCount("spread_shuffles", 1);
+    double totalBytes = Arrays.stream(heavyRows.bucketBytes()).sum();
+    int reducerCount = (int) Math.clamp(totalBytes / newBytes, 1, heavyRows.reducerCount());
+    double[] bucketBytes = new double[lane.chooseBucketCount(totalBytes, reducerCount)];
+    Arrays.fill(bucketBytes, (totalBytes + reducerCount * newBytes) / bucketBytes.length);
+    shuffleRows(
+        part,
+        new ShufflePlan(
+            List.of(
+                new StreamPlan(
+                    stream.key(), stream.layout(), part.scope(), stream.nullsDistinct(), null)),
+            bucketBytes,
+            reducerCount,
+            createWrapper(scope.selectAllRows().scope(), /* spreadsRows= */ true)),
+        lane);
+    return true;
+  }
+
+  private Function<SendRows, Request<SendRows.Receipt>> createWrapper(
+      NewRowScope rows, boolean spreadsRows) {
+    return request ->
+        new RowRequests.SendScopedRows(
+            session.tag, request, rows.selectParts(request.shardIndexes()), spreadsRows);
   }
 
   private static boolean needsOldPairs(RegionPart part, PairScope scope) {
@@ -132,10 +183,7 @@ final class PartShuffler {
               stream.scope(),
               stream.nullsDistinct(),
               null);
-      wrapRequest =
-          request ->
-              new RowRequests.SendScopedRows(
-                  session.tag, request, rows.scope().selectParts(request.shardIndexes()));
+      wrapRequest = createWrapper(rows.scope(), /* spreadsRows= */ false);
       rowShare = rows.rowShare();
       selectsKey =
           rows.scope().keyFilter() == null ? selectsKey : rows.scope().keyFilter()::mayContain;

@@ -8,6 +8,7 @@ import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +99,20 @@ public final class NewKeyClient {
                 .toList();
           });
         });
+  }
+
+  /** Returns how many new rows pass {@code filters}. */
+  public long countNewRows(List<BucketFilter> filters) {
+    return scanTable((workerId, partIds) ->
+            session
+                .client
+                .getTransport()
+                .call(
+                    workerId,
+                    new KeyRequests.CountNewRows(session.tag, createSource(partIds), filters)))
+        .stream()
+        .mapToLong(KeyRequests.NewRowCount::newRowCount)
+        .sum();
   }
 
   /** The answers of all workers to one query. */

@@ -3,6 +3,7 @@ package dev.keymine.engine.incremental.protocol;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ScanReceipt;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.rpc.Request;
 import java.util.Arrays;
@@ -24,6 +25,13 @@ public final class KeyRequests {
 
   /** The reply to {@link FindMaxOldCodes}. */
   public record MaxCodes(long rowCount, long[] codes) implements ScanReceipt {}
+
+  /** Asks how many new rows pass {@code filters}. */
+  public record CountNewRows(JobTag tag, Source source, List<BucketFilter> filters)
+      implements Request<NewRowCount> {}
+
+  /** The reply to {@link CountNewRows}. */
+  public record NewRowCount(long rowCount, long newRowCount) implements ScanReceipt {}
 
   /** Asks for distinct keys. With {@code nullsDistinct}, a row with a NULL in the key has none. */
   public record ListKeys(JobTag tag, Source source, boolean nullsDistinct, List<Query> queries)

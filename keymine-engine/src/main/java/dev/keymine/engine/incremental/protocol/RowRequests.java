@@ -11,10 +11,12 @@ public final class RowRequests {
   private RowRequests() {}
 
   /**
-   * Executes {@code request} on the rows of {@code scope}. The receipt counts the others as
-   * skipped.
+   * Executes {@code request} on the rows of {@code scope}. The receipt's skipped rows make up the
+   * difference to the shards' rows.
+   *
+   * @param spreadsRows whether to ignore the key: old rows go to any reducer, and new rows to all
    */
-  public record SendScopedRows(JobTag tag, SendRows request, NewRowScope scope)
+  public record SendScopedRows(JobTag tag, SendRows request, NewRowScope scope, boolean spreadsRows)
       implements Request<SendRows.Receipt> {}
 
   /**

@@ -8,6 +8,7 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
         request ->
             createLister(request.tag(), request.source()).findMaxOldCodes(request.columnIndexes()));
     router.register(
+        KeyRequests.CountNewRows.class,
+        request -> createLister(request.tag(), request.source()).countNewRows(request.filters()));
+    router.register(
         KeyRequests.ListKeys.class,
         request ->
             createLister(request.tag(), request.source())
@@ -49,15 +53,34 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
     SendRows request = scoped.request();
     List<Chunk> chunks =
         shuffles.listChunks(request.tag(), request.encodingId(), request.shardIndexes());
+    Compute compute = context.getCompute(request.tag());
     List<Chunk> selected =
-        ScopedRows.selectRows(
-            chunks,
-            request.streams().getFirst().key(),
-            scoped.scope(),
-            context.getCompute(request.tag()));
+        scoped.spreadsRows()
+            ? ScopedRows.spreadRows(chunks, request, scoped.scope(), compute)
+            : ScopedRows.selectRows(
+                chunks, request.streams().getFirst().key(), scoped.scope(), compute);
     return shuffles
-        .sendChunks(request, selected)
+        .sendChunks(scoped.spreadsRows() ? routeByRowId(request) : request, selected)
         .addSkippedRows(Chunk.countRows(chunks) - Chunk.countRows(selected));
+  }
+
+  private static SendRows routeByRowId(SendRows request) {
+    StreamPlan stream = request.streams().getFirst();
+    return new SendRows(
+        request.tag(),
+        request.exchangeId(),
+        request.encodingId(),
+        request.shardIndexes(),
+        List.of(
+            new StreamPlan(
+                ScopedRows.SPREADING_KEY,
+                stream.layout(),
+                stream.scope(),
+                /* nullsDistinct= */ false,
+                null)),
+        request.reducerByBucket(),
+        request.reducerIds(),
+        request.relays());
   }
 
   private SendRows.Receipt sendChangedShards(RowRequests.SendChangedShards changed) {

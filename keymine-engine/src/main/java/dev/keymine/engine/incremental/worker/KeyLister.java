@@ -5,6 +5,7 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.incremental.protocol.KeyFilter;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRows;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.worker.RowSelection;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +40,17 @@ final class KeyLister {
       maxCodes[c] = maxCode.get();
     }
     return new KeyRequests.MaxCodes(Chunk.countRows(chunks), maxCodes);
+  }
+
+  KeyRequests.NewRowCount countNewRows(List<BucketFilter> filters) {
+    AtomicLong newRowCount = new AtomicLong();
+    scanRows(
+        /* selectsNewRows= */ true,
+        rows -> {
+          filters.forEach(rows::apply);
+          newRowCount.addAndGet(rows.getRowCount());
+        });
+    return new KeyRequests.NewRowCount(Chunk.countRows(chunks), newRowCount.get());
   }
 
   KeyRequests.KeyLists listKeys(List<KeyRequests.Query> queries, boolean nullsDistinct) {
