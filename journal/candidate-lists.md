@@ -45,6 +45,8 @@ Eight machines with a quarter of the 640 million rows, single runs. With 16 time
 | First | 14 s | 180 s | Over 45 s | Stopped after 269 s |
 | Selective routes, sampled frequent values, exact blame in trials | 28 s | 138 s | 70 s | 270 s from `snapshot create`, 1,120 bytes a row |
 
+The deviant rows, the faster grouping and smaller pilots came after these runs. With them, four worker processes on 16 million rows of that table gave the checksum of c6bb435.
+
 **Routes.** The first weights counted any column of 10 bits as selective enough. A date and a product subcategory then took a third of the candidates, with 75 operations a
 row against 27. Most pairs of the latter are in a few values that the pilot's buckets missed. Both routes overflowed their reports, and were shuffled twice.
 The projection of 2 to 6 routes for 90% of the candidates was wrong: this table needs 10 for that, and 16 for all, because it has 16 columns of over 13 bits.
