@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
+import dev.keymine.engine.incremental.protocol.WitnessPage;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
@@ -30,8 +31,11 @@ import java.util.stream.Collectors;
 public final class BaselineStore {
   private static final System.Logger LOGGER = System.getLogger(BaselineStore.class.getName());
 
-  /** The files may take this share of the cache size. The oldest are deleted first. */
-  private static final int CAPACITY_DIVISOR = 16;
+  /**
+   * The files may take this share of the cache size. Witnesses are deleted first, since only
+   * deletions need them, and then the oldest.
+   */
+  private static final int CAPACITY_DIVISOR = 8;
 
   /**
    * A reply ends with the page that reaches this share of the memory pool, or {@link
@@ -117,7 +121,9 @@ public final class BaselineStore {
     }
     freeBytes = capacityBytes - sizeBytes;
     List<File> files = new ArrayList<>(listFiles());
-    files.sort(Comparator.comparingLong(File::lastModified).reversed());
+    files.sort(
+        Comparator.comparing(BaselineStore::holdsWitnesses)
+            .thenComparingLong(file -> -file.lastModified()));
     for (File file : files) {
       if (file.length() > freeBytes) {
         deleteFile(file);
@@ -188,6 +194,11 @@ public final class BaselineStore {
   private List<File> listFiles() {
     File[] files = directory.toFile().listFiles((_, name) -> FILE_NAME.matcher(name).matches());
     return files == null ? List.of() : List.of(files);
+  }
+
+  private static boolean holdsWitnesses(File file) {
+    return file.getName().endsWith(WitnessPage.FILE_NAME)
+        || file.getName().endsWith(WitnessPage.INHERITED_FILE_NAME);
   }
 
   private static String parseSnapshotId(File file) {

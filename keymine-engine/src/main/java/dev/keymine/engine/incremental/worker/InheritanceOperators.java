@@ -21,7 +21,7 @@ public record InheritanceOperators(WorkerContext context, BaselineStore store) {
       WitnessRequests.InheritWitnesses request) {
     Compute compute = context.getCompute(request.tag());
     WitnessFilter filter = new WitnessFilter(request, compute);
-    String draftName = "draft-" + UUID.randomUUID();
+    String draftName = UUID.randomUUID() + "-" + WitnessPage.INHERITED_FILE_NAME;
     for (String name : List.of(WitnessPage.INHERITED_FILE_NAME, WitnessPage.FILE_NAME)) {
       for (long offset = 0; offset >= 0; ) {
         BaselineRequests.Pages pages =
