@@ -2,56 +2,84 @@
 
 ## Problem
 
-The nightly table grows by 0.5%, and each job searched all pairs of rows again. The result must stay that of a cold run.
+The nightly table grows by 0.5%, late updates rewrite some files, and each job searched all pairs of rows again. The result must stay that of a cold run.
+[The architecture](../docs/architecture.md#the-next-night) has the design, and [Performance](../docs/performance.md#the-next-night) the current figures.
+
+The first design, up to bb408be2, copied the new rows to every worker, and compared them in place with a second engine. On 4 workers it took the search of 1 million
+`natural` rows from 58 to 12 CPU seconds, and `planted` on 32 machines from 55 to 42 s (61 to 14 bytes a row). But the copy costs the new rows times the workers, so it turned itself off
+for single items above 100 workers, and with `--churn` at 32. It kept 524,288 witnesses, and dropped a large cover silently. It was deleted without a timing beside its successor; on a few workers it shuffled fewer bytes.
 
 ## What makes reuse exact
 
-The earlier cover refutes whatever a pair of the earlier rows refutes, and so whatever a pair of the surviving rows does. Its sets are
-*valid* (two rows of tonight give them) or *lost*. If no lost set refutes an item, the old pairs can add nothing about it or its supersets,
-and only pairs with a new row are checked. Each check and each region decides this by itself, so the search needed no second mode.
+1. **The old rows are a sub-multiset of last night's.** A shard with the same checksum has the same rows, as the encoding already assumes. Any other row is old only if all its codes equal those
+   of a removed row, and each removed row matches once. Equal codes mean equal values only if one encoding extends the other; otherwise nothing is reused.
+2. So every pair of old rows was searched, and the earlier cover refutes whatever it refutes.
+3. **A set is valid if two of tonight's rows give it.** That holds if no row was deleted, or if no deleted row has the digest of either row of a witness. Here a hash only proves rows different.
+   A collision loses a set, and so does a missing witness.
+4. A pair of old rows can thus add only what a *lost* set refutes and no valid one does. Each check and each branch of a plan decides that by itself.
 
-Two covers are incomplete. That of `--keys-only` says nothing about dependencies, so those of level 1 are checked on all rows. That of
+Filters of keys likewise only prove absence. Two covers are incomplete. That of `--keys-only` says nothing about dependencies, so those of level 1 are checked on all rows. That of
 `--max-lhs` says nothing about long probes, from which short candidates may be derived; with any lost set it only seeds the search.
 
-## Where the rows of a witness are
+## Old rows by content
 
 | Option | Verdict |
 |---|---|
-| The pair of shards | Not built. Rewriting 5% of the files loses 10% of the sets, which puts a lost set in every region. |
+| A stored digest of each row | Not built. A collision would hide a new row, and a cold run would write 16 bytes a row. |
+| Compare a rewritten file with its predecessor on one worker | Not built. Compactions and lake tables move rows between workers. |
+| Shuffle the codes of the removed and the added shards | Chosen. The earlier snapshot's cache has them, so a cold run pays nothing. At 16 million rows, of which 1 million were rewritten, loading the baseline took 4.1 s against 1.0 s without deletions. |
+
+Two mistakes were found by counting the changed rows exactly in a test. A row's id had room only for tonight's shard indexes, so a removed shard's overflowed into the flag, which gave wrong items; the
+older property test had missed it. And the encoding grew from the newest version that a surviving file had, so compacting last night's new files made the codes incomparable.
+
+## Witnesses
+
+| Option | Verdict |
+|---|---|
+| The pair of shards | Not built. Rewriting 5% of the files loses 10% of the sets. |
 | A row id in each wide record | Not built. About 6% more bytes in a cold run, and a rewritten file still loses its witnesses. |
-| A digest of each row's codes, computed only for reported witnesses | Chosen. It costs no shuffled byte, survives moved and rewritten files, and needs no scan unless a file is gone. |
+| Digests of the rows; the driver fetches the rows and compares them again (bb408be2) | About 8 KB of the driver's memory for each witness |
+| Digests, logged by the reducers; the driver tests them against the deleted rows (af29567d) | 0.7 CPU seconds and 24 MB for each million witnesses, every night |
+| The same, tested by each worker; only their sets go to the driver, and only after deletions | Chosen |
 
-A digest covers the columns that no other column determines, because every wide record has those. It only finds rows: the driver compares their codes
-again, so neither a collision nor a new encoding can keep a false set. The price is that digests need stable codes. While every
-snapshot still had an encoding of its own, each night with `--churn` lost all 346 sets; with dictionaries that grow, it lost 0 of 1,876.
+A digest covers the columns that no other column determines, because every wide record has those. Saving 3.75 million sets took 0.07 s of a 194 s job, and digests and pages are at most 1.4% of a cold run's
+CPU samples. On 16 reducers the logs had about ten witnesses for each set of the cover. They are never compacted, until a fresh encoding voids them.
 
-The log of digests stops at 524,288 witnesses. Maximal witnesses of flag tables, and pairs whose test a reducer defers, have no digest.
-Such sets are lost as soon as a file is gone.
+## The new pairs
 
-## How old rows meet new rows
+CPU seconds of the search by regions: `natural` seed 1, 400,000 rows, 4 workers in one process, single runs on a loaded machine. All three results of each row were equal. Listing the items adds 32 s to each figure.
 
-| Option | Verdict |
-|---|---|
-| Broadcast a filter of the new keys, and shuffle the matching old rows | Not built. It removes nothing where the LHS or the pivot has few values, which is most dependencies and most pivots. At 32 workers, 50 filters also cost as many bytes as the new rows. |
-| A join kernel for new against all | Not built. It would be a second kernel, and still needs the shuffle. |
-| Copy the new rows to every worker, and compare in place | Chosen. Single items use a hash index of the new rows. Regions use the existing self-join on slices of old rows, each with all new rows. |
+| Night | Cold | From the cover, all pairs | Only new pairs | Gain over the cover |
+|---|---|---|---|---|
+| 1 | 71 | 51 | 14 | 3.7x |
+| 2 | 68 | 51 | 12 | 4.1x |
+| 1, `--churn` | 70 | 52 | 37 | 1.4x |
+| 2, `--churn` | 71 | 50 | 38 | 1.3x |
 
-The copy costs the new rows times the workers. It is used for single items up to half of a worker's own rows, and for regions up to 1.5
-times. So 0.5% new rows at 200 workers use it only for regions, and `--churn` at 32 workers not at all: those nights keep the cover, and shuffle.
-Telling the unchanged rows of a rewritten file from new ones would fix the second case. The slice size of four old rows for each new one is not tuned.
+The part was to be deleted unless it gained 2x. It does in the search without deletions, though only 1.8x with the listing, and it stays.
+The costs that choose between pairing, screening and splitting were varied by factors of 2 to 4, as were the group sizes. None moved the time by more than the noise of 10%.
 
-## Measurements
+**Heavy values.** Four workers hid the main cost. On 16 machines, the first version took 199 s against a cold run's 198 s, since both made over 500 wide shuffles, nearly all for the branches of heavy values.
+Spreading a heavy value's old rows, with its new rows on every reducer, left 34 shuffles and 71 s. This is the first design's copy again, but only for one value, and only while it fits.
 
-Four worker processes on one overloaded machine, single runs, CPU seconds of the workers. The cold run is `--no-previous` on the same snapshot,
-with warm caches. Each pair of result files was identical.
+**Lost sets.** `--churn` deletes 0.05% of the rows and so loses 0.12% of the sets: 833 of 709,000 above, and 4,563 of 3.75 million on the cluster. Every pivot has some, so no sender filters, and
+heavy values are split again (583 shuffles). We had hoped that each lost set would reopen about one path of the plan, and that few nodes would be on one. The counted work is 60% of a cold run's at the first size and 82% at the second,
+so the gain probably vanishes at full size. Avoiding that would need a second witness or the next smaller sets of each set, which a cold run would have to search for.
 
-| Table | Phases | Cold | From the baseline |
-|---|---|---|---|
-| `planted`, seed 7101, 2 million rows, night 2 | seed and search | 7.1 s, 19.5 B a row | 3.5 s, 1.2 B |
-| `planted --churn`, seed 7211, 1 million rows, night 2 | seed and search | 4.6 s, 21.5 B | 3.5 s, 7.1 B |
-| `natural`, seed 7209, 1 million rows x 44, 1.8 million results, night 2 | search | 58.3 s, 1,284 B, 88 rounds | 12.1 s, 0 B, 17 rounds |
+## Why filters stop scaling
 
-At these sizes the sample and the planning, which reuse does not shorten, are much of `planted`'s time.
+A filter of the new keys has 0.5% of the table's rows, which at 200 workers is as many as a worker has. At 10 bits a key it then costs 1.25 bytes a row, against about 3 for a whole narrow shuffle, and at 1,000 workers it costs more.
+Keys with a code above all old ones need no entry, which covers ids, timestamps and new texts at any size. Keys of amounts and of existing customers remain.
+
+| `planted`, bytes a row | Encode | Seed | Search | Rank | Total |
+|---|---|---|---|---|---|
+| 200 workers, cold | 42.4 | 9.2 | 25.2 | 67.5 | 144 |
+| 200 workers, night 1 | 2.8 | 2.7 | 7.8 | 13.9 | 27 |
+| 1,000 workers, cold | 35.6 | 24.6 | 50.2 | 103.1 | 214 |
+| 1,000 workers, night 1 | 5.4 | 9.5 | 25.0 | 91.4 | 131 |
+
+The goal of a tenth is missed. It would need an index of each check's old keys that stays partitioned over the workers from night to night. That was not built: the checks differ between nights, and a cold run would have to write it.
+The ranking weighs this much only because workers with few rows can afford about 60 exact counts.
 
 ## The same bytes
 
@@ -67,11 +95,9 @@ The items were equal at once, but the files were not. Four things depended on th
 Two differences remain possible, in statistics and column order, never in items. With `--keys-only`, dependencies that were verified on the way break ties
 between columns. And a composite LHS is counted exactly only if its codes fit 64 bits, which a grown dictionary may change.
 
-## Mutants
+## Left
 
-`NextNightPropertyTest.matchesColdRunAfterRandomChanges`, 200 seeds:
-
-| Change to `Inheritance` | Outcome |
-|---|---|
-| Keep all sets although a file is gone | 21 of the first 108 seeds fail, at which the run stops |
-| Match shards by name and size; all files of the test have one modification time | 5 seeds fail |
+- If every file is rewritten, the encoding is fresh and nothing is reused.
+- The items are listed again from the whole cover, which is half of a night without deletions.
+- Maximal witnesses have no digests, so their sets are lost with the first deleted row.
+- Of an unchanged plain file in S3, the schema is still read, and of a large one the footer. Local files of lake tables have only a modification time, and are checksummed.
