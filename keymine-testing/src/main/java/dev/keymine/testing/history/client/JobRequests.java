@@ -43,14 +43,13 @@ record JobRequests(TableCatalog catalog, KnownObjects known, Random random) {
     return createProfile(selectAny(known.liveSnapshots));
   }
 
-  /**
-   * Returns job {@code jobIndex} of a sequence in which two jobs on one of two {@code nights}
-   * precede two with the same options on the other, which so can reuse them.
-   */
-  Request createNightlyProfile(List<SnapshotName> nights, int jobIndex) {
-    int groupIndex = jobIndex / 4;
-    return new JobRequests(catalog, known, new Random(catalog.getSeed() + groupIndex))
-        .createProfile(nights.get((jobIndex / 2 + groupIndex) % 2));
+  /** Returns options with which the job ends soon, and has enough reducers for heavy values. */
+  JsonObject drawNightlyOptions() {
+    return createOptions(catalog.getTable(catalog.getSkewedTableIndex(0)).getColumnNames())
+        .set("max_lhs", random.nextInt(3) == 0 ? random.nextInt(7, 11) : null)
+        .set("timeout_millis", null)
+        .set("reducers", catalog.getWorkerIds().size())
+        .set("priority", "high");
   }
 
   Request drawRuleJob() {

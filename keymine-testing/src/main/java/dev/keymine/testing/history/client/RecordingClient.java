@@ -33,6 +33,8 @@ final class RecordingClient {
           "compaction_faults",
           "compared_changed_rows",
           "copied_segments",
+          "deviant_rows",
+          "released_parts",
           "heavy_splits",
           "later_waves",
           "lost_agree_sets",
@@ -72,6 +74,15 @@ final class RecordingClient {
   /** The history omits {@code content}, which must be ASCII. */
   Event uploadFile(String snapshotName, String content) throws InterruptedException {
     return repeatRequest(Operation.UPLOAD_FILE, snapshotName, new JsonObject(), content);
+  }
+
+  /** Waits until the job is final or deleted, and reads its result, if any. */
+  void awaitResult(String jobId) throws InterruptedException {
+    Event status;
+    do {
+      status = execute(Operation.GET_JOB, jobId, new JsonObject().set("wait_millis", 2000));
+    } while (status.status() == Event.OK && !status.showsFinalState());
+    readResult(status);
   }
 
   /** Reads the final or interim result that the job's {@code status} shows, if any. */

@@ -19,7 +19,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -86,16 +85,6 @@ public final class Workload implements AutoCloseable {
             new Random(seeds.nextLong()),
             /* uploading= */ true);
     jobClients.add(createJobClient("join-jobs", JobRequests::drawJoinJob, seeds.nextLong()));
-    List<SnapshotName> nights =
-        List.of(
-            new SnapshotName(runId, -3, catalog.getSkewedTableIndex(0), /* replicated= */ true),
-            new SnapshotName(runId, -4, catalog.getSkewedTableIndex(1), /* replicated= */ true));
-    AtomicInteger nightlyJobCount = new AtomicInteger();
-    jobClients.add(
-        createJobClient(
-            "nightly-jobs",
-            requests -> requests.createNightlyProfile(nights, nightlyJobCount.getAndIncrement()),
-            seeds.nextLong()));
     waitForTask(
         "The first snapshots",
         startTask(() -> {
@@ -111,11 +100,8 @@ public final class Workload implements AutoCloseable {
           uploadClient.createPermanentSnapshot(flagSnapshot);
           uploadClient.createPermanentSnapshot(known.smallSnapshot);
           uploadClient.createPermanentSnapshot(known.referencedSnapshot);
-          for (SnapshotName night : nights) {
-            uploadClient.createPermanentSnapshot(night);
-          }
         }));
-    int expectedCount = catalog.getTableCount() + 4 + nights.size();
+    int expectedCount = catalog.getTableCount() + 4;
     if (known.allSnapshots.size() < expectedCount) {
       throw new IllegalStateException(
           "Only %d of %d snapshots were created; the history has the responses"
@@ -145,6 +131,16 @@ public final class Workload implements AutoCloseable {
         jobClient.runStep();
       });
     }
+    NightlyClient nightlyClient =
+        new NightlyClient(
+            createClient("nightly-jobs"),
+            new JobRequests(catalog, known, new Random(seeds.nextLong())),
+            snapshotLock,
+            runId);
+    startClient(() -> {
+      longJobClient.awaitFirstResult();
+      nightlyClient.runStep();
+    });
     startClient(uploadClient::runStep);
     startClient(longJobClient::runStep);
   }
@@ -204,12 +200,7 @@ public final class Workload implements AutoCloseable {
       client.execute(Operation.GET_SNAPSHOT, name.toString());
     }
     for (String jobId : jobIds) {
-      Event status;
-      do {
-        status =
-            client.execute(Operation.GET_JOB, jobId, new JsonObject().set("wait_millis", 2000));
-      } while (status.status() == Event.OK && !status.showsFinalState());
-      client.readResult(status);
+      client.awaitResult(jobId);
     }
   }
 
