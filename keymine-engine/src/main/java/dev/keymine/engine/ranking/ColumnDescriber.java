@@ -1,5 +1,6 @@
 package dev.keymine.engine.ranking;
 
+import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -42,7 +43,7 @@ public final class ColumnDescriber {
   private DescribeColumns.Reply describeColumns(DescribeColumns request) {
     try {
       return new DescribeColumns.Reply(
-          context.getCompute(request.tag()).call(() -> readShapes(request)));
+          readShapes(request));
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE && e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
@@ -56,6 +57,16 @@ public final class ColumnDescriber {
   private List<ColumnShape> readShapes(DescribeColumns request) {
     TableSchema schema = request.schema();
     ShardFile file = findFile(request.shard());
+    Compute compute = context.getCompute(request.tag());
+    FirstRows rows = compute.call(() -> readFirstRows(file, schema));
+    Map<String, List<String>> fieldPaths =
+        StructFields.readPaths(() -> context.getStorage().openFile(file), schema);
+    ColumnShape[] shapes = new ColumnShape[schema.columns().size()];
+    compute.runAll(shapes.length, i -> shapes[i] = ValueShapes.describeValues(rows.valuesByColumn.get(i), request.shard().rowCount(), fieldPaths.getOrDefault(schema.columns().get(i).name(), List.of())));
+    return List.of(shapes);
+  }
+
+  private FirstRows readFirstRows(ShardFile file, TableSchema schema) {
     FirstRows rows = new FirstRows(schema.columns());
     try (ShardReader reader = ShardReaders.openShard(context.getStorage(), file, schema, SIZING)) {
       for (ShardReader.Split split;
@@ -63,17 +74,7 @@ public final class ColumnDescriber {
         split.parse(rows::addBatch);
       }
     }
-    Map<String, List<String>> fieldPaths =
-        StructFields.readPaths(() -> context.getStorage().openFile(file), schema);
-    List<ColumnShape> shapes = new ArrayList<>();
-    for (TableColumn column : schema.columns()) {
-      shapes.add(
-          ValueShapes.describeValues(
-              rows.valuesByColumn.get(shapes.size()),
-              request.shard().rowCount(),
-              fieldPaths.getOrDefault(column.name(), List.of())));
-    }
-    return shapes;
+    return rows;
   }
 
   private ShardFile findFile(Shard shard) {
