@@ -23,7 +23,7 @@ trivial job takes 2 s. Results were compared by checksum wherever two builds fin
 | A longer prefix starts from the witness of the shorter one | 28 flatter columns, 2 million rows | Over 15 s | 11.6 s |
 | Close pairs differ in 2 of 20 columns, not 3 | A grid of parameters with measures | 51 queries, 3.7 s, no gain | 8 queries, 0.9 s |
 | A pilot on 131,072 rows | The same | 0.9 s | 0.2 to 0.5 s |
-| Witnesses before levels 0 and 1, for sparse columns | baskets, diagonal, rare flags | 82, 99 and 22 narrow checks | 9, 0 and 1 |
+| Witnesses before levels 0 and 1, for sparse columns ([removed](cold-pipeline.md)) | baskets, diagonal, rare flags | 82, 99 and 22 narrow checks | 9, 0 and 1 |
 | No probes if the witnesses have left few candidates | thresholds | 1.7 s of search | 0.4 s |
 | As many rounds as columns | One-hot, 100 levels | Over 12 s | 9.5 s on 2 cores |
 | Reducers merge equal records | 50,000 rows, each 40 times | Over 20 s | 13.7 s, of which 2.3 s validate |
