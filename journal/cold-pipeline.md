@@ -4,7 +4,7 @@
 
 640 million `planted` rows on 32 machines of 4 cores took 47 s from Parquet, against a target of 40 s. The mean core was idle for half of
 that, so the plan was to overlap the phases. Samples of each machine, one a second, showed something else. Machines differ by up to 2.7x, the
-slowest is about 85% busy, and every phase ends with a barrier. Overlap would gain little; less CPU time and fewer stalls gain more.
+slowest of eight was about 85% busy, and every phase ends with a barrier. Overlap would gain little; less CPU time and fewer stalls gain more.
 
 ## Method
 

@@ -129,7 +129,8 @@ final class SampleSeeder {
           int readRowCount = 0;
           // The least selective columns come first, and are the least likely to determine the RHS.
           for (int lhs = 0; lhs < first.length && readRowCount < MAX_ROWS_PER_RHS; lhs++) {
-            if (unrefuted[lhs].contains(rhs + 1) && frequencies[columnIndexes[lhs]].pairCount() > 0
+            if (unrefuted[lhs].contains(rhs + 1)
+                && frequencies[columnIndexes[lhs]].pairCount() > 0
                 && !hasEqualPair(sample.readColumn(columnIndexes[lhs]), first, second, pairCount)) {
               int[] previousRows = frequencies[columnIndexes[lhs]].previousRows();
               int row = findDifferentRow(sample.readColumn(columnIndexes[rhs]), previousRows);

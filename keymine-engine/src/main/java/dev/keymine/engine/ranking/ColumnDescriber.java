@@ -42,8 +42,7 @@ public final class ColumnDescriber {
 
   private DescribeColumns.Reply describeColumns(DescribeColumns request) {
     try {
-      return new DescribeColumns.Reply(
-          readShapes(request));
+      return new DescribeColumns.Reply(readShapes(request));
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE && e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
@@ -62,7 +61,14 @@ public final class ColumnDescriber {
     Map<String, List<String>> fieldPaths =
         StructFields.readPaths(() -> context.getStorage().openFile(file), schema);
     ColumnShape[] shapes = new ColumnShape[schema.columns().size()];
-    compute.runAll(shapes.length, i -> shapes[i] = ValueShapes.describeValues(rows.valuesByColumn.get(i), request.shard().rowCount(), fieldPaths.getOrDefault(schema.columns().get(i).name(), List.of())));
+    compute.runAll(
+        shapes.length,
+        i ->
+            shapes[i] =
+                ValueShapes.describeValues(
+                    rows.valuesByColumn.get(i),
+                    request.shard().rowCount(),
+                    fieldPaths.getOrDefault(schema.columns().get(i).name(), List.of())));
     return List.of(shapes);
   }
 
