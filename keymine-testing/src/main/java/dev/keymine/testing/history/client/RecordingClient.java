@@ -41,6 +41,7 @@ final class RecordingClient {
           "new_pair_shuffles",
           "redundant_rows",
           "retries",
+          "spread_shuffles",
           "wide_shuffles");
 
   private final String name;
