@@ -129,3 +129,16 @@ The 20.0 s have two parts. Three connected coordinators elected no leader for 11
 first write took another 9 s. The probable cause of the first part is the adaptive election timeout. The logs show that the pause of all
 coordinators, which ended 12 s earlier, had raised the minimum timeouts of those three to 2, 4 and 8 s, and an election needed all three
 votes. No experiment has confirmed this. Timeouts also rose during partitions and just after restarts.
+
+## Reaching the paths of large tables
+
+Two long runs, of 1,419 jobs together, had no heavy split and no copy of a long job. Tables large enough for those would leave
+too few jobs for the faults to hit, so some workers get small thresholds instead, and the report counts the jobs on each path.
+
+| Nightly client, one run each | Jobs | Heavy splits | Heavy routes of a band | Lost agree sets |
+|---|---|---|---|---|
+| None | 325 | 3 | no band yet | 0 |
+| One that queues and cancels like the others | 918 | 3 | 0 | 0 |
+| One that waits for each job, on new snapshots and all reducers | 449 | 10 | 3 | 2 |
+
+Waiting alone gave no lost set: two snapshots that are encoded independently share no codes, so deleted rows cannot be compared.
