@@ -46,6 +46,8 @@ Eight machines with a quarter of the 640 million rows, single runs. With 16 time
 | Selective routes, sampled frequent values, exact blame in trials | 28 s | 138 s | 70 s | 270 s from `snapshot create`, 1,120 bytes a row |
 
 The deviant rows, the faster grouping and smaller pilots came after these runs. With them, four worker processes on 16 million rows of that table gave the checksum of c6bb435.
+On 32 machines, 640 million rows of another `natural` schema then had level 4 after 147 s of the job, which excludes the snapshot. Its band took 102 s for 10 routes of 398 bytes in all, in
+one run. Seed 2027 needs about twice those bytes, and was not run again.
 
 **Routes.** The first weights counted any column of 10 bits as selective enough. A date and a product subcategory then took a third of the candidates, with 75 operations a
 row against 27. Most pairs of the latter are in a few values that the pilot's buckets missed. Both routes overflowed their reports, and were shuffled twice.
@@ -84,4 +86,5 @@ Rules with a rare RHS pass the sample, and used up the attempts; they are now sk
 - The last pilot leaves the list as it would be for an eighth of the rows, about 1.5 times too long. Most candidates of the last routes are false.
 - Structural right-hand sides, such as computed amounts, cost up to 15 bytes in some routes, although a few verified rules would imply them.
 - Each wave scans the route's column again. Selecting rows took 12% of a worker's samples, and the reducers 33%.
+- On 32 machines, the mean reducer worked about half as long as the slowest, and a shuffle of suspects took up to 15 s beside large waves.
 - A new driver keeps the cover, but repeats all routes. A band reports no progress, and no time estimate.
