@@ -54,7 +54,8 @@ one by one, and are not raced merely for having more work. These changes were ti
 | 2 | 130 s*, 121 s* | 84%, 85% | 8, 0 |
 | 3 | 126 s, 124 s | 82%, 84% | 7, 0 |
 
-With 1.5 million rows a machine, memory never limited the lanes, so the gain of the early release is unmeasured.
+With 1.5 million rows a machine, memory never limited the lanes. With pools of 1.5 GB it did: the job took 167 s before and 145 s after, with 67% and 84% of the
+cores busy in the main pass. Those two runs had different machines and the corrected codec, and both gave the checksum of the five.
 
 | Fault | Whole job | Without the fault | Cost |
 |---|---|---|---|

@@ -24,7 +24,7 @@ or range check elimination did not.
 ## Fix
 
 `Segment.copyBytes` uses the overload with layouts, which has no such loop, and `ArchitectureTest` forbids the others. The launcher also sets the JDK's
-threshold for that loop to zero, for libraries. A compiler option alone would not cover a client that another program embeds.
+threshold for that loop to zero, for libraries. Two further encodings on 12 machines gave the right checksum. A compiler option alone would not cover a client that another program embeds.
 
 ## Wrong guesses
 
