@@ -102,11 +102,20 @@ final class GroupStack {
 
   /**
    * Moves about half of the work to a new stack, unless that has fewer than {@code minRowCount}
-   * rows.
+   * rows. A move copies the rows, so a group of over {@code maxGroupSize} stays, with those below
+   * it.
    */
-  @Nullable GroupStack splitOffHalf(int minRowCount) {
+  @Nullable GroupStack splitOffHalf(int minRowCount, long maxGroupSize) {
+    int firstIndex = groups.size();
+    while (firstIndex > 0 && groups.get(firstIndex - 1).getSize() <= maxGroupSize) {
+      firstIndex--;
+    }
+    return moveHalf(groups.subList(firstIndex, groups.size()), minRowCount);
+  }
+
+  private @Nullable GroupStack moveHalf(List<Group> movable, int minRowCount) {
     long remainingWork = 0;
-    for (Group group : groups) {
+    for (Group group : movable) {
       remainingWork += group.estimateWork();
     }
     remainingWork /= 2;
@@ -116,21 +125,21 @@ final class GroupStack {
     GroupStack other = new GroupStack(partition, new int[0]);
     int movedCount = 0;
     while (remainingWork > 0) {
-      Group group = groups.get(movedCount);
+      Group group = movable.get(movedCount);
       int middle = (group.branchIndex + group.endBranchIndex) / 2;
       if (group.estimateWork() > remainingWork && middle > group.branchIndex) {
-        groups.set(movedCount, group.selectBranches(group.branchIndex, middle));
+        movable.set(movedCount, group.selectBranches(group.branchIndex, middle));
         other.pushCopy(group.selectBranches(middle, group.endBranchIndex), rows);
         break;
       }
-      if (movedCount == groups.size() - 1) {
+      if (movedCount == movable.size() - 1) {
         break;
       }
       other.pushCopy(group, rows);
       remainingWork -= group.estimateWork();
       movedCount++;
     }
-    groups.subList(0, movedCount).clear();
+    movable.subList(0, movedCount).clear();
     return other.isEmpty() ? null : other;
   }
 

@@ -156,7 +156,8 @@ public final class RegionRound {
       } else {
         int chunkRowCount = budget.limits().chunkRowCount();
         state.countWork(search.advanceSearch(CHUNKS_PER_STEP * chunkRowCount));
-        finishStep(idleThread ? stack.splitOffHalf(chunkRowCount) : null);
+        finishStep(
+            idleThread ? stack.splitOffHalf(chunkRowCount, budget.maxSharedGroupSize()) : null);
       }
     }
     tasks.submit(() -> runTimeSlice(search, stack));

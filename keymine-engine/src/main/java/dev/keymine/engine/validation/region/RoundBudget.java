@@ -7,6 +7,7 @@ import dev.keymine.engine.validation.protocol.ValidationLimits;
  * The resources of one round. A small memory pool gets smaller chunks, and then fewer threads.
  *
  * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
+ * @param maxSharedGroupSize the rows of a group of which every thread can hold a copy
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
 record RoundBudget(
@@ -14,6 +15,7 @@ record RoundBudget(
     int threadCount,
     long treeBytes,
     long maxPendingPairCount,
+    long maxSharedGroupSize,
     long totalBytes) {
   /** The threads of a round get this fraction of the pool. */
   private static final int THREAD_DIVISOR = 10;
@@ -35,6 +37,9 @@ record RoundBudget(
    * The rows of a partition are listed once for each column of the path that keeps most of them.
    */
   private static final int BYTES_PER_PARTITION_ROW = 24;
+
+  /** A thread that takes over a group lists its rows, with room for its pieces. */
+  private static final int BYTES_PER_SHARED_ROW = 10;
 
   /**
    * A thread's copies of the agree sets shrink with each column of the path, and add up to this.
@@ -78,6 +83,7 @@ record RoundBudget(
         threadCount,
         treeBytes,
         treeBytes / 2 / (setBytes + Long.BYTES),
+        Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
         threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
   }
 }
