@@ -110,8 +110,8 @@ final class GroupSearch {
       enterChild(group, child);
       return;
     }
-    // Pairs would not extend an outdated tree.
-    if (child == null && !round.isGrowing(node.tree)) {
+    // Pairs would not extend an outdated tree, or one with a limit.
+    if (child == null && (!round.isGrowing(node.tree) || node.plan.region().isLimited())) {
       child = checker.addNode(node, group.branchIndex(), createPart(group), node.plan.order());
     }
     PlanNode target = child == null ? node : child;

@@ -152,6 +152,11 @@ final class PairChecker {
   }
 
   private int getPendingLimit(PlanNode node) {
+    // Under a limit, plans cost far more and are not kept, so pairs wait as long as memory allows.
+    if (node.plan.region().isLimited()) {
+      return Math.clamp(
+          round.budget.maxPendingPairCount() / round.budget.threadCount(), 1, Integer.MAX_VALUE);
+    }
     return (int)
         Math.min(
             MAX_PENDING_COUNT,

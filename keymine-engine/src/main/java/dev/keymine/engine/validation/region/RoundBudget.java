@@ -17,8 +17,11 @@ record RoundBudget(
     long maxPendingPairCount,
     long maxSharedGroupSize,
     long totalBytes) {
-  /** The threads of a round get this fraction of the pool. */
-  private static final int THREAD_DIVISOR = 10;
+  /**
+   * The threads of a round get this fraction of the pool, and its lists of rows as much again.
+   * Three rounds must fit beside their waves, which take 60%.
+   */
+  private static final int THREAD_DIVISOR = 24;
 
   /** Its plans get at most this fraction, and its pending pairs as much again. */
   private static final int TREE_DIVISOR = 48;
