@@ -75,3 +75,13 @@ limit of the unexplained keys so far.
 - Computing the limits only when a block's selection changes gained nothing: 2.06 s (1.92 to 2.11) against 1.62 s (1.50 to 1.89).
 - Reading the blocks by level, in batches that double from one block, with both limits of the earlier batches, takes 1.29 s (1.25 to
   1.32) and 9 CPU seconds, with the same output.
+
+## The cost of counting nearly holding dependencies
+
+On the `calendar` shape at 500,000 rows and 4 threads, ranking takes 0.35 s against 0.12 s at c6bb435 (one run each). The added work is the exact count of 12 dependencies for
+"Broken by a few rows". Two changes left the summaries equal, gained no wall time there, and were not kept:
+
+| Change | Before | After | Runs |
+|---|---|---|---|
+| Sampled pairs in arrays, compared without branches | 0.52 s (0.35-0.66) | 0.53 s (0.47-0.58) | 5 |
+| No fingerprint check before the count, for up to 4,096 distinct records | 0.40 s (0.37-0.49) | 0.41 s (0.37-0.47) | 7 |
