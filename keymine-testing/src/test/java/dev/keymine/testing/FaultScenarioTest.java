@@ -363,7 +363,9 @@ class FaultScenarioTest {
   @ValueSource(booleans = {false, true})
   void deliversWholeLevelsIfTheCoverIsTooLargeForTheDriver(boolean limitsTime) throws IOException {
     table = createRandomTable(21, 40, 3);
-    startCluster(new Resources(Resources.DEFAULT.memoryBytes(), Long.MAX_VALUE, 20_000));
+    // This holds 485 sets. Level 4 needs about 500 to 520, depending on the order of the pairs, and
+    // a limit in that range would let either job end on either side of it.
+    startCluster(new Resources(Resources.DEFAULT.memoryBytes(), Long.MAX_VALUE, 19_400));
     // The shuffle of the first pivot blocks until the search of all levels has used up
     // its time.
     AtomicBoolean blocking = new AtomicBoolean(limitsTime);
