@@ -22,6 +22,7 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.validation.protocol.CheckFingerprints;
 import dev.keymine.engine.validation.protocol.FetchFingerprints;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
+import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
@@ -221,6 +222,10 @@ class FaultScenarioTest {
           && message.request() instanceof CloseExchange close) {
         unclosedIds.add(close.exchangeId());
         return Acknowledgement.INSTANCE;
+      }
+      // Otherwise the first pivot may end before the third lane has started.
+      if (message.request() instanceof ValidateRows rows && rows.laneIndex() > 0) {
+        waitUntil("three waves are open", () -> mostOpenCount.get() >= 3);
       }
       List<Long> earlierIds = List.copyOf(unclosedIds);
       Object reply = cluster.network.deliverMessage(message);
