@@ -13,13 +13,13 @@ final class PassProgress implements RegionScheduler.Listener {
   private static final int MIN_MEASURED_PIVOT_COUNT = 4;
 
   /** The share of the time that all pivots have equally. */
-  private static final double SHUFFLE_SHARE = 0.4;
+  private static final double SHUFFLE_SHARE = 0.5;
 
   /**
    * The rest grows with the groups of the pivots up to this share of them, and then falls with the
-   * number of their branches (journal/region-search.md).
+   * number of their branches (journal/shared-plans.md).
    */
-  private static final double PEAK_SHARE = 0.75;
+  private static final double PEAK_SHARE = 0.55;
 
   private final Consumer<PassProgress> onPivot;
   private @Nullable SearchState state;
@@ -60,8 +60,8 @@ final class PassProgress implements RegionScheduler.Listener {
     if (finishedCount < MIN_MEASURED_PIVOT_COUNT) {
       return -1;
     }
-    // One further pivot stands for the running ones.
-    double position = Math.min(1, (finishedCount + 1.0) / getPivotCount());
+    // Two further pivots stand for the running ones.
+    double position = Math.min(1, (finishedCount + 2.0) / getPivotCount());
     double searchShare =
         position < PEAK_SHARE
             ? position * position / PEAK_SHARE
