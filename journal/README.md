@@ -15,12 +15,15 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [encoding-recovery](encoding-recovery.md) | Recovery of an encoding |
 | | [encoding-reuse](encoding-reuse.md) | Reuse of encoded shards by later snapshots |
 | Search | [search-order](search-order.md) | Search order, and narrow against wide shuffles |
-| | [region-search](region-search.md) | The search by regions, and its vector kernels |
-| | [next-night](next-night.md) | Starting from an earlier job |
+| | [region-search](region-search.md) | The search by regions, and its first kernel |
+| | [shared-plans](shared-plans.md) | The second kernel: shared plans and screens; the first complete runs at scale |
+| | [candidate-lists](candidate-lists.md) | The low levels from a list of candidates |
+| | [cold-pipeline](cold-pipeline.md) | The cold job: scan, encoding and single checks (*removed:* the seeding of sparse columns) |
+| | [next-night](next-night.md) | Reuse of an earlier job, as a scope of the search |
 | | [basis-search](basis-search.md) | Probes, the basis, and two-byte fingerprints |
 | | [maximal-witnesses](maximal-witnesses.md) | Maximal witnesses, and tables with small results but large lattices |
 | | [enumeration](enumeration.md) | Enumerating the result |
-| | [cover-compaction](cover-compaction.md) | Compacting the negative cover |
+| | [cover-compaction](cover-compaction.md) | Compacting the negative cover, and a cover of 200 million sets |
 | | [pair-filtering](pair-filtering.md) | Filtering row pairs (*removed:* the trie and the pair scan) |
 | | [join-validation](join-validation.md) | Hash joins instead of the prefix trie (*removed:* both) |
 | | [validation-memory](validation-memory.md) | Bounding the memory of the search (*removed:* the trie) |
@@ -37,7 +40,9 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [accidental-items](accidental-items.md) | Telling real items from accidental ones |
 | | [rule-jobs](rule-jobs.md) | Checks, listings and approximate search |
 | | [listings](listings.md) | Listings at any size, conditions, and the previous snapshot |
+| | [joins](joins.md) | Joins without common codes, and the ranking of foreign keys |
 | Cluster | [transport](transport.md) | Transport between nodes |
+| | [short-copies](short-copies.md) | A wrong answer from a miscompiled copy in the message codec |
 | | [exchange](exchange.md) | The exchange against the network's limit, and one stage runner |
 | | [failure-detection](failure-detection.md) | Telling a busy link from a failed worker |
 | | [raft-transport](raft-transport.md) | Ratis over the node transport |
@@ -55,6 +60,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 | | [startup](startup.md) | Startup time and JVM options |
 | Structure | [modules](modules.md) | Module boundaries |
 | Testing | [planted-table](planted-table.md) | The planted table |
+| | [second-source](second-source.md) | A second source for billions of items |
 | | [history-test](history-test.md) | Checking the promises on real processes |
 | | [test-suites](test-suites.md) | One build, and one JVM for each test class |
 | | [baseline](baseline.md) | The baseline, and the first runs on separate machines |

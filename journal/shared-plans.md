@@ -51,3 +51,20 @@ These ran on 4 million rows of single pivots of a table of 64 million, with the 
 
 On 32 quiet cores (three runs each), six pivots at once instead of two took seed 3 at 100,000 rows from 13.9 s (13.3-14.0) to 11.3 (11.1-11.4), and left `dense` at 6.5 to 6.7 s.
 Huge pages gave another 12 to 17% there, but had cost up to 35% [on other hosts](one-process-speed.md), so `profile` does without them.
+
+## Regressions that it caused
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `--max-lhs 6` on 100,000 rows: 269 CPU seconds against 59 | Under a level limit, plans are costly and not kept, and each list of 2,048 pairs repeated them | Such pairs wait as long as memory allows: 82 |
+| A pool of 49 MB refused reservations | A round took up to 24% of it, and three must fit into 40% | 12.5% |
+| Every replaced tree stayed reachable | A node's reference to its parent in an older tree | A weak reference |
+| Jobs of 1 to 2 s on 4 cores took 15% longer | We had started compiling the vector kernels before every search | Only with 8 threads and a large table, or after 30 million operations |
+
+## On 32 machines
+
+[Seed 6101](../docs/performance.md#accidental-results-on-a-cluster) took 8,400 operations and 140 µs of CPU time a row, with 102 wide shuffles. Cores were 85 to 99% busy on the expensive pivots, and 75 to 85% on the last ones.
+Seed 2027, which we tuned on, has not been completed at that size: at 160 million rows, 19 of its 34 pivots took 335 s.
+
+The time estimate assumed that 40% of the time is spread evenly, and that the rest peaks at three quarters of the pivots. From a third of the job on, it gave 1.6 to 3.2 times the remaining time for most of both runs,
+and too little at the end. It now assumes 50% and a peak at 55%. That is fitted to those runs, and untested on others. Pivots also finish in bursts, since each waits for the earlier ones; counting finished waves would be steadier.
