@@ -95,7 +95,9 @@ public final class HistoryChecker {
             .map(JobHistory::getSnapshot)
             .collect(Collectors.toSet());
     jobs.forEach(
-        new JobChecker(catalog, faults, copiedSnapshots, auditStartMicros, violations)::checkJob);
+        new JobChecker(
+                catalog, faults, copiedSnapshots, eventsBySnapshot, auditStartMicros, violations)
+            ::checkJob);
     for (JobHistory job : jobs) {
       if (!faults.isEmpty()
           && job.getSnapshot().isUploaded()

@@ -6,6 +6,7 @@ import dev.keymine.testing.history.record.Operation;
 import dev.keymine.testing.history.table.SnapshotName;
 import dev.keymine.testing.history.table.TableCatalog;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +23,7 @@ record JobChecker(
     TableCatalog catalog,
     List<Event> faults,
     Set<SnapshotName> copiedSnapshots,
+    Map<String, List<Event>> eventsBySnapshot,
     long auditStartMicros,
     Violations violations) {
   private static final List<String> FINAL_FIELDS =
@@ -205,6 +207,7 @@ record JobChecker(
           case "partial timeout" -> expired && hasLevels;
           case "failed limit_exceeded" -> expired && !hasLevels;
           case "failed invalid_input" -> job.isJoinJob() && overlapsChangedFiles(job, status);
+          case "failed shard_unavailable" -> !hasLevels && mayHaveLostUpload(job, status);
           case "partial result_too_large" ->
               job.getSnapshot().tableIndex() == catalog.getFlagTableIndex();
           default ->
@@ -217,6 +220,14 @@ record JobChecker(
         Promise.TRUE_STATUS,
         status,
         "no cause for '" + outcome + "': " + status.response().findString("message"));
+  }
+
+  private boolean mayHaveLostUpload(JobHistory job, Event status) {
+    return job.getSnapshot().isUploaded()
+        && new UploadChecker(faults, violations)
+            .mayBeLost(
+                eventsBySnapshot.getOrDefault(job.getSnapshot().toString(), List.of()),
+                status.endMicros());
   }
 
   private boolean overlapsChangedFiles(JobHistory job, Event status) {
