@@ -68,3 +68,8 @@ Seed 2027, which we tuned on, has not been completed at that size: at 160 millio
 
 The time estimate assumed that 40% of the time is spread evenly, and that the rest peaks at three quarters of the pivots. From a third of the job on, it gave 1.6 to 3.2 times the remaining time for most of both runs,
 and too little at the end. It now assumes 50% and a peak at 55%. That is fitted to those runs, and untested on others. Pivots also finish in bursts, since each waits for the earlier ones; counting finished waves would be steadier.
+
+## On small tables
+
+The second kernel is built for large groups. On 8 cores, `dense` and `tpch_wide` went from 0.93 and 1.07 times the speed of 0.2.0 to 1.18 and 1.43, but `sensors` from 1.94 to 1.69, and
+`store_sales_wide` from 6.5 to 8.6 s. Those are separate benchmarks, in the second of which 0.2.0 was 7 to 26% slower too. The two kernels were not timed alternately on these tables.
