@@ -18,18 +18,46 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Opens the files that the second release wrote. The fixture's README lists its content. */
-class SecondReleaseFormatTest {
-  private static final ReleaseFixture FIXTURE = new ReleaseFixture("format-2");
+/** Opens the files that releases 0.2.0 and 0.3.0 wrote. Each fixture's README lists its content. */
+@ParameterizedClass
+@EnumSource(ReleaseFormatTest.Release.class)
+class ReleaseFormatTest {
+  enum Release {
+    SECOND("format-2", null, 8),
+    THIRD("format-3", "0.3.0+", 2);
+
+    private final String fixtureName;
+    private final @Nullable String resultVersionPrefix;
+    private final int interimLevelCount;
+
+    Release(String fixtureName, @Nullable String resultVersionPrefix, int interimLevelCount) {
+      this.fixtureName = fixtureName;
+      this.resultVersionPrefix = resultVersionPrefix;
+      this.interimLevelCount = interimLevelCount;
+    }
+  }
+
   private static final int FINAL_JOB_COUNT = 24;
 
   @TempDir Path directory;
+  private final Release release;
+  private final ReleaseFixture fixture;
   private TestApi api;
+
+  ReleaseFormatTest(Release release) {
+    this.release = release;
+    fixture = new ReleaseFixture(release.fixtureName);
+  }
 
   @AfterEach
   void stopCoordinator() {
@@ -40,22 +68,29 @@ class SecondReleaseFormatTest {
 
   @Test
   void keepsTheWholeState() throws Exception {
-    api = FIXTURE.startCoordinator(directory);
+    api = fixture.startCoordinator(directory);
+    assertContains(api.getJson("/audit"), fixture.readResponse("audit.json"), "audit");
     assertStoredObjects(/* withUploads= */ true);
     List<String> paths = api.listJobPaths();
     assertThat(paths).hasSize(FINAL_JOB_COUNT + 3);
-    assertThat(api.getJson(paths.getLast()).get("interim_levels")).hasSize(8);
+    assertThat(api.getJson(paths.getLast()).get("interim_levels"))
+        .hasSize(release.interimLevelCount);
+    // Column 0 of 61 is a key. The job of the second release searches for keys only.
+    Stream<String> dependencies =
+        release == Release.SECOND
+            ? Stream.empty()
+            : IntStream.rangeClosed(1, 60).mapToObj(rhs -> "FD 0->" + rhs + "\n").sorted();
     assertThat(getText(paths.getLast() + "/result?format=canonical&interim=true"))
-        .isEqualTo("UCC 0\n");
+        .isEqualTo(dependencies.collect(Collectors.joining()) + "UCC 0\n");
   }
 
   @Test
   void restoresTheBackup() throws Exception {
     api = new TestApi(new TestCluster(directory, 1, 0));
-    byte[] backup = Files.readAllBytes(FIXTURE.directory().resolve("backup.zip"));
+    byte[] backup = Files.readAllBytes(fixture.directory().resolve("backup.zip"));
     TestApi.requireBody(
         api.sendBytes("POST", "/restore", backup, api.getCluster().getAdminToken()));
-    assertStoredObjects(/* withUploads= */ false);
+    assertStoredObjects(/* withUploads= */ release != Release.SECOND);
     assertThat(api.listJobPaths()).hasSize(FINAL_JOB_COUNT);
   }
 
@@ -71,9 +106,8 @@ class SecondReleaseFormatTest {
   @Test
   void recomputesEqualJobsWithoutTheResultsOrCachesOfThatRelease() throws Exception {
     startCluster();
-    String token = api.getCluster().getAdminToken();
     List<String> snapshotNames = new ArrayList<>();
-    for (JsonNode stored : FIXTURE.readResponse("final-jobs.json")) {
+    for (JsonNode stored : fixture.readResponse("final-jobs.json")) {
       String name = stored.get("snapshot").asText();
       if (!stored.get("state").asText().equals("complete")
           || stored.hasNonNull("reused_job")
@@ -82,6 +116,12 @@ class SecondReleaseFormatTest {
       }
       snapshotNames.add(name);
       String body = ((ObjectNode) stored).deepCopy().retain("snapshot", "options").toString();
+      // A series of snapshots is judged by the earlier checks of the same user.
+      String token =
+          fixture
+              .readResponse("tokens.json")
+              .path(stored.get("owner").asText())
+              .asText(api.getCluster().getAdminToken());
       String path = api.submitJob(body, token);
       JsonNode job = api.awaitCompletion(path);
       assertThat(job.get("reused_job").isNull()).as(body).isTrue();
@@ -94,17 +134,23 @@ class SecondReleaseFormatTest {
             .isEqualTo(Version.CURRENT);
       }
       assertStoredResult(path, stored);
-      assertThat(api.getJson(api.submitJob(body, token)).get("reused_job"))
-          .isEqualTo(job.get("id"));
+      if (!stored.at("/options/contract").hasNonNull("row_count_change")) {
+        assertThat(api.getJson(api.submitJob(body, token)).get("reused_job"))
+            .isEqualTo(job.get("id"));
+      }
     }
     assertThat(snapshotNames)
-        .contains("parts", "uploaded-numbers", "delta", "iceberg", "vectors", "sales", "export");
+        .contains("parts", "uploaded-numbers", "sales")
+        .containsAll(
+            release == Release.SECOND
+                ? List.of("delta", "iceberg", "vectors", "export")
+                : List.of("shipments-2027-01-01", "shipments-2027-01-05"));
   }
 
   @Test
   void deletesTheCacheOfThatRelease() throws Exception {
     startCluster();
-    Path storedCache = FIXTURE.directory().resolve("state/worker-0/cache");
+    Path storedCache = fixture.directory().resolve("state/worker-0/cache");
     try (Stream<Path> paths = Files.walk(storedCache)) {
       assertThat(paths.filter(Files::isRegularFile).map(storedCache::relativize))
           .isNotEmpty()
@@ -114,11 +160,11 @@ class SecondReleaseFormatTest {
 
   @Test
   void opensAResultFile() throws IOException {
-    try (ResultReader reader = ResultFile.open(FIXTURE.directory().resolve("orders.kmr"))) {
+    try (ResultReader reader = ResultFile.open(fixture.directory().resolve("orders.kmr"))) {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       ResultFormat.JSONL.write(reader, FormatOptions.DEFAULT, output);
       assertThat(output.toString(StandardCharsets.UTF_8))
-          .isEqualTo(FIXTURE.readText("orders.jsonl"));
+          .isEqualTo(fixture.readText("orders.jsonl"));
       assertThat(reader.getChecksum()).isEqualTo("1c263a6e12d0c42317b036cd8ee618d6");
       assertThat(reader.isComplete()).isTrue();
     }
@@ -126,7 +172,7 @@ class SecondReleaseFormatTest {
 
   /** Returns the stored jobs. Cancels the last one, whose search would take hours. */
   private List<String> startCluster() throws Exception {
-    api = FIXTURE.startCoordinator(directory);
+    api = fixture.startCoordinator(directory);
     TestCluster cluster = api.getCluster();
     List<String> paths = api.listJobPaths();
     TestApi.requireBody(
@@ -138,27 +184,29 @@ class SecondReleaseFormatTest {
   }
 
   private void assertStoredObjects(boolean withUploads) throws Exception {
-    if (withUploads) {
-      assertContains(api.getJson("/audit"), FIXTURE.readResponse("audit.json"), "audit");
-    }
-    assertContains(api.getJson("/users"), FIXTURE.readResponse("users.json"), "users");
-    for (Map.Entry<String, JsonNode> token : FIXTURE.readResponse("tokens.json").properties()) {
+    assertContains(api.getJson("/users"), fixture.readResponse("users.json"), "users");
+    for (Map.Entry<String, JsonNode> token : fixture.readResponse("tokens.json").properties()) {
       assertThat(api.getJson("/user", token.getValue().asText()).get("name").asText())
           .isEqualTo(token.getKey());
     }
     assertThat(api.getCluster().getLeader().getClusterSize()).isEqualTo(2);
-    assertThat(api.getJson("/snapshots").get("snapshots")).hasSize(withUploads ? 13 : 11);
-    for (JsonNode expected : FIXTURE.readResponse("snapshots.json")) {
+    assertThat(api.getJson("/snapshots").get("snapshots"))
+        .hasSize(fixture.readResponse("snapshots.json").size() - (withUploads ? 0 : 2));
+    for (JsonNode expected : fixture.readResponse("snapshots.json")) {
       String name = expected.get("name").asText();
       if (withUploads || !List.of("parts", "uploaded-numbers").contains(name)) {
         assertContains(api.getJson("/snapshots/" + name), expected, name);
       }
     }
-    for (JsonNode expected : FIXTURE.readResponse("final-jobs.json")) {
+    for (JsonNode expected : fixture.readResponse("final-jobs.json")) {
       String path = "/jobs/" + expected.get("id").asText();
       JsonNode job = api.getJson(path);
       assertContains(job, expected, path);
-      assertThat(job.get("result_version").isNull()).isTrue();
+      if (release.resultVersionPrefix == null) {
+        assertThat(job.get("result_version").isNull()).isTrue();
+      } else {
+        assertThat(job.get("result_version").asText()).startsWith(release.resultVersionPrefix);
+      }
       if (!expected.get("state").asText().equals("failed")) {
         assertStoredResult(path, expected);
       }
@@ -175,13 +223,13 @@ class SecondReleaseFormatTest {
       case "profile" ->
           assertThat(getText(path + "/result?format=canonical&interim=true"))
               .as(name)
-              .isEqualTo(FIXTURE.readText(name + ".txt"));
+              .isEqualTo(fixture.readText(name + ".txt"));
       case "violations" ->
           assertThat(getText(path + "/violations"))
               .as(name)
-              .isEqualTo(FIXTURE.readText(name + ".csv"));
+              .isEqualTo(fixture.readText(name + ".csv"));
       default ->
-          assertContains(api.getJson(path + "/report"), FIXTURE.readResponse(name + ".json"), name);
+          assertContains(api.getJson(path + "/report"), fixture.readResponse(name + ".json"), name);
     }
   }
 
