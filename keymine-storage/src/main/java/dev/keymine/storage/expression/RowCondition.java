@@ -154,13 +154,7 @@ public final class RowCondition {
     if (time == null) {
       return value -> Arrays.compareUnsigned(value, text);
     }
-    return value -> {
-      BigDecimal seconds =
-          ordersUntypedText
-              ? parseTime(decodeText(value))
-              : ValueOrder.parseEpochSeconds(decodeText(value));
-      return seconds == null ? 1 : seconds.compareTo(time);
-    };
+    return value -> parseTime(decodeText(value)).compareTo(time);
   }
 
   private static Function<RowBatch, BitSet> createSelector(

@@ -32,13 +32,6 @@ public final class RowOrdering {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<plain>[^\\s\",]++))(?:\\s++(?<direction>asc|desc))?(?:\\s++nulls\\s++(?<nulls>first|last))?\\s*+(?:,(?!\\z)|\\z)",
           Pattern.CASE_INSENSITIVE);
 
-  /** Numbers, dates and times whose order as text differs from that of their values. */
-  private static final Pattern OTHER_NOTATION =
-      Pattern.compile(
-          "(?!\\d\\d:\\d\\d(:[\\d.]++)?\\z)[\\p{Sc}+(-]{0,2} ?\\d[\\d.,/:' -]*+([AP]M|[\\p{Sc}%)])?"
-              + "|(\\p{L}{3,9},? )?(\\d\\d?[ -])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}{0,6}[ -]++\\d.*",
-          Pattern.CASE_INSENSITIVE);
-
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
   private final Map<String, String> formsByColumn = new HashMap<>();
@@ -131,7 +124,7 @@ public final class RowOrdering {
     String text = new String(value, StandardCharsets.UTF_8).strip();
     boolean isNumber = ValueOrder.isNumber(text);
     BigDecimal number = isNumber ? new BigDecimal(text) : ValueOrder.parseEpochSeconds(text);
-    if (number == null && OTHER_NOTATION.matcher(text).matches()) {
+    if (number == null && TextNotations.isTimeOrQuantity(text)) {
       throw createError(
           "'%s' has numbers or dates whose notation does not tell their order; write them as 1234.5 or 2027-01-31 14:05"
               .formatted(columnName));

@@ -134,6 +134,68 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9/30/2027 3:04:05 PM +02:00",
+        "30/09/2027 10:00:00 UTC",
+        "2027-10-31 03:30:00 CEST",
+        "2027-10-31T03:30:00+02:00[Europe/Oslo]",
+        "20271031T033000+0200",
+        "Do., 30.09.2027",
+        "Thu Sep 30 10:00:00 CEST 2027",
+        "30SEP2027",
+        "30okt27",
+        "30-okt-2027",
+        "30_09_2027",
+        "1. Oktober 2027",
+        "okt. 5, 2027",
+        "März 2027",
+        "Sep.30",
+        "30DEC27",
+        "Thu Sep 30 2027",
+        "September",
+        "2027年9月30日",
+        "Q4-2027",
+        "FY27 Q4",
+        "4Q27",
+        "3pm",
+        "9h30",
+        "PT9M",
+        "3 days ago",
+        "/Date(999999999000)/",
+        "10:00:00+02",
+        "9 kg",
+        "EUR 9.50"
+      })
+  void refusesToOrderAnUnknownNotationAsBytes(String value) throws IOException {
+    Path file = writeColumn(value);
+    assertThatThrownBy(() -> sortRows(file, "value desc"))
+        .hasMessageStartingWith("keep_by: 'value' has numbers or dates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-10-31 03:30:00.000 +0300;2027-10-31 03:10:00.000 +0200;2027-10-31 01:20:00 UTC",
+        "09:30:00;10:00:00;10:00:00.5",
+        "ORD-2027-000123;ORD-2027-000124;SHP-0001;batch_2027_01_07",
+        "1Z999AA10123456784;3fa85f6;3fa85f64-5717-4562-b3fc-2c963f66afa6",
+        "007bond@example.com;Marta;ann9@example.com;part-00001.csv",
+        "2027-Q1;2027-Q2;2027-W05"
+      })
+  void ordersZonedTimesAndIdentifiers(String ascendingValues) throws IOException {
+    assertThat(sortRows(writeColumn(ascendingValues), "value desc").reversed()).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"= '2027-01-07'", "<> '2027-01-07'", "in ('2027-01-07', '2027-01-08')"})
+  void refusesAnUnreadableTimeUnderEveryOperator(String comparison) throws IOException {
+    Path file = writeColumn("2027-01-07;07.01.2027");
+    assertThatThrownBy(() -> selectRows(file, "value " + comparison))
+        .hasMessageContaining("one of its values is not an ISO 8601 date or time");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "id,", "id descending", "last change", "absent"})
   void refusesAMalformedOrdering(String ordering) {
     assertThatThrownBy(() -> sortRows(directory.resolve("table.csv"), ordering))
