@@ -10,8 +10,10 @@ import dev.keymine.raft.peer.MemberMessages.LiveFiles;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
 import dev.keymine.raft.peer.PeerClient;
 import dev.keymine.raft.peer.RejoinGuard;
+import dev.keymine.raft.ratis.DivergenceCheck;
 import dev.keymine.raft.ratis.LeaderStorageMonitor;
 import dev.keymine.raft.ratis.RaftMember;
+import dev.keymine.raft.ratis.RaftReceiver;
 import dev.keymine.raft.ratis.RatisStateMachine;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +45,9 @@ final class MemberSynchronizer implements Runnable {
       ReplicatedFiles files,
       LocalFiles localFiles,
       FileDownloader downloader,
-      LeaderStorageMonitor storageMonitor) {}
+      LeaderStorageMonitor storageMonitor,
+      RaftReceiver receiver,
+      DivergenceCheck divergenceCheck) {}
 
   private final String memberId;
   private final Parts parts;
@@ -75,7 +79,7 @@ final class MemberSynchronizer implements Runnable {
   }
 
   private void rejoinGroup() throws IOException {
-    parts.guard().updateFence();
+    parts.guard().updateFence(parts.receiver().getLocalStatus());
     if (parts.guard().getPhase() == RejoinPhase.POLLING) {
       return;
     }
@@ -113,6 +117,7 @@ final class MemberSynchronizer implements Runnable {
     Set<String> localIds = parts.localFiles().listIds();
     String leaderId = getLeaderId();
     LiveFiles live = fetchLiveFiles(leaderId);
+    parts.divergenceCheck().requireMatchingCommit(live.lastCommit());
     Set<String> liveIds = getIds(live.files());
     for (String id : localIds) {
       if (!liveIds.contains(id)) {
@@ -134,7 +139,7 @@ final class MemberSynchronizer implements Runnable {
     if (failure != null) {
       throw failure;
     }
-    return live.commitIndex();
+    return live.lastCommit().index();
   }
 
   private String getLeaderId() {
@@ -148,7 +153,7 @@ final class MemberSynchronizer implements Runnable {
   private LiveFiles fetchLiveFiles(String leaderId) {
     return leaderId.equals(memberId)
         ? parts.files().getLiveFiles()
-        : Futures.await(parts.peers().send(leaderId, new GetLiveFiles()));
+        : Futures.await(parts.peers().send(leaderId, new GetLiveFiles(parts.peers().getOrigin())));
   }
 
   private void verifyFile(FileReference file, @Nullable String preferredSourceId) {

@@ -113,13 +113,19 @@ public final class ReplicatedFiles {
   }
 
   void registerHandlers(RequestRouter router) {
-    router.register(GetLiveFiles.class, _ -> getLiveFiles());
+    router.register(
+        GetLiveFiles.class,
+        request -> {
+          peers.requireSameOrigin(request.origin());
+          return getLiveFiles();
+        });
     router.register(
         ReadFileChunk.class,
         request -> new FileChunk(localFiles.readChunk(request.file(), request.offset())));
     router.register(
         CopyFile.class,
         request -> {
+          peers.requireSameOrigin(request.origin());
           downloader.ensureIntact(request.file(), request.sourceId());
           return Acknowledgement.INSTANCE;
         });
@@ -130,13 +136,14 @@ public final class ReplicatedFiles {
     Set<FileReference> files = new HashSet<>(pinnedFiles.values());
     member.awaitReadBarrier();
     files.addAll(stateMachine.getReferencedFiles());
-    return new LiveFiles(List.copyOf(files), member.getCommitIndex());
+    return new LiveFiles(List.copyOf(files), member.getCommitPosition());
   }
 
   private void copyToQuorum(FileReference file) {
     List<CompletableFuture<Acknowledgement>> copies =
         config.getPeerIds().stream()
-            .map(peerId -> peers.send(peerId, new CopyFile(file, config.memberId())))
+            .map(peerId ->
+                peers.send(peerId, new CopyFile(peers.getOrigin(), file, config.memberId())))
             .toList();
     Predicate<List<Acknowledgement>> isQuorum =
         replies -> 1 + replies.size() >= config.getQuorumSize();

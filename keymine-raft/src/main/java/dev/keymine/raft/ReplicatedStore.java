@@ -73,13 +73,18 @@ public final class ReplicatedStore implements AutoCloseable {
     // This and Ratis lock the directory, so a second process fails before it changes any file.
     new StorageRecovery(config, directory).recoverStorage();
     IncarnationLog incarnations = new IncarnationLog(config.memberId());
-    PeerClient peers = new PeerClient(config, transport, incarnations, electionTimeout);
-    guard = new RejoinGuard(config, peers, incarnations, directory);
+    PeerClient peers = new PeerClient(config, transport, incarnations, electionTimeout, directory);
+    guard = new RejoinGuard(config, peers, incarnations, directory, failure::complete);
     RatisStateMachine stateMachine =
         new RatisStateMachine(
             state,
+            directory,
             leadershipChanges::release,
-            cause -> failure.complete(DurableFiles.classifyFailure(config.directory(), cause)));
+            cause ->
+                failure.complete(
+                    cause instanceof KeymineException known
+                        ? known
+                        : DurableFiles.classifyFailure(config.directory(), cause)));
     member =
         new RaftMember(
             config,
@@ -101,9 +106,8 @@ public final class ReplicatedStore implements AutoCloseable {
     FileDownloader downloader = new FileDownloader(config, localFiles, peers);
     files = new ReplicatedFiles(config, member, stateMachine, peers, localFiles, downloader);
     files.registerHandlers(router);
-    receiver =
-        new RaftReceiver(
-            member, incarnations, guard, directory, new DivergenceCheck(member, failure::complete));
+    DivergenceCheck divergenceCheck = new DivergenceCheck(member, failure::complete);
+    receiver = new RaftReceiver(member, incarnations, guard, directory, divergenceCheck, peers);
     receiver.registerHandlers(router);
     forcedRejoin = new ForcedRejoin(config, peers, guard, receiver::getLocalStatus);
     var parts =
@@ -115,7 +119,9 @@ public final class ReplicatedStore implements AutoCloseable {
             files,
             localFiles,
             downloader,
-            new LeaderStorageMonitor(member));
+            new LeaderStorageMonitor(member),
+            receiver,
+            divergenceCheck);
     Thread.Builder threads = Thread.ofPlatform().daemon();
     synchronizerThread =
         threads

@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.ReplicatedState;
+import dev.keymine.raft.model.UnreadableCommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,6 +23,7 @@ final class ListState implements ReplicatedState {
 
   private final List<String> values = new ArrayList<>();
   private int loadedSnapshotCount;
+  private String unreadableCommand = "";
   private volatile CompletableFuture<?> applyGate = CompletableFuture.completedFuture(true);
 
   static byte[] encode(String command) {
@@ -41,6 +43,10 @@ final class ListState implements ReplicatedState {
     applyGate = gate;
   }
 
+  synchronized void setUnreadableCommand(String command) {
+    unreadableCommand = command;
+  }
+
   synchronized int getLoadedSnapshotCount() {
     return loadedSnapshotCount;
   }
@@ -49,6 +55,9 @@ final class ListState implements ReplicatedState {
   public synchronized byte[] applyCommand(byte[] command) {
     applyGate.join();
     String value = new String(command, StandardCharsets.UTF_8).stripTrailing();
+    if (!value.isEmpty() && value.equals(unreadableCommand)) {
+      throw new UnreadableCommandException(new IllegalArgumentException("Unknown command"));
+    }
     if (value.equals(INVALID_COMMAND)) {
       throw new KeymineException(ErrorCode.CONFLICT, "Invalid command");
     }

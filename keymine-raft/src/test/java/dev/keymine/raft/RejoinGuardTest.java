@@ -18,6 +18,7 @@ import dev.keymine.raft.peer.RejoinGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,8 @@ class RejoinGuardTest {
                   status.memberId(),
                   0,
                   LogPosition.EMPTY,
+                  LogPosition.EMPTY,
+                  status.identity(),
                   status.phase(),
                   status.diskState(),
                   status.update())
@@ -182,6 +185,38 @@ class RejoinGuardTest {
       cluster.wipeDisk(holderId);
       cluster.startAll();
       cluster.waitForValues(List.of("y"));
+    }
+  }
+
+  @Test
+  void stopsExcludedMemberWhoseSnapshotIsBeyondTheNewLog() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.setSnapshotEntryCount(16);
+      cluster.startAll();
+      cluster.stop(cluster.getMemberIds());
+      String excludedId = cluster.getMemberIds().getLast();
+      List<String> otherIds = cluster.getOtherIds(excludedId);
+      for (String id : otherIds) {
+        cluster.backUpDisk(id);
+      }
+      String leaderId = cluster.startAll();
+      List<String> lostValues = Collections.nCopies(40, "lost");
+      lostValues.forEach(value -> cluster.submit(leaderId, value));
+      cluster.waitForValues(lostValues);
+      cluster.stop(cluster.getMemberIds());
+      for (String id : otherIds) {
+        cluster.restoreDisk(id);
+        cluster.start(id);
+      }
+      cluster.getStore(otherIds.getFirst()).forceRejoin(List.of(excludedId));
+      cluster.submit(cluster.waitForLeader(otherIds), "y");
+
+      cluster.start(excludedId);
+      ReplicatedStore excluded = cluster.getStore(excludedId);
+      CompletableFuture<KeymineException> failure = excluded.getFailure();
+      waitUntil("excluded member stops or joins", () -> failure.isDone() || excluded.isJoined());
+      assertThat(pollCondition(excluded::isJoined, Duration.ofSeconds(1))).as("joined").isFalse();
+      assertThat(failure.join()).hasMessageContaining("empty state directory");
     }
   }
 
@@ -350,6 +385,8 @@ class RejoinGuardTest {
               status.memberId(),
               status.term(),
               status.lastEntry(),
+              status.lastCommit(),
+              status.identity(),
               status.phase(),
               status.diskState(),
               clear.apply(status.update()));

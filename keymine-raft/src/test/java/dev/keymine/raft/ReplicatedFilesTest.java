@@ -106,7 +106,7 @@ class ReplicatedFilesTest {
           throw new KeymineException(ErrorCode.STATE_LOST, "deleted");
         }
         return call.sourceId().equals(laggingId) && reply instanceof LiveFiles live
-            ? new LiveFiles(List.of(), live.commitIndex())
+            ? new LiveFiles(List.of(), live.lastCommit())
             : reply;
       });
       Files.deleteIfExists(getPath(cluster, laggingId, files.getLast()));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.Version;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages;
@@ -64,6 +65,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<String, Member> members = new ConcurrentHashMap<>();
   private final Map<String, List<Leadership>> notificationsById = new ConcurrentHashMap<>();
   private final Set<String> fullDiskIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> versionsById = new ConcurrentHashMap<>();
   private int snapshotEntryCount = 4096;
   private volatile Predicate<Call> dropFilter = _ -> false;
   private volatile BiFunction<Call, Object, Object> replyMapper = (_, reply) -> reply;
@@ -88,6 +90,11 @@ final class TestCluster implements AutoCloseable {
   /** Takes effect at the next start of each member. */
   void fillDisks(Collection<String> ids) {
     fullDiskIds.addAll(ids);
+  }
+
+  /** Takes effect at the next start of the member. */
+  void setVersion(String id, String version) {
+    versionsById.put(id, version);
   }
 
   void dropCalls(Predicate<Call> filter) {
@@ -151,7 +158,8 @@ final class TestCluster implements AutoCloseable {
             memberIds,
             getDirectory(id),
             snapshotEntryCount,
-            fullDiskIds.contains(id) ? Long.MAX_VALUE / 2 : 0);
+            fullDiskIds.contains(id) ? Long.MAX_VALUE / 2 : 0,
+            versionsById.getOrDefault(id, Version.CURRENT));
     Transport transport =
         new Transport() {
           @Override
@@ -193,6 +201,15 @@ final class TestCluster implements AutoCloseable {
   void restoreDisk(String id) throws IOException {
     wipeDisk(id);
     copyDirectory(root.resolve(id + ".backup"), getDirectory(id));
+  }
+
+  /** Leaves the directory of a stopped member as releases up to 0.3.0 wrote it. */
+  void convertToFirstFormat(String id) throws IOException {
+    Files.deleteIfExists(getDirectory(id).resolve("commit"));
+    Files.deleteIfExists(getDirectory(id).resolve("raft/member"));
+    Files.writeString(
+        getDirectory(id).resolve("member"),
+        "version=1 id=%s members=%s\n".formatted(id, String.join(",", memberIds)));
   }
 
   void waitUntilJoined(String id) {

@@ -22,7 +22,14 @@ final class StatePermissions {
   /** Other entries, such as {@code lost+found}, do not belong to the node. */
   private static final List<String> ENTRY_NAMES =
       List.of(
-          "member", "raft", "files", "cache", "cache.lock", "warm-up", NodeCommand.ADDRESS_FILE);
+          "member",
+          "commit",
+          "raft",
+          "files",
+          "cache",
+          "cache.lock",
+          "warm-up",
+          NodeCommand.ADDRESS_FILE);
 
   private StatePermissions() {}
 

@@ -1,8 +1,9 @@
 package dev.keymine.raft.disk;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.ClusterIdentity;
+import dev.keymine.raft.model.DirectoryIdentity;
 import dev.keymine.raft.model.DiskState;
+import dev.keymine.raft.model.LogPosition;
 import dev.keymine.raft.model.StoreConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
@@ -17,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout of a member's directory, and the directory syncs that Ratis omits. */
 public final class StateDirectory {
-  private static final int FORMAT_VERSION = 1;
-
   /** The directory of a group in which Ratis stores the log, the term and the vote. */
   private static final String LOG_DIRECTORY_NAME = "current";
 
@@ -27,35 +27,92 @@ public final class StateDirectory {
 
   private final Path root;
   private final UUID groupId;
+  private final List<MemberFile> memberFiles;
+  private final CommitFile commitFile;
+  private volatile DirectoryIdentity identity;
   private volatile DiskState diskState;
   private volatile @Nullable LogDirectoryState syncedState;
 
   private record LogDirectoryState(long term, Set<String> fileNames) {}
 
-  /** Initializes an empty directory, and refuses one that belongs to another member or format. */
+  /** Refuses a directory that belongs to another member or format. Changes no file. */
   public StateDirectory(StoreConfig config) throws IOException {
     root = config.directory();
     String memberIds = String.join(",", config.memberIds());
     // Members that disagree on the member list are in different groups, and refuse each other.
     groupId = UUID.nameUUIDFromBytes(memberIds.getBytes(StandardCharsets.UTF_8));
-    DurableFiles.createDirectories(root);
-    Path identityFile = root.resolve("member");
-    String expectedIdentity =
-        "version=" + FORMAT_VERSION + " id=" + config.memberId() + " members=" + memberIds;
-    if (!Files.exists(identityFile)) {
-      DurableFiles.writeString(identityFile, expectedIdentity + "\n");
-    }
-    String actualIdentity = Files.readString(identityFile).strip();
-    if (!actualIdentity.equals(expectedIdentity)) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT,
-          "Directory %s holds the state of [%s], but this coordinator is [%s]"
-              .formatted(root, actualIdentity, expectedIdentity));
-    }
+    // No peer can tell which cluster a log belongs to, so each copy repairs the other.
+    memberFiles =
+        List.of(
+            new MemberFile(getRaftRoot().resolve("member"), config),
+            new MemberFile(root.resolve("member"), config));
+    identity = readIdentity();
+    requireNoOtherGroup();
+    commitFile = new CommitFile(root.resolve("commit"));
     if (Files.exists(getQuarantineDirectory())) {
       diskState = DiskState.DAMAGED;
     } else {
       diskState = Files.exists(getJoinedMarker()) ? DiskState.INTACT : DiskState.EMPTY;
+    }
+  }
+
+  private DirectoryIdentity readIdentity() throws IOException {
+    DirectoryIdentity stored = null;
+    for (MemberFile file : memberFiles) {
+      DirectoryIdentity copy = file.readIdentity();
+      stored = stored == null ? copy : stored;
+    }
+    return stored != null ? stored : new DirectoryIdentity(UUID.randomUUID().toString(), null);
+  }
+
+  private void requireNoOtherGroup() throws IOException {
+    if (Files.exists(getRaftRoot())) {
+      for (String name : DurableFiles.listNames(getRaftRoot())) {
+        if (!name.equals(groupId.toString())
+            && Files.exists(getRaftRoot().resolve(name).resolve(LOG_DIRECTORY_NAME))) {
+          throw memberFiles.getFirst().createConflict("other members, in Raft group " + name);
+        }
+      }
+    }
+  }
+
+  /** Writes the files that are missing, damaged or of an earlier format. */
+  public void repairMetadata() throws IOException {
+    storeIdentity(identity);
+    commitFile.createIfUnreadable();
+  }
+
+  public DirectoryIdentity getIdentity() {
+    return identity;
+  }
+
+  public void joinCluster(ClusterIdentity cluster) throws IOException {
+    storeIdentity(new DirectoryIdentity(identity.directoryId(), cluster));
+  }
+
+  private void storeIdentity(DirectoryIdentity next) throws IOException {
+    for (MemberFile file : memberFiles) {
+      file.writeIdentity(next);
+    }
+    identity = next;
+  }
+
+  /** Returns whether the commit position is stored, which format version 1 did not do. */
+  public boolean hasCommitPosition() {
+    return commitFile.findPosition() != null;
+  }
+
+  /** Returns the latest position that this directory has ever recorded as committed. */
+  public LogPosition getCommitPosition() {
+    return Objects.requireNonNullElse(commitFile.findPosition(), LogPosition.EMPTY);
+  }
+
+  /** Records durably that the local log is committed up to {@code position}. */
+  public void recordCommit(LogPosition position) throws IOException {
+    if (getCommitPosition().isBehind(position)) {
+      // A position without the name of its segment would count as damage.
+      syncLogDirectoryIfChanged(position.term());
+      commitFile.writePosition(position);
     }
   }
 

@@ -11,6 +11,8 @@ public interface ReplicatedState {
    * Applies a committed command and returns the reply for its submitter. The effect may depend only
    * on the state and on {@code command}. An exception is thrown to the submitter, and must leave
    * the state unchanged.
+   *
+   * @throws UnreadableCommandException to stop this member, which must not skip the command
    */
   byte[] applyCommand(byte[] command);
 

@@ -2,6 +2,7 @@ package dev.keymine.raft.model;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.common.Version;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -12,13 +13,15 @@ import java.util.Set;
  * @param memberIds the transport node ids of all members, including {@code memberId}
  * @param snapshotEntryCount the number of log entries between two state snapshots
  * @param reservedDiskBytes free space that files may not use, so that the log can still be written
+ * @param version the {@link Version} of this member, which every other one must have too
  */
 public record StoreConfig(
     String memberId,
     List<String> memberIds,
     Path directory,
     int snapshotEntryCount,
-    long reservedDiskBytes) {
+    long reservedDiskBytes,
+    String version) {
   public static final int MAX_COMMAND_BYTES = 16 << 20;
 
   private static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 2048;
@@ -42,6 +45,15 @@ public record StoreConfig(
           "Expected snapshotEntryCount > 0 and reservedDiskBytes >= 0, got %d and %d"
               .formatted(snapshotEntryCount, reservedDiskBytes));
     }
+  }
+
+  public StoreConfig(
+      String memberId,
+      List<String> memberIds,
+      Path directory,
+      int snapshotEntryCount,
+      long reservedDiskBytes) {
+    this(memberId, memberIds, directory, snapshotEntryCount, reservedDiskBytes, Version.CURRENT);
   }
 
   public StoreConfig(String memberId, List<String> memberIds, Path directory) {

@@ -8,7 +8,6 @@ import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,9 +32,9 @@ public record ForcedRejoin(
           "The coordinators to exclude, %s, are not all among %s"
               .formatted(excludedIds, config.memberIds()));
     }
+    List<MemberStatus> replies = peers.collectStatusesWithin(_ -> false, STATUS_TIMEOUT);
     List<MemberStatus> statuses =
-        new ArrayList<>(peers.collectStatusesWithin(_ -> false, STATUS_TIMEOUT));
-    statuses.add(localStatus.get());
+        ClusterPoll.create(localStatus.get(), replies, excludedIds).listMembers();
     List<String> waitingIds =
         statuses.stream()
             .filter(status -> status.phase() != RejoinPhase.JOINED)

@@ -1,5 +1,6 @@
 package dev.keymine.raft.peer;
 
+import dev.keymine.raft.model.DirectoryIdentity;
 import dev.keymine.raft.model.DiskState;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.LogPosition;
@@ -8,6 +9,7 @@ import dev.keymine.rpc.ByteSlice;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.security.CoordinatorOnly;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that members send to each other. */
 public final class MemberMessages {
@@ -34,15 +36,20 @@ public final class MemberMessages {
     JOINED
   }
 
-  /** Announces {@code sender}, and asks for the receiver's status. */
-  public record GetStatus(Incarnation sender, IncarnationCursor cursor)
+  /** The release and the cluster of a request's sender. The receiver refuses any but its own. */
+  public record Origin(String version, @Nullable String clusterId) {}
+
+  /** Announces {@code sender}, and asks for the status of a receiver in any cluster. */
+  public record GetStatus(String version, Incarnation sender, IncarnationCursor cursor)
       implements Request<MemberStatus>, CoordinatorOnly {}
 
-  /** The Raft state of a member. */
+  /** The Raft state of a member. Only damage leaves {@code lastEntry} behind {@code lastCommit}. */
   public record MemberStatus(
       String memberId,
       long term,
       LogPosition lastEntry,
+      LogPosition lastCommit,
+      DirectoryIdentity identity,
       RejoinPhase phase,
       DiskState diskState,
       IncarnationUpdate update) {}
@@ -62,7 +69,7 @@ public final class MemberMessages {
   }
 
   /** Carries a serialized Ratis request. */
-  public record RaftCall(RaftMethod method, byte[] payload, IncarnationCursor cursor)
+  public record RaftCall(Origin origin, RaftMethod method, byte[] payload, IncarnationCursor cursor)
       implements Request<RaftReply>, CoordinatorOnly {}
 
   /** Carries a serialized Ratis reply. */
@@ -71,7 +78,7 @@ public final class MemberMessages {
   /**
    * Asks the receiver to copy {@code file} from {@code sourceId}, and to reply once it is durable.
    */
-  public record CopyFile(FileReference file, String sourceId)
+  public record CopyFile(Origin origin, FileReference file, String sourceId)
       implements Request<Acknowledgement>, CoordinatorOnly {}
 
   /** Reads the chunk of {@code file} that starts at byte {@code offset}. */
@@ -82,8 +89,8 @@ public final class MemberMessages {
   public record FileChunk(ByteSlice content) {}
 
   /** Asks the leader which files are referenced or about to be referenced. */
-  public record GetLiveFiles() implements Request<LiveFiles>, CoordinatorOnly {}
+  public record GetLiveFiles(Origin origin) implements Request<LiveFiles>, CoordinatorOnly {}
 
-  /** The live files and the leader's commit index, both read after the request was sent. */
-  public record LiveFiles(List<FileReference> files, long commitIndex) {}
+  /** The live files and the leader's last commit, both read after the request was sent. */
+  public record LiveFiles(List<FileReference> files, LogPosition lastCommit) {}
 }

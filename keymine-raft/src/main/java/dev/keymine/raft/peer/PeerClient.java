@@ -1,19 +1,29 @@
 package dev.keymine.raft.peer;
 
+import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
+import dev.keymine.common.Version;
+import dev.keymine.raft.disk.StateDirectory;
+import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages.GetStatus;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
+import dev.keymine.raft.peer.MemberMessages.Origin;
 import dev.keymine.raft.peer.MemberMessages.RaftCall;
 import dev.keymine.raft.peer.MemberMessages.RaftMethod;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the other members without ever blocking the caller, and records the
@@ -27,16 +37,51 @@ public final class PeerClient {
   private final Transport transport;
   private final IncarnationLog incarnations;
   private final ElectionTimeout electionTimeout;
+  private final StateDirectory directory;
+  private final Map<String, String> refusalsById = new ConcurrentHashMap<>();
 
   public PeerClient(
       StoreConfig config,
       Transport transport,
       IncarnationLog incarnations,
-      ElectionTimeout electionTimeout) {
+      ElectionTimeout electionTimeout,
+      StateDirectory directory) {
+    this.directory = directory;
     this.electionTimeout = electionTimeout;
     this.config = config;
     this.transport = transport;
     this.incarnations = incarnations;
+  }
+
+  public Origin getOrigin() {
+    ClusterIdentity cluster = directory.getIdentity().cluster();
+    return new Origin(config.version(), cluster == null ? null : cluster.id());
+  }
+
+  /** Refuses a request from a member of another version or cluster. */
+  public void requireSameOrigin(Origin origin) {
+    requireSameVersion(origin.version());
+    String clusterId = getOrigin().clusterId();
+    if (clusterId == null || !clusterId.equals(origin.clusterId())) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Coordinator %s is not a member of cluster %s"
+              .formatted(config.memberId(), origin.clusterId()));
+    }
+  }
+
+  public void requireSameVersion(String version) {
+    if (!Version.haveSameSources(version, config.version())) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "It runs version %s, not %s; run one version of Keymine on all nodes"
+              .formatted(config.version(), version));
+    }
+  }
+
+  /** Returns the message with which {@code peerId} refused the last poll as another version. */
+  Optional<String> findRefusal(String peerId) {
+    return Optional.ofNullable(refusalsById.get(peerId));
   }
 
   /** Sends {@code request} from another thread, because the transport blocks for flow control. */
@@ -56,15 +101,27 @@ public final class PeerClient {
   }
 
   private CompletableFuture<MemberStatus> requestStatus(String peerId) {
-    return sendTimed(peerId, new GetStatus(incarnations.getSelf(), incarnations.getCursor(peerId)))
+    GetStatus request =
+        new GetStatus(config.version(), incarnations.getSelf(), incarnations.getCursor(peerId));
+    return sendTimed(peerId, request)
+        .whenComplete((_, failure) -> recordRefusal(peerId, failure))
         .thenApply(status -> {
           incarnations.applyUpdate(peerId, status.update());
           return status;
         });
   }
 
+  private void recordRefusal(String peerId, @Nullable Throwable failure) {
+    KeymineException refusal = failure == null ? null : KeymineException.from(failure);
+    if (refusal != null && refusal.getCode() == ErrorCode.INVALID_ARGUMENT) {
+      refusalsById.put(peerId, String.valueOf(refusal.getMessage()));
+    } else {
+      refusalsById.remove(peerId);
+    }
+  }
+
   public CompletableFuture<byte[]> sendRaftCall(String peerId, RaftMethod method, byte[] payload) {
-    RaftCall call = new RaftCall(method, payload, incarnations.getCursor(peerId));
+    RaftCall call = new RaftCall(getOrigin(), method, payload, incarnations.getCursor(peerId));
     return (payload.length <= MAX_TIMED_PAYLOAD_BYTES
             ? sendTimed(peerId, call)
             : send(peerId, call))

@@ -1,7 +1,9 @@
 package dev.keymine.raft.peer;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.StateDirectory;
-import dev.keymine.raft.model.DiskState;
+import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.raft.model.LogPosition;
 import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.raft.model.StoreConfig;
@@ -13,9 +15,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class RejoinGuard {
   private final PeerClient peers;
   private final IncarnationLog incarnations;
   private final StateDirectory directory;
+  private final Consumer<KeymineException> failureListener;
 
   // Written by the one thread that calls updateFence and markJoined.
   private volatile @Nullable Fence fence;
@@ -62,7 +65,12 @@ public final class RejoinGuard {
   private volatile @Nullable ForceRejoin forcedRejoin;
 
   public RejoinGuard(
-      StoreConfig config, PeerClient peers, IncarnationLog incarnations, StateDirectory directory) {
+      StoreConfig config,
+      PeerClient peers,
+      IncarnationLog incarnations,
+      StateDirectory directory,
+      Consumer<KeymineException> failureListener) {
+    this.failureListener = failureListener;
     this.directory = directory;
     this.config = config;
     this.peers = peers;
@@ -114,11 +122,22 @@ public final class RejoinGuard {
    * Polls the other members once. A later poll can only lower the fence's log position, which ends
    * the wait for an uncommitted entry that no reachable member has any more.
    */
-  public void updateFence() {
+  public void updateFence(MemberStatus local) throws IOException {
     int incarnationCount = incarnations.getCount();
     ForceRejoin forced = forcedRejoin;
-    List<MemberStatus> statuses = peers.collectStatuses(this::hasJoinedQuorum, STATUS_TIMEOUT);
-    RejoinWait wait = findReasonToWait(statuses, forced);
+    List<String> excludedIds = forced == null ? List.of() : forced.excludedIds();
+    ClusterPoll poll =
+        ClusterPoll.create(
+            local,
+            peers.collectStatuses(
+                replies -> hasJoinedQuorum(ClusterPoll.create(local, replies, excludedIds)),
+                STATUS_TIMEOUT),
+            excludedIds);
+    poll.findForeignMajority(config.getQuorumSize()).ifPresent(this::refuseDirectory);
+    RejoinWait wait = findReasonToWait(poll, forced);
+    if (wait == null && poll.cluster() == null) {
+      wait = findWaitForIdentity(poll, excludedIds);
+    }
     currentWait = wait;
     if (wait != null) {
       reportWait(wait);
@@ -128,6 +147,10 @@ public final class RejoinGuard {
       // A member restarted during the poll, and may have forgotten that this one did.
       return;
     }
+    if (local.identity().cluster() == null) {
+      directory.joinCluster(Objects.requireNonNullElseGet(poll.cluster(), poll::createIdentity));
+    }
+    List<MemberStatus> statuses = poll.peers();
     long term = statuses.stream().mapToLong(MemberStatus::term).max().orElse(0);
     LogPosition lastEntry =
         statuses.stream()
@@ -148,50 +171,97 @@ public final class RejoinGuard {
     joined = true;
   }
 
+  private void refuseDirectory(ClusterIdentity majorityCluster) {
+    KeymineException failure =
+        new KeymineException(
+            ErrorCode.CONFLICT,
+            ("Directory %s holds the state of another cluster than a majority of the coordinators"
+                    + " (cluster %s), such as a copy from before a restore or from before the cluster had an id."
+                    + " Start coordinator %s with an empty state directory")
+                .formatted(config.directory(), majorityCluster.id(), config.memberId()));
+    failureListener.accept(failure);
+    throw failure;
+  }
+
   /**
-   * Returns null if {@code statuses} include an intact member of every quorum that had this one. A
+   * Returns null if {@code poll} includes an intact member of every quorum that had this one. A
    * member that is rejoining may have an old disk, so it counts only if every member has answered.
    */
-  private @Nullable RejoinWait findReasonToWait(
-      List<MemberStatus> statuses, @Nullable ForceRejoin forced) {
-    List<String> missingIds = peers.getMissingIds(statuses);
-    if (hasJoinedQuorum(statuses)
-        || (forced != null && forced.excludedIds().containsAll(missingIds))) {
+  private @Nullable RejoinWait findReasonToWait(ClusterPoll poll, @Nullable ForceRejoin forced) {
+    List<String> missingIds = peers.getMissingIds(poll.peers());
+    if (hasJoinedQuorum(poll) || (forced != null && forced.excludedIds().containsAll(missingIds))) {
       return null;
     }
     if (!missingIds.isEmpty()) {
-      return createWaitForMembers(missingIds);
+      return createWaitForMembers(poll, missingIds);
     }
-    Map<String, DiskState> lostDisksById = new TreeMap<>();
-    statuses.forEach(status -> lostDisksById.put(status.memberId(), status.diskState()));
-    lostDisksById.put(config.memberId(), directory.getDiskState());
-    lostDisksById.values().removeIf(state -> state == DiskState.INTACT);
-    // Empty disks alone are a new cluster, or replacements that an operator chose.
-    if (lostDisksById.size() < config.getQuorumSize()
-        || !lostDisksById.containsValue(DiskState.DAMAGED)) {
-      return null;
+    List<MemberStatus> lostDisks = poll.listKnownLostDisks();
+    if (lostDisks.size() >= config.getQuorumSize()) {
+      return createWaitForDisks(lostDisks, "the state of a majority, %s, is damaged or empty");
     }
+    List<MemberStatus> members = poll.listMembers();
+    List<MemberStatus> witnesses =
+        members.stream()
+            .filter(status ->
+                members.stream().allMatch(other -> other.lastEntry().isBehind(status.lastCommit())))
+            .toList();
+    return witnesses.isEmpty()
+        ? null
+        : createWaitForDisks(
+            witnesses,
+            "no log has the committed log index "
+                + witnesses.getFirst().lastCommit().index()
+                + ", which %s lost");
+  }
+
+  /** Only the first member creates an identity, so that a new cluster gets no second one. */
+  private @Nullable RejoinWait findWaitForIdentity(ClusterPoll poll, List<String> excludedIds) {
+    String firstId =
+        poll.listMembers().stream()
+            .map(MemberStatus::memberId)
+            .filter(id -> !excludedIds.contains(id))
+            .findFirst()
+            .orElseThrow();
+    return firstId.equals(config.memberId())
+        ? null
+        : new RejoinWait(
+            List.of(firstId),
+            "Coordinator %s waits until %s has heard from every coordinator, and has created the cluster's id"
+                .formatted(config.memberId(), firstId));
+  }
+
+  private RejoinWait createWaitForDisks(List<MemberStatus> statuses, String causeFormat) {
+    List<String> ids = statuses.stream().map(MemberStatus::memberId).toList();
     return new RejoinWait(
-        List.copyOf(lostDisksById.keySet()),
-        ("Coordinator %s waits because the state of a majority, %s, is damaged or empty. Restore"
-                + " their state directories, or run 'keymine cluster force-rejoin --accept-data-loss'")
-            .formatted(config.memberId(), String.join(", ", lostDisksById.keySet())));
+        ids,
+        ("Coordinator %s waits because %s. Restore their state directories, or run"
+                + " 'keymine cluster force-rejoin --accept-data-loss'")
+            .formatted(config.memberId(), causeFormat.formatted(String.join(", ", ids))));
   }
 
-  private RejoinWait createWaitForMembers(List<String> missingIds) {
-    String reason =
-        "Coordinator %s waits for an answer from %s, which may have commits that the others lack. Start or replace each"
-            .formatted(config.memberId(), String.join(", ", missingIds));
+  private RejoinWait createWaitForMembers(ClusterPoll poll, List<String> missingIds) {
+    StringBuilder reason =
+        new StringBuilder(
+            "Coordinator %s waits for an answer from %s, which may have commits that the others lack. Start or replace each"
+                .formatted(config.memberId(), String.join(", ", missingIds)));
     if (missingIds.size() < config.getQuorumSize()) {
-      reason +=
+      reason.append(
           ", or run 'keymine cluster force-rejoin --without %s --accept-data-loss'"
-              .formatted(String.join(",", missingIds));
+              .formatted(String.join(",", missingIds)));
     }
-    return new RejoinWait(missingIds, reason);
+    for (MemberStatus peer : poll.foreignPeers()) {
+      reason.append(". %s has the state of another cluster".formatted(peer.memberId()));
+    }
+    for (String id : missingIds) {
+      peers
+          .findRefusal(id)
+          .ifPresent(text -> reason.append(". %s refuses: %s".formatted(id, text)));
+    }
+    return new RejoinWait(missingIds, reason.toString());
   }
 
-  private boolean hasJoinedQuorum(List<MemberStatus> statuses) {
-    return statuses.stream().filter(status -> status.phase() == RejoinPhase.JOINED).count()
+  private boolean hasJoinedQuorum(ClusterPoll poll) {
+    return poll.peers().stream().filter(status -> status.phase() == RejoinPhase.JOINED).count()
         >= config.getQuorumSize();
   }
 

@@ -2,6 +2,7 @@ package dev.keymine.raft.ratis;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record DivergenceCheck(RaftMember member, Consumer<KeymineException> failureListener) {
   void requireMatchingCommits(AppendEntriesRequestProto request) {
-    long commitIndex = member.getDivision().getRaftLog().getLastCommittedIndex();
-    // Read after the commit index. A deposed leader may conflict with later commits.
+    LogPosition lastCommit = member.getCommitPosition();
+    // Read after the commit position. A deposed leader may conflict with later commits.
     if (request.getLeaderTerm() < member.getDivision().getInfo().getCurrentTerm()) {
       return;
     }
@@ -26,18 +27,29 @@ public record DivergenceCheck(RaftMember member, Consumer<KeymineException> fail
       leaderEntries.add(TermIndex.valueOf(request.getPreviousLog()));
     }
     request.getEntriesList().forEach(entry -> leaderEntries.add(TermIndex.valueOf(entry)));
-    for (TermIndex entry : leaderEntries) {
-      boolean isCommitted = entry.getTerm() > 0 && entry.getIndex() <= commitIndex;
-      TermIndex localEntry = isCommitted ? findLocalEntry(entry.getIndex()) : null;
-      if (localEntry != null && !localEntry.equals(entry)) {
-        KeymineException failure =
-            new KeymineException(
-                ErrorCode.STATE_LOST,
-                "Coordinator %s committed log index %d, which the cluster has lost since. Start it with an empty state directory"
-                    .formatted(member.getDivision().getId(), entry.getIndex()));
-        failureListener.accept(failure);
-        throw failure;
-      }
+    leaderEntries.forEach(entry -> requireMatch(RaftReplies.toLogPosition(entry), lastCommit));
+  }
+
+  /** Fails if a leader's committed entry at {@code position} contradicts a local commit. */
+  public void requireMatchingCommit(LogPosition position) {
+    requireMatch(position, member.getCommitPosition());
+  }
+
+  private void requireMatch(LogPosition leaderEntry, LogPosition lastCommit) {
+    if (leaderEntry.equals(LogPosition.EMPTY) || leaderEntry.index() > lastCommit.index()) {
+      return;
+    }
+    TermIndex localEntry = findLocalEntry(leaderEntry.index());
+    // Terms never decrease along a log, which also covers the entries within a snapshot.
+    if (leaderEntry.term() > lastCommit.term()
+        || (localEntry != null && localEntry.getTerm() != leaderEntry.term())) {
+      KeymineException failure =
+          new KeymineException(
+              ErrorCode.STATE_LOST,
+              "Coordinator %s committed log index %d, which the cluster has lost since. Start it with an empty state directory"
+                  .formatted(member.getDivision().getId(), leaderEntry.index()));
+      failureListener.accept(failure);
+      throw failure;
     }
   }
 

@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.model.Leadership;
+import dev.keymine.raft.model.LogPosition;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.ElectionTimeout;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
@@ -13,6 +14,7 @@ import dev.keymine.raft.peer.PeerClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +26,8 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 
 /** Reads and writes through the local Ratis server. */
 public final class RaftMember implements AutoCloseable {
@@ -90,6 +94,20 @@ public final class RaftMember implements AutoCloseable {
     return division.getRaftLog().getLastCommittedIndex();
   }
 
+  public LogPosition getCommitPosition() {
+    return getCommitPosition(division);
+  }
+
+  static LogPosition getCommitPosition(RaftServer.Division division) {
+    RaftLog log = division.getRaftLog();
+    LogPosition entry = RaftReplies.toLogPosition(log.getTermIndex(log.getLastCommittedIndex()));
+    // Read last, because the entry is purged only once a snapshot covers it.
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return snapshot != null && snapshot.getIndex() >= entry.index()
+        ? RaftReplies.toLogPosition(snapshot.getTermIndex())
+        : entry;
+  }
+
   public long getAppliedIndex() {
     return division.getInfo().getLastAppliedIndex();
   }
@@ -104,7 +122,10 @@ public final class RaftMember implements AutoCloseable {
   public long awaitReadBarrier() {
     long term = requireLeadership();
     Predicate<MemberStatus> confirms =
-        status -> status.phase() != RejoinPhase.POLLING && status.term() <= term;
+        status ->
+            status.phase() != RejoinPhase.POLLING
+                && status.term() <= term
+                && Objects.equals(status.identity().cluster(), directory.getIdentity().cluster());
     Predicate<List<MemberStatus>> isQuorum =
         statuses -> 1 + statuses.stream().filter(confirms).count() >= config.getQuorumSize();
     if (!isQuorum.test(peers.collectStatuses(isQuorum, BARRIER_TIMEOUT))) {

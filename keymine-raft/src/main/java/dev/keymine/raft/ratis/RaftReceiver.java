@@ -15,6 +15,7 @@ import dev.keymine.raft.peer.MemberMessages.MemberStatus;
 import dev.keymine.raft.peer.MemberMessages.RaftCall;
 import dev.keymine.raft.peer.MemberMessages.RaftReply;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
+import dev.keymine.raft.peer.PeerClient;
 import dev.keymine.raft.peer.RejoinGuard;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
@@ -46,6 +47,7 @@ public final class RaftReceiver {
   private final RejoinGuard guard;
   private final StateDirectory directory;
   private final DivergenceCheck divergenceCheck;
+  private final PeerClient peers;
 
   /** The transport interrupts cancelled handlers, and an interrupt would close Ratis's files. */
   private final ExecutorService executor =
@@ -57,7 +59,9 @@ public final class RaftReceiver {
       IncarnationLog incarnations,
       RejoinGuard guard,
       StateDirectory directory,
-      DivergenceCheck divergenceCheck) {
+      DivergenceCheck divergenceCheck,
+      PeerClient peers) {
+    this.peers = peers;
     this.divergenceCheck = divergenceCheck;
     division = member.getDivision();
     this.incarnations = incarnations;
@@ -79,6 +83,7 @@ public final class RaftReceiver {
   }
 
   private MemberStatus getStatus(GetStatus request) {
+    peers.requireSameVersion(request.version());
     if (!division.getInfo().isAlive()) {
       throw new KeymineException(
           ErrorCode.UNAVAILABLE, "Coordinator " + division.getId() + " has stopped");
@@ -96,11 +101,15 @@ public final class RaftReceiver {
   private MemberStatus createStatus(IncarnationCursor cursor) {
     RejoinPhase phase = guard.getPhase();
     DiskState diskState = directory.getDiskState();
+    // Read before the end of the log, which therefore includes it.
+    LogPosition lastCommit = directory.getCommitPosition();
     LogPosition logEnd = getLogEnd();
     return new MemberStatus(
         division.getId().toString(),
         getEffectiveTerm(),
         logEnd,
+        lastCommit,
+        directory.getIdentity(),
         phase,
         diskState,
         incarnations.createUpdate(cursor));
@@ -115,6 +124,7 @@ public final class RaftReceiver {
   }
 
   private RaftReply handleCall(RaftCall call) {
+    peers.requireSameOrigin(call.origin());
     try {
       RejoinGuard.Fence fence = guard.requireFence();
       byte[] payload =

@@ -82,13 +82,10 @@ public final class RatisServers {
   private static void configureLog(RaftProperties properties, StoreConfig config) {
     // An entry is acknowledged only after its fsync.
     RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
-    // After StorageRecovery only the open segment can be torn or corrupt. With peers, it is
-    // truncated and then handled like an old disk.
+    // After StorageRecovery only the open segment can be torn or corrupt. It is truncated, and
+    // StorageRecovery has refused or recorded the loss of any committed entry in it.
     RaftServerConfigKeys.Log.setCorruptionPolicy(
-        properties,
-        config.memberIds().size() == 1
-            ? RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION
-            : RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     // Composition serves pipelined appends, and reports entries as present before they are written.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(

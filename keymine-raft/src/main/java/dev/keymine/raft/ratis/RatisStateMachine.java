@@ -3,8 +3,10 @@ package dev.keymine.raft.ratis;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.raft.disk.StateDirectory;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.ReplicatedState;
+import dev.keymine.raft.model.UnreadableCommandException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -62,13 +64,18 @@ public final class RatisStateMachine extends BaseStateMachine {
   }
 
   private final ReplicatedState state;
+  private final StateDirectory directory;
   private final Runnable leadershipListener;
   private final Consumer<Throwable> failureListener;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<Path> installDirectory = new CompletableFuture<>();
 
   public RatisStateMachine(
-      ReplicatedState state, Runnable leadershipListener, Consumer<Throwable> failureListener) {
+      ReplicatedState state,
+      StateDirectory directory,
+      Runnable leadershipListener,
+      Consumer<Throwable> failureListener) {
+    this.directory = directory;
     this.state = state;
     this.leadershipListener = leadershipListener;
     this.failureListener = failureListener;
@@ -82,6 +89,19 @@ public final class RatisStateMachine extends BaseStateMachine {
 
   public synchronized Set<FileReference> getReferencedFiles() {
     return Set.copyOf(state.getReferencedFiles());
+  }
+
+  /** Records the commit before a reply or a read can show it, once for each batch of entries. */
+  @Override
+  public TransactionContext applyTransactionSerial(TransactionContext transaction) {
+    try {
+      directory.recordCommit(
+          RaftMember.getCommitPosition(getServer().join().getDivision(getGroupId())));
+      return transaction;
+    } catch (IOException e) {
+      failureListener.accept(e);
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -105,8 +125,18 @@ public final class RatisStateMachine extends BaseStateMachine {
       return new Outcome(state.applyCommand(data.substring(HEADER_BYTES).toByteArray()), null);
     } catch (KeymineException e) {
       return new Outcome(e);
+    } catch (UnreadableCommandException e) {
+      KeymineException failure =
+          new KeymineException(
+              ErrorCode.CONFLICT,
+              "Coordinator %s cannot read the committed command at log index %d. Run the version of Keymine that wrote it, or a later one: %s"
+                  .formatted(getId(), entry.getIndex(), e.getMessage()),
+              e);
+      failureListener.accept(failure);
+      // Ratis then applies no further entry, and takes no snapshot.
+      throw failure;
     } catch (RuntimeException e) {
-      // Every member fails on the same command at every replay, so stopping would not help.
+      // All members run one version and fail on the same command, so stopping would not help.
       LOGGER.log(Level.SEVERE, "Command at log index " + entry.getIndex() + " failed", e);
       return new Outcome(KeymineException.from(e));
     }

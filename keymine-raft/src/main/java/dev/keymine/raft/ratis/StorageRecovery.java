@@ -20,6 +20,7 @@ import java.util.Properties;
 import java.util.logging.Logger;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces a member's Raft storage to an intact snapshot and the contiguous log after it, before
@@ -85,8 +86,12 @@ public final class StorageRecovery {
         lastTerm = segment.entryTerms().getLast();
       }
     }
-    if (lastIndex < expectedIndex) {
-      quarantineFiles(unusableFiles, lastIndex);
+    StoredSegment openSegment =
+        usableSegments.stream().filter(StoredSegment::isOpen).findAny().orElse(null);
+    if (lastIndex < expectedIndex
+        || new LogPosition(lastTerm, lastIndex).isBehind(directory.getCommitPosition())
+        || (openSegment != null && mayHaveLostCommits(openSegment))) {
+      quarantineFiles(unusableFiles, openSegment, lastIndex);
     } else if (!unusableFiles.isEmpty()) {
       LOGGER.warning(
           "Deleting the damaged or obsolete %s; no entry is lost".formatted(unusableFiles));
@@ -94,10 +99,24 @@ public final class StorageRecovery {
         Files.deleteIfExists(file);
       }
     }
+    if (openSegment != null) {
+      // After a crash of the process, Ratis takes entries for synced that are only in the page
+      // cache.
+      DurableFiles.sync(openSegment.path());
+    }
+    directory.repairMetadata();
     recoverMetadata(lastTerm);
     deleteDamagedConfigurations();
     directory.syncLogDirectory();
     DurableFiles.sync(directory.getSnapshotDirectory());
+  }
+
+  /** Without a commit position or a peer, only the form of the damage shows a torn append. */
+  private boolean mayHaveLostCommits(StoredSegment openSegment) throws IOException {
+    return openSegment.hasReadError()
+        && !directory.hasCommitPosition()
+        && config.getPeerIds().isEmpty()
+        && !openSegment.endsWithPartialEntry();
   }
 
   /** Returns the longest run of usable segments that has no gap after {@code snapshotEnd}. */
@@ -125,11 +144,20 @@ public final class StorageRecovery {
     return run.isEmpty() || run.getLast().endIndex() < snapshotEnd.index() ? List.of() : run;
   }
 
-  private void quarantineFiles(List<Path> files, long lastIndex) throws IOException {
+  /** Leaves {@code openSegment} in place, because its readable entries are still needed. */
+  private void quarantineFiles(
+      List<Path> files, @Nullable StoredSegment openSegment, long lastIndex) throws IOException {
+    String cause;
+    if (!files.isEmpty()) {
+      cause = "unusable files: " + files.stream().map(Path::getFileName).toList();
+    } else if (openSegment != null) {
+      cause = "damaged or truncated file: " + openSegment.path().getFileName();
+    } else {
+      cause = "missing file: log_inprogress_%1$d or log_%1$d-*".formatted(lastIndex + 1);
+    }
     String description =
-        "The Raft log or snapshot in %s is damaged or incomplete from log index %d (unusable files: %s)"
-            .formatted(
-                config.directory(), lastIndex + 1, files.stream().map(Path::getFileName).toList());
+        "The Raft log or snapshot in %s is damaged or incomplete from log index %d (%s)"
+            .formatted(config.directory(), lastIndex + 1, cause);
     if (config.getPeerIds().isEmpty()) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,

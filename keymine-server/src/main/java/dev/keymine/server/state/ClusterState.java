@@ -84,7 +84,7 @@ public final class ClusterState implements ReplicatedState {
 
   @Override
   public byte[] applyCommand(byte[] entry) {
-    Command.Reply reply = executeCommand(StateCodec.decodeValue(entry, Command.class));
+    Command.Reply reply = executeCommand(CommittedCommands.decodeCommand(entry));
     changeListener.run();
     return StateCodec.encodeValue(reply);
   }

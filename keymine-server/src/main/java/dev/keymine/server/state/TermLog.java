@@ -10,7 +10,8 @@ import java.util.function.Function;
 /** The replicated log as the leader of one term uses it. A refused command throws its error. */
 public record TermLog(ReplicatedStore store, long term) {
   public String submitCommand(Command command) {
-    return decodeReply(store.submit(term, StateCodec.encodeCommand(command)));
+    return decodeReply(
+        store.submit(term, CommittedCommands.requireReadable(StateCodec.encodeCommand(command))));
   }
 
   /** Commits a result file for a driver. */
@@ -30,7 +31,13 @@ public record TermLog(ReplicatedStore store, long term) {
    */
   public void commitFile(ContentWriter writer, Function<FileReference, Command> createCommand) {
     decodeReply(
-        store.getFiles().commitFile(writer, createCommand.andThen(StateCodec::encodeValue)));
+        store
+            .getFiles()
+            .commitFile(
+                writer,
+                createCommand
+                    .andThen(StateCodec::encodeValue)
+                    .andThen(CommittedCommands::requireReadable)));
   }
 
   /** Returns once the local state has every command that was committed before the call. */
