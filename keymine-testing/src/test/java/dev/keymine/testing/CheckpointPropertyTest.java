@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -90,7 +91,7 @@ class CheckpointPropertyTest {
       Snapshot second = cluster.createSnapshot("second", table.listShards());
 
       int jobIndex = 0;
-      for (Checkpoint checkpoint : recordCheckpoints(job, second, first.id())) {
+      for (Checkpoint checkpoint : recordCheckpoints(job, second, first)) {
         assertVerifiedItemsHold(checkpoint, table.getTable());
         assertDecidedItemsAreCovered(checkpoint, table.getTable(), job.options);
         decidedCount.addAndGet(checkpoint.decidedItems().isEmpty() ? 0 : 1);
@@ -132,7 +133,7 @@ class CheckpointPropertyTest {
             .build());
   }
 
-  private static List<Checkpoint> recordCheckpoints(Job job, Snapshot snapshot, String previousId) {
+  private static List<Checkpoint> recordCheckpoints(Job job, Snapshot snapshot, Snapshot previous) {
     FaultyNetwork network = job.cluster.network;
     Queue<Checkpoint> checkpoints = new ConcurrentLinkedQueue<>();
     network.setInterceptor(message -> {
@@ -142,10 +143,28 @@ class CheckpointPropertyTest {
       return network.deliverMessage(message);
     });
     JobOutcome outcome =
-        job.run(FaultyCluster.createTag("second", 1), snapshot, List.of(previousId));
-    assertThat(outcome.statistics().reuse()).isNotNull();
+        job.run(FaultyCluster.createTag("second", 1), snapshot, List.of(previous.id()));
+    String noReuseReason = outcome.statistics().noReuseReason();
+    if (haveCommonFile(previous, snapshot)) {
+      assertThat(outcome.statistics().reuse()).as(noReuseReason).isNotNull();
+    } else {
+      assertThat(noReuseReason).contains("a column was encoded afresh");
+    }
     network.setInterceptor(network::deliverMessage);
     return List.copyOf(checkpoints);
+  }
+
+  /** A snapshot takes over the earlier codes only through a file that stays on its worker. */
+  private static boolean haveCommonFile(Snapshot first, Snapshot second) {
+    return !Collections.disjoint(listFileKeys(first), listFileKeys(second));
+  }
+
+  private static List<String> listFileKeys(Snapshot snapshot) {
+    return snapshot.shards().stream()
+        .flatMap(shard ->
+            shard.locations().stream()
+                .map(location -> location.workerId() + "/" + shard.checksum()))
+        .toList();
   }
 
   private static void assertVerifiedItemsHold(Checkpoint checkpoint, RandomTable table) {

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.protocol.ColumnPlan.PassPlan;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ActivateRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.AddTemplates;
@@ -17,6 +20,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.EncodeSnapshot;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.FinishRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetTemplateBases;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
@@ -33,8 +37,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,6 +53,9 @@ import org.junit.jupiter.api.io.TempDir;
 class EncodingRecoveryTest {
   private static final TestTable TABLE =
       TestTable.generateTable(5, TestTable.MIXED_COLUMNS, 12_000, 1_000, 1_000);
+
+  /** Its templates are too wide, so it gets a dictionary in a second, concurrent batch. */
+  private static final int WIDE_TEMPLATE_COLUMN = 5;
 
   @TempDir Path directory;
 
@@ -88,7 +98,13 @@ class EncodingRecoveryTest {
         Snapshot snapshot = cluster.createSnapshot(step.getSimpleName(), TABLE, 1);
         AtomicBoolean fired = new AtomicBoolean();
         AtomicBoolean restarted = new AtomicBoolean();
+        Set<Integer> dictionaryColumns = ConcurrentHashMap.newKeySet();
         cluster.setInterceptor((workerId, request) -> {
+          if (request instanceof EncodeColumns encode && !restarted.get()) {
+            encode.plans().stream()
+                .filter(PassPlan.class::isInstance)
+                .forEach(plan -> dictionaryColumns.add(plan.getColumnIndex()));
+          }
           if (step.isInstance(request)
               && workerId.equals("w1")
               && fired.compareAndSet(false, true)) {
@@ -99,18 +115,74 @@ class EncodingRecoveryTest {
         assertFailsWith(
             () -> cluster.encode(snapshot), ErrorCode.STATE_LOST, ErrorCode.UNAVAILABLE);
         waitUntil(restarted::get);
-        cluster.takeOpenedFileNames();
-        // By the last step, the worker may have stored every column.
-        List<String> expectedFiles =
-            cluster.countCachedShards("w1", snapshot) == 1
-                ? List.of()
-                : List.of(snapshot.id() + "-1-w1.csv");
-        cluster.assertExact(cluster.encode(snapshot), TABLE);
-        assertThat(cluster.takeOpenedFileNames())
-            .as("only the restarted worker parses again")
-            .isEqualTo(expectedFiles);
+        assertResumesAfterRestart(cluster, snapshot, dictionaryColumns);
       }
     }
+  }
+
+  /** The restarted worker has every column, but one dictionary was never saved. */
+  @Test
+  void parsesAgainForADictionaryThatWasInFlight() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, Settings.DEFAULT)) {
+      Snapshot snapshot = cluster.createSnapshot("CloseDictionaries", TABLE, 1);
+      CompletableFuture<Void> restarted = new CompletableFuture<>();
+      AtomicBoolean fired = new AtomicBoolean();
+      cluster.setInterceptor((workerId, request) -> {
+        if (workerId.equals("w0")
+            && request instanceof EncodeColumns encode
+            && encode.plans().getFirst() instanceof PassPlan plan
+            && plan.getColumnIndex() == WIDE_TEMPLATE_COLUMN
+            && !restarted.isDone()) {
+          restarted.join();
+          throw new KeymineException(ErrorCode.UNAVAILABLE, "Injected loss of the request");
+        }
+        if (workerId.equals("w1")
+            && request instanceof CloseDictionaries
+            && fired.compareAndSet(false, true)) {
+          waitUntil(() -> cluster.countCachedShards("w1", snapshot) == 1);
+          cluster.restartWorker(workerId);
+          restarted.complete(null);
+        }
+      });
+      assertFailsWith(() -> cluster.encode(snapshot), ErrorCode.STATE_LOST, ErrorCode.UNAVAILABLE);
+
+      assertThat(cluster.countCachedShards("w1", snapshot)).isEqualTo(1);
+      assertThat(assertResumesAfterRestart(cluster, snapshot, Set.of(WIDE_TEMPLATE_COLUMN)))
+          .containsExactly(WIDE_TEMPLATE_COLUMN);
+    }
+  }
+
+  /**
+   * Encodes again after a restart of w1, and returns the columns that it had and did not keep. Only
+   * one of {@code dictionaryColumns} that another shard lacks may be among them.
+   */
+  private static List<Integer> assertResumesAfterRestart(
+      TestCluster cluster, Snapshot snapshot, Set<Integer> dictionaryColumns) {
+    cluster.takeOpenedFileNames();
+    List<ColumnVersion> stored = listVersions(cluster, "w1", snapshot);
+    List<ColumnVersion> finished = new ArrayList<>(listVersions(cluster, "w0", snapshot));
+    finished.retainAll(listVersions(cluster, "w2", snapshot));
+
+    Encoding encoding = cluster.encode(snapshot);
+    cluster.assertExact(encoding, TABLE);
+    List<ColumnVersion> versions = EncodingId.parse(encoding.id()).versions();
+    List<ColumnVersion> replaced =
+        stored.stream().filter(version -> !versions.contains(version)).toList();
+    assertThat(replaced)
+        .as("the versions that were encoded afresh")
+        .noneMatch(finished::contains)
+        .allMatch(version -> dictionaryColumns.contains(version.columnIndex()));
+    assertThat(cluster.takeOpenedFileNames())
+        .as("only the restarted worker parses again, and only for a version that it lacks")
+        .isEqualTo(stored.containsAll(versions) ? List.of() : List.of(snapshot.id() + "-1-w1.csv"));
+    return replaced.stream().map(ColumnVersion::columnIndex).toList();
+  }
+
+  private static List<ColumnVersion> listVersions(
+      TestCluster cluster, String workerId, Snapshot snapshot) {
+    return cluster.call(workerId, new ListColumns(snapshot.id())).columns().stream()
+        .map(column -> column.header().version())
+        .toList();
   }
 
   @Test
