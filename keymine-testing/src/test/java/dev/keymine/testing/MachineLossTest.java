@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobStatistics;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.Futures;
@@ -15,10 +16,12 @@ import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.EncodingId;
+import dev.keymine.engine.encoding.PartIds;
 import dev.keymine.engine.encoding.SegmentLayout;
 import dev.keymine.engine.encoding.copy.PartInventory;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.store.StoredSegment;
+import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.shuffle.protocol.SendRows;
@@ -296,6 +299,83 @@ class MachineLossTest {
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(counterNames).contains("new_row_filters", "new_pair_shuffles");
     }
+  }
+
+  /** With unequal shards, a new driver assigns segments to other senders even without a loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void matchesRowsOfAddedAndRemovedFilesOnSegments(boolean losesWorker) {
+    AtomicInteger matchedOnSegmentsCount = new AtomicInteger();
+    SeedRunner.checkSeeds(
+        24,
+        root,
+        (random, directory) -> {
+          ChangingTable changing =
+              new ChangingTable(random, directory, 3, NearMissTable.create(random, 0, "id-"));
+          changing.applyChange(ChangingTable.Change.APPEND_NEAR_DUPLICATE);
+          try (Scenario scenario = new Scenario(directory, 4)) {
+            String driverId = getWorkerId(3);
+            AtomicInteger segmentCount = countChangedSegments(scenario);
+            scenario.passCount.set(Integer.MAX_VALUE);
+            Snapshot first = scenario.cluster.createSnapshot("first", changing.listShards());
+            assertExact(scenario.startJob(driverId, 1, first, CONFIG), changing.getTable());
+            List<List<String>> deletedRows = new ArrayList<>(changing.getTable().rows());
+            changing.compactFiles();
+            List<List<String>> newRows = new ArrayList<>(changing.getTable().rows());
+            newRows.removeIf(deletedRows::remove);
+            Snapshot second = scenario.cluster.createSnapshot("second", changing.listShards());
+            scenario.passCount.set(0);
+            CompletableFuture<JobOutcome> job =
+                scenario.startJob(driverId, 1, second, CONFIG, "first");
+            scenario.waitUntilRedundant(second, second.countRows());
+            String victimId = getWorkerId(random.nextInt(3));
+            if (losesWorker) {
+              scenario.destroyWorker(victimId);
+            } else {
+              job.cancel(true);
+              job = scenario.startJob(driverId, 2, second, CONFIG, "first");
+            }
+            scenario.resumeSearch();
+            assertExact(job, changing.getTable());
+            JobStatistics statistics = Futures.await(job).statistics();
+            if (statistics.reuse() instanceof JobStatistics.Reuse reuse) {
+              assertThat(reuse.newRowCount()).isEqualTo(newRows.size());
+              assertThat(reuse.deletedRowCount()).isEqualTo(deletedRows.size());
+              matchedOnSegmentsCount.addAndGet(Integer.signum(segmentCount.get()));
+            } else {
+              assertThat(losesWorker).as(statistics.noReuseReason()).isTrue();
+              assertThat(statistics.noReuseReason()).startsWith("no reachable worker has");
+            }
+
+            // This night inherits the baseline of the night with the fault.
+            if (losesWorker) {
+              scenario.cluster.startWorker(victimId);
+              scenario.liveIds.add(victimId);
+            }
+            changing.applyChange(ChangingTable.Change.APPEND_FILE);
+            Snapshot third = scenario.cluster.createSnapshot("third", changing.listShards());
+            assertExact(
+                scenario.startJob(driverId, 1, third, CONFIG, "second"), changing.getTable());
+          }
+        });
+    if (SeedRunner.usesDefaultSeeds()) {
+      assertThat(matchedOnSegmentsCount).hasValueGreaterThan(0);
+    }
+  }
+
+  /** Returns a counter of the segments of added files that are sent to be matched. */
+  private static AtomicInteger countChangedSegments(Scenario scenario) {
+    AtomicInteger segmentCount = new AtomicInteger();
+    scenario.delivery =
+        message -> {
+          if (message.request() instanceof RowRequests.SendChangedShards changed) {
+            Arrays.stream(changed.request().shardIndexes())
+                .filter(PartIds::isSegment)
+                .forEach(_ -> segmentCount.incrementAndGet());
+          }
+          return scenario.cluster.network.deliverMessage(message);
+        };
+    return segmentCount;
   }
 
   @Test

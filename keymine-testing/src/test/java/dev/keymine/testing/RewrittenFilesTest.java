@@ -12,11 +12,13 @@ import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.KeyRequests;
+import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.incremental.protocol.WitnessRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.shuffle.protocol.PushBlock;
+import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.validation.protocol.SortFingerprints;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.engine.validation.protocol.ValidationLimits;
@@ -34,17 +36,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Profiles a table whose files are compacted on most nights, also with a fault at each stage. */
 class RewrittenFilesTest {
   private static final int WORKER_COUNT = 3;
   private static final int MAX_NIGHT_COUNT = 12;
+  private static final String INCONSISTENT_COUNTS_REASON = "the row counts are inconsistent";
 
   private static final List<Class<?>> STAGES =
       List.of(
@@ -65,6 +71,12 @@ class RewrittenFilesTest {
           WitnessRequests.ReadWitnessedSets.class);
 
   @TempDir Path root;
+
+  enum RowIdFault {
+    OMITTED,
+    BEYOND_ITS_SHARD,
+    IN_UNKNOWN_SHARD
+  }
 
   private enum Fault {
     LOST_REQUEST,
@@ -132,6 +144,77 @@ class RewrittenFilesTest {
     }
   }
 
+  /** A sender reads its added shards as removed ones, which leaves the total row count right. */
+  @Test
+  void searchesAllRowsIfAddedRowsArriveWithoutTheirFlag() throws IOException {
+    try (Nights nights =
+        new Nights(new SplittableRandom(0), root, SearchConfig.ShuffleMode.CHEAPEST)) {
+      nights.profileNight();
+      FaultyNetwork network = nights.cluster.network;
+      AtomicBoolean injected = new AtomicBoolean();
+      network.setInterceptor(message -> {
+        if (!(message.request() instanceof RowRequests.SendChangedShards changed)
+            || Arrays.stream(changed.request().shardIndexes()).anyMatch(id -> id < 0)) {
+          return network.deliverMessage(message);
+        }
+        injected.set(true);
+        SendRows send = changed.request();
+        SendRows unflagged =
+            new SendRows(
+                send.tag(),
+                send.exchangeId(),
+                send.encodingId(),
+                Arrays.stream(send.shardIndexes()).map(id -> ~id).toArray(),
+                send.streams(),
+                send.reducerByBucket(),
+                send.reducerIds(),
+                send.relays());
+        return network.deliverMessage(
+            new FaultyNetwork.Message(
+                message.sourceId(),
+                message.targetId(),
+                new RowRequests.SendChangedShards(changed.tag(), unflagged, send.encodingId())));
+      });
+      JobStatistics statistics;
+      // The fault needs a sender that has the added file and no removed one.
+      do {
+        nights.table.applyChange(ChangingTable.Change.APPEND_NEAR_DUPLICATE);
+        nights.table.compactFiles();
+        statistics = nights.profileNight();
+      } while (!injected.get() && nights.nightIndex < MAX_NIGHT_COUNT);
+      assertThat(statistics.reuse()).isNull();
+      assertThat(statistics.noReuseReason()).startsWith(INCONSISTENT_COUNTS_REASON);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(RowIdFault.class)
+  void searchesAllRowsIfTheNewRowsContradictTheRowCounts(RowIdFault fault) throws IOException {
+    try (Nights nights =
+        new Nights(new SplittableRandom(0), root, SearchConfig.ShuffleMode.CHEAPEST)) {
+      nights.profileNight();
+      nights.table.compactFiles();
+      FaultyNetwork network = nights.cluster.network;
+      network.setInterceptor(message -> {
+        Object reply = network.deliverMessage(message);
+        if (!(reply instanceof RowRequests.UnmatchedRows rows) || rows.newRowIds().length == 0) {
+          return reply;
+        }
+        long[] rowIds = rows.newRowIds().clone();
+        switch (fault) {
+          case OMITTED -> rowIds = Arrays.copyOf(rowIds, rowIds.length - 1);
+          case BEYOND_ITS_SHARD -> rowIds[0] += 1_000_000;
+          case IN_UNKNOWN_SHARD -> rowIds[0] = NewRows.createRowId(1000, 0);
+        }
+        return new RowRequests.UnmatchedRows(
+            rowIds, rows.deletedDigests(), rows.comparedRowCounts());
+      });
+      JobStatistics statistics = nights.profileNight();
+      assertThat(statistics.reuse()).isNull();
+      assertThat(statistics.noReuseReason()).startsWith(INCONSISTENT_COUNTS_REASON);
+    }
+  }
+
   static void checkRowCounts(SplittableRandom random, Path directory) throws IOException {
 
     try (Nights nights =
@@ -153,8 +236,8 @@ class RewrittenFilesTest {
         List<List<String>> newRows = new ArrayList<>(nights.table.getTable().rows());
         newRows.removeIf(deletedRows::remove);
         JobStatistics statistics = nights.profileNight();
-        JobStatistics.Reuse reuse =
-            Objects.requireNonNull(statistics.reuse(), statistics.noReuseReason());
+        JobStatistics.Reuse reuse = statistics.reuse();
+        assertThat(reuse).as(statistics.noReuseReason()).isNotNull();
         assertThat(reuse.newRowCount()).isEqualTo(newRows.size());
         assertThat(reuse.deletedRowCount()).isEqualTo(deletedRows.size());
       }

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,10 +52,14 @@ final class RowMatcher {
   private final SortedMap<Integer, BitSet> newRowsByShard = new TreeMap<>();
 
   private final List<LongStream.Builder> deletedDigests = new ArrayList<>();
+
+  /** The sums of {@link RowRequests.UnmatchedRows#comparedRowCounts}. */
+  private final Map<Integer, Long> comparedRowCounts = new HashMap<>();
+
   private final AtomicInteger unfinishedDeliveryCount = new AtomicInteger();
   private long addedRowCount;
   private long removedRowCount;
-  private long comparedRowCount;
+  private long deletedRowCount;
   private long freeBytes;
 
   RowMatcher(ClusterSession session, int[] selectedColumns, Baseline baseline, long memoryBytes) {
@@ -90,9 +93,13 @@ final class RowMatcher {
       }
     });
     NewRows newRows = new NewRows(bounds.build().toArray());
+    checkRowCount(
+        "the old rows of the baseline",
+        Arrays.stream(baseline.shardRowCounts()).sum() - deletedRowCount,
+        session.rowCount - newRows.countRows());
     return new RowChanges(
         newRows,
-        removedRowCount - (addedRowCount - newRows.countRows()),
+        deletedRowCount,
         deletedDigests.stream().map(digests -> digests.build().toArray()).toList());
   }
 
@@ -131,12 +138,30 @@ final class RowMatcher {
     reserveBytes(addedRowCount / Byte.SIZE);
     Shuffler shuffler = new Shuffler(session, () -> {});
     shuffler.shuffleRows(planShuffle(shuffler), this::matchWave);
-    if (comparedRowCount != addedRowCount + removedRowCount) {
-      throw new ReuseException(
-          "the cache has %d rows of the changed files, expected %d"
-              .formatted(comparedRowCount, addedRowCount + removedRowCount));
+    long comparedRowCount = comparedRowCounts.values().stream().mapToLong(Long::longValue).sum();
+    checkRowCount("all changed shards", comparedRowCount, addedRowCount + removedRowCount);
+    for (int shardIndex : newRowsByShard.keySet()) {
+      checkRowCount(
+          "the added shard " + session.snapshot.shards().get(shardIndex).id(),
+          comparedRowCounts.getOrDefault(shardIndex, 0L),
+          getRowCount(shardIndex));
+    }
+    for (int shardIndex : removedShards) {
+      checkRowCount(
+          "the removed shard with shardIndex=" + shardIndex,
+          comparedRowCounts.getOrDefault(~shardIndex, 0L),
+          baseline.shardRowCounts()[shardIndex]);
     }
     session.statistics.addCount("compared_changed_rows", comparedRowCount);
+  }
+
+  /** A row that is wrongly taken for old hides its pairs, so any mismatch ends the reuse. */
+  private static void checkRowCount(String description, long rowCount, long expectedRowCount) {
+    if (rowCount != expectedRowCount) {
+      throw new ReuseException(
+          "the row counts are inconsistent: rowCount=%d for %s, expected %d"
+              .formatted(rowCount, description, expectedRowCount));
+    }
   }
 
   private ShufflePlan planShuffle(Shuffler shuffler) {
@@ -207,17 +232,29 @@ final class RowMatcher {
                 part.getRecordCount(0),
                 baseline.digestColumnIndexes()));
     unfinishedDeliveryCount.set(0);
-    comparedRowCount += Arrays.stream(wave.awaitReceipts().getFirst().recordCounts()).sum();
     for (RowRequests.UnmatchedRows reply : replies) {
-      for (long rowId : reply.newRowIds()) {
-        Objects.requireNonNull(newRowsByShard.get((int) (rowId >>> NewRows.ROW_INDEX_BITS)))
-            .set((int) rowId);
-      }
+      reply
+          .comparedRowCounts()
+          .forEach((id, count) -> comparedRowCounts.merge(id, count, Long::sum));
+      Arrays.stream(reply.newRowIds()).forEach(this::addNewRow);
+      deletedRowCount += reply.deletedDigests()[0].length;
       for (int kind = 0; kind < deletedDigests.size(); kind++) {
         reserveBytes((long) BYTES_PER_WORD * reply.deletedDigests()[kind].length);
         Arrays.stream(reply.deletedDigests()[kind]).forEach(deletedDigests.get(kind));
       }
     }
+  }
+
+  private void addNewRow(long rowId) {
+    int shardIndex = NewRows.getShardIndex(rowId);
+    long rowIndex = NewRows.getRowIndex(rowId);
+    BitSet rows = newRowsByShard.get(shardIndex);
+    if (rows == null || rowIndex >= getRowCount(shardIndex)) {
+      throw new ReuseException(
+          "the row counts are inconsistent: no added shard has shardIndex=%d and rowIndex=%d"
+              .formatted(shardIndex, rowIndex));
+    }
+    rows.set((int) rowIndex);
   }
 
   private void reserveBytes(long sizeBytes) {

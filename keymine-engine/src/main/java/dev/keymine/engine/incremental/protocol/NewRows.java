@@ -23,9 +23,27 @@ public record NewRows(long[] bounds) {
   /** As a field of a record: the row's id. */
   public static final int ID_COLUMN = -3;
 
+  /** Throws if {@code shardIndex} is negative or the id of a segment; see {@link PartIds}. */
   public static long createRowId(int shardIndex, long rowIndex) {
-    return ((long) shardIndex << ROW_INDEX_BITS)
+    return (Objects.checkIndex(shardIndex, Long.MAX_VALUE >>> ROW_INDEX_BITS) << ROW_INDEX_BITS)
         + Objects.checkIndex(rowIndex, 1L << ROW_INDEX_BITS);
+  }
+
+  public static int getShardIndex(long rowId) {
+    return (int) (rowId >>> ROW_INDEX_BITS);
+  }
+
+  public static long getRowIndex(long rowId) {
+    return rowId & ((1L << ROW_INDEX_BITS) - 1);
+  }
+
+  /** Returns all rows of the shard of {@code partId}, whichever of its segments that part is. */
+  public static NewRows selectWholeShard(int partId) {
+    int shardIndex = PartIds.getShardIndex(partId);
+    return new NewRows(
+        new long[] {
+          createRowId(shardIndex, 0), createRowId(shardIndex, (1L << ROW_INDEX_BITS) - 1)
+        });
   }
 
   public static boolean hasFlag(RecordLayout layout) {

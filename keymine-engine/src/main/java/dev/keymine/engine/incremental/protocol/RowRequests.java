@@ -5,6 +5,7 @@ import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamInput;
 import dev.keymine.rpc.Request;
 import java.util.List;
+import java.util.Map;
 
 /** The shuffles whose single stream can have the fields that {@link NewRows} defines. */
 public final class RowRequests {
@@ -40,6 +41,9 @@ public final class RowRequests {
    * The reply to {@link MatchRows}.
    *
    * @param deletedDigests for each kind of digest, those of the unflagged records
+   * @param comparedRowCounts the matched and unmatched records by the shard index in their id,
+   *     which is complemented for unflagged records
    */
-  public record UnmatchedRows(long[] newRowIds, long[][] deletedDigests) {}
+  public record UnmatchedRows(
+      long[] newRowIds, long[][] deletedDigests, Map<Integer, Long> comparedRowCounts) {}
 }

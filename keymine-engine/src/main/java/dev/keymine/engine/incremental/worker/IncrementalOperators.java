@@ -13,7 +13,9 @@ import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.rpc.RequestRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The worker's side of telling new rows from old ones, and of shuffles that know which is which.
@@ -93,14 +95,7 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
               request.tag(),
               removed ? changed.baselineEncodingId() : request.encodingId(),
               new int[] {removed ? ~partId : partId});
-      NewRows newRows =
-          removed
-              ? NewRows.NONE
-              : new NewRows(
-                  new long[] {
-                    NewRows.createRowId(partId, 0),
-                    NewRows.createRowId(partId, Chunk.countRows(chunks))
-                  });
+      NewRows newRows = removed ? NewRows.NONE : NewRows.selectWholeShard(partId);
       FlaggedChunk.flagChunks(chunks, newRows).forEach(view -> flagged.add(view.toChunk()));
     }
     return shuffles.sendChunks(request, flagged);
@@ -129,8 +124,14 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
             Arrays.stream(parts)
                 .flatMapToLong(part -> Arrays.stream(part.deletedDigests()[kind]))
                 .toArray());
+    Map<Integer, Long> comparedRowCounts = new HashMap<>();
+    for (RowRequests.UnmatchedRows part : parts) {
+      part.comparedRowCounts()
+          .forEach((id, count) -> comparedRowCounts.merge(id, count, Long::sum));
+    }
     return new RowRequests.UnmatchedRows(
         Arrays.stream(parts).flatMapToLong(part -> Arrays.stream(part.newRowIds())).toArray(),
-        digests);
+        digests,
+        comparedRowCounts);
   }
 }

@@ -1,12 +1,15 @@
 package dev.keymine.engine.incremental.worker;
 
 import dev.keymine.common.Hashes;
+import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.shuffle.protocol.CodeSource;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -67,7 +70,27 @@ final class RecordMatcher {
         newRowIds.build().toArray(),
         digestColumnIndexes.stream()
             .map(columnIndexes -> computeDigests(deletedOffsets, columnIndexes))
-            .toArray(long[][]::new));
+            .toArray(long[][]::new),
+        countRowsByShard(slotsByRecord.length));
+  }
+
+  /** The records of one shard arrive in runs, so few of them update the map. */
+  private Map<Integer, Long> countRowsByShard(int recordCount) {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    for (int start = 0, end = 0; start < recordCount; start = end) {
+      int shardId = getShardId(start * wordCount);
+      while (end < recordCount && getShardId(end * wordCount) == shardId) {
+        end++;
+      }
+      rowCounts.merge(shardId, (long) end - start, Long::sum);
+    }
+    return rowCounts;
+  }
+
+  /** Returns the record's shard index, or its complement if the record is not flagged. */
+  private int getShardId(int offset) {
+    int shardIndex = NewRows.getShardIndex(layout.readField(records, offset, idField));
+    return getSign(offset) > 0 ? shardIndex : ~shardIndex;
   }
 
   private long[] computeDigests(int[] offsets, int[] columnIndexes) {
