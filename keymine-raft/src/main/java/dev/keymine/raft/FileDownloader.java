@@ -4,10 +4,12 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.LocalFiles;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages.FileChunk;
 import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import dev.keymine.raft.peer.MemberMessages.VerifyFile;
 import dev.keymine.raft.peer.PeerClient;
 import dev.keymine.rpc.ByteSlice;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Copies files from other members, for uploads, repairs and catching up. */
@@ -57,8 +61,49 @@ final class FileDownloader {
     }
   }
 
+  /** Verifies the copy of another member, and reads it without storing it. Fails as above. */
+  FileContent openRemoteCopy(FileReference file) {
+    String firstSourceId = callAnyPeer(file, null, sourceId -> verifyCopy(file, sourceId));
+    return () -> {
+      AtomicReference<String> verifiedId = new AtomicReference<>(firstSourceId);
+      return new RemoteFileChannel(
+          file.sizeBytes(),
+          offset ->
+              callAnyPeer(
+                  file,
+                  verifiedId.get(),
+                  sourceId -> {
+                    if (!sourceId.equals(verifiedId.get())) {
+                      verifiedId.set(verifyCopy(file, sourceId));
+                    }
+                    return awaitReply(peers.send(sourceId, new ReadFileChunk(file, offset)))
+                        .content();
+                  }));
+    };
+  }
+
+  /** Returns {@code sourceId} if it has an intact copy. */
+  private String verifyCopy(FileReference file, String sourceId) {
+    var _ = awaitReply(peers.send(sourceId, new VerifyFile(file)));
+    return sourceId;
+  }
+
   private void downloadFromAnyPeer(FileReference file, @Nullable String preferredSourceId) {
     localFiles.requireFreeSpace(file.sizeBytes());
+    var _ =
+        callAnyPeer(
+            file,
+            preferredSourceId,
+            sourceId ->
+                localFiles.write(
+                    file.id(),
+                    output -> copyChunks(file, sourceId, output),
+                    actual -> requireEqual(file, actual)));
+  }
+
+  /** Returns the result of {@code action} for the first member that has {@code file}. */
+  private <R> R callAnyPeer(
+      FileReference file, @Nullable String preferredSourceId, Function<String, R> action) {
     List<String> sourceIds =
         config.getPeerIds().stream()
             .sorted(Comparator.comparing(id -> !id.equals(preferredSourceId)))
@@ -66,11 +111,7 @@ final class FileDownloader {
     List<String> unreachableIds = new ArrayList<>();
     for (String sourceId : sourceIds) {
       try {
-        localFiles.write(
-            file.id(),
-            output -> copyChunks(file, sourceId, output),
-            actual -> requireEqual(file, actual));
-        return;
+        return action.apply(sourceId);
       } catch (KeymineException e) {
         switch (e.getCode()) {
           case UNAVAILABLE -> unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
@@ -101,16 +142,16 @@ final class FileDownloader {
         requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
         offset += LocalFiles.CHUNK_BYTES;
       } else {
-        ByteSlice chunk = awaitChunk(requests.removeFirst());
+        ByteSlice chunk = awaitReply(requests.removeFirst()).content();
         output.write(chunk.data(), chunk.offset(), chunk.length());
       }
     }
   }
 
   /** Reports any fault of the source as {@code UNAVAILABLE}, unless it lacks the file. */
-  private static ByteSlice awaitChunk(CompletableFuture<FileChunk> request) {
+  private static <R> R awaitReply(CompletableFuture<R> request) {
     try {
-      return Futures.await(request).content();
+      return Futures.await(request);
     } catch (KeymineException e) {
       throw e.getCode() == ErrorCode.STATE_LOST || Thread.currentThread().isInterrupted()
           ? e

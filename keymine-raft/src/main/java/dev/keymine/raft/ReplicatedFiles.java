@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.disk.LocalFiles;
 import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.model.StoreConfig;
 import dev.keymine.raft.peer.MemberMessages.CopyFile;
@@ -12,11 +13,13 @@ import dev.keymine.raft.peer.MemberMessages.FileChunk;
 import dev.keymine.raft.peer.MemberMessages.GetLiveFiles;
 import dev.keymine.raft.peer.MemberMessages.LiveFiles;
 import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import dev.keymine.raft.peer.MemberMessages.VerifyFile;
 import dev.keymine.raft.peer.PeerClient;
 import dev.keymine.raft.ratis.RaftMember;
 import dev.keymine.raft.ratis.RatisStateMachine;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -100,16 +103,40 @@ public final class ReplicatedFiles {
       try {
         downloader.ensureIntact(file, null);
       } catch (KeymineException e) {
-        throw e.getCode() != ErrorCode.STATE_LOST
-                || stateMachine.getReferencedFiles().contains(file)
-            ? e
-            : new KeymineException(
-                ErrorCode.UNAVAILABLE,
-                "File " + file.id() + " was replaced or deleted during the request",
-                e);
+        throw classifyReadFailure(file, e);
       }
     }
     return localFiles.getPath(file);
+  }
+
+  /**
+   * Like {@link #getVerifiedPath}, but reads from another member if the local disk cannot store a
+   * copy. Each read of such a copy can fail in the same ways.
+   */
+  public FileContent getVerifiedContent(FileReference file) {
+    try {
+      Path path = getVerifiedPath(file);
+      return () -> FileChannel.open(path);
+    } catch (KeymineException e) {
+      if (!DurableFiles.isStorageFailure(e)) {
+        throw e;
+      }
+    }
+    try {
+      return downloader.openRemoteCopy(file);
+    } catch (KeymineException e) {
+      throw classifyReadFailure(file, e);
+    }
+  }
+
+  private KeymineException classifyReadFailure(FileReference file, KeymineException failure) {
+    return failure.getCode() != ErrorCode.STATE_LOST
+            || stateMachine.getReferencedFiles().contains(file)
+        ? failure
+        : new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "File " + file.id() + " was replaced or deleted during the request",
+            failure);
   }
 
   void registerHandlers(RequestRouter router) {
@@ -122,6 +149,15 @@ public final class ReplicatedFiles {
     router.register(
         ReadFileChunk.class,
         request -> new FileChunk(localFiles.readChunk(request.file(), request.offset())));
+    router.register(
+        VerifyFile.class,
+        request -> {
+          if (!localFiles.isIntact(request.file())) {
+            throw new KeymineException(
+                ErrorCode.STATE_LOST, "File " + request.file().id() + " is missing or corrupt");
+          }
+          return Acknowledgement.INSTANCE;
+        });
     router.register(
         CopyFile.class,
         request -> {

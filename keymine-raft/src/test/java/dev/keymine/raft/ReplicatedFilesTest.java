@@ -14,9 +14,12 @@ import dev.keymine.raft.peer.MemberMessages.CopyFile;
 import dev.keymine.raft.peer.MemberMessages.LiveFiles;
 import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -195,6 +198,40 @@ class ReplicatedFilesTest {
       String newLeaderId = cluster.waitForLeader(followerIds);
       assertFailsWith(ErrorCode.DISK_FULL, () -> commitFile(cluster, newLeaderId, CONTENT));
       assertThat(cluster.submit(newLeaderId, "log is still writable")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void readsFileFromPeersOnMemberWithFullDisk() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String fullId = cluster.getOtherIds(leaderId).getFirst();
+      List<String> sourceIds = cluster.getOtherIds(fullId);
+      cluster.fillDisks(List.of(fullId));
+      cluster.stop(fullId);
+      cluster.startAll();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      cluster.waitForValues(cluster.getState(leaderId).getValues());
+      ReplicatedFiles files = cluster.getStore(fullId).getFiles();
+      try (InputStream input =
+          Channels.newInputStream(files.getVerifiedContent(file).openChannel())) {
+        assertThat(input.readNBytes(10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
+        cluster.dropCalls(call ->
+            call.request() instanceof ReadFileChunk
+                && call.targetId().equals(sourceIds.getFirst()));
+        input.skipNBytes(LocalFiles.CHUNK_BYTES);
+        assertThat(input.readAllBytes())
+            .isEqualTo(Arrays.copyOfRange(CONTENT, LocalFiles.CHUNK_BYTES + 10, CONTENT.length));
+      }
+
+      // The sources cannot repair each other.
+      cluster.dropCalls(
+          call -> call.request() instanceof ReadFileChunk && !call.sourceId().equals(fullId));
+      corruptCopy(cluster, sourceIds.getFirst(), file);
+      assertThat(files.getVerifiedContent(file).readAllBytes()).isEqualTo(CONTENT);
+      corruptCopy(cluster, sourceIds.getLast(), file);
+      assertFailsWith(ErrorCode.STATE_LOST, () -> files.getVerifiedContent(file));
+      assertThat(getPath(cluster, fullId, file)).doesNotExist();
     }
   }
 

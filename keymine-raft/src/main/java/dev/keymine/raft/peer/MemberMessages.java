@@ -81,6 +81,10 @@ public final class MemberMessages {
   public record CopyFile(Origin origin, FileReference file, String sourceId)
       implements Request<Acknowledgement>, CoordinatorOnly {}
 
+  /** Fails with {@code STATE_LOST} unless the receiver's copy of {@code file} is intact. */
+  public record VerifyFile(FileReference file)
+      implements Request<Acknowledgement>, CoordinatorOnly {}
+
   /** Reads the chunk of {@code file} that starts at byte {@code offset}. */
   public record ReadFileChunk(FileReference file, long offset)
       implements Request<FileChunk>, CoordinatorOnly {}
