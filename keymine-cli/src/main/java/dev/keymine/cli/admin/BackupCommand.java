@@ -14,6 +14,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -47,12 +48,44 @@ public final class BackupCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       OutputFile.checkWritable("FILE", file);
+      List<JsonObject> manifests = new ArrayList<>();
       OutputFile.writePrivateFile(
-          file, output -> client.downloadResponse(ApiRequest.create("GET", "backup"), output));
-      if (Files.isRegularFile(file)) {
-        getEnvironment().printLine(describeBackup(readManifest(file)));
+          file,
+          output -> client.downloadResponse(ApiRequest.create("GET", "backup"), output),
+          newFile -> manifests.add(verifyReplacement(newFile)));
+      for (JsonObject manifest : manifests) {
+        getEnvironment().printLine(describeBackup(manifest));
       }
       return ExitStatus.SUCCESS;
+    }
+
+    /** A scheduled backup may reach coordinators that are empty because they await a restore. */
+    private JsonObject verifyReplacement(Path newFile) throws IOException {
+      JsonObject manifest = readManifest(newFile, "The response");
+      if (isEmpty(manifest)
+          && Files.exists(file)
+          && Files.size(file) > 0
+          && !hasEmptyBackup(file)) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT,
+            "The cluster has no users, snapshots or jobs, so its backup does not replace %s; restore that file, or use another name"
+                .formatted(file));
+      }
+      return manifest;
+    }
+
+    private static boolean hasEmptyBackup(Path file) throws IOException {
+      try {
+        return isEmpty(readManifest(file, file.toString()));
+      } catch (KeymineException notIntact) {
+        return false;
+      }
+    }
+
+    private static boolean isEmpty(JsonObject manifest) {
+      return manifest.getObjects("users").isEmpty()
+          && manifest.getStrings("snapshots").isEmpty()
+          && manifest.getLong("job_count") == 0;
     }
   }
 
@@ -73,7 +106,7 @@ public final class BackupCommand {
 
     @Override
     protected int execute(ApiClient client) throws IOException {
-      JsonObject manifest = readManifest(file);
+      JsonObject manifest = readManifest(file, file.toString());
       getEnvironment().printLine(describeBackup(manifest));
       ApiRequest check =
           ApiRequest.create("GET", "restore").withParameter("backup_id", manifest.getString("id"));
@@ -83,6 +116,8 @@ public final class BackupCommand {
       }
       if (!dryRun) {
         client.send(ApiRequest.create("POST", "restore").withFile(file));
+        // The manifests of release 0.3.0 do not tell uploads from other snapshots.
+        printUploadFiles(client);
       }
       getEnvironment()
           .printMessage(
@@ -91,10 +126,25 @@ public final class BackupCommand {
                   + manifest.getString("created_at"));
       return ExitStatus.SUCCESS;
     }
+
+    private void printUploadFiles(ApiClient client) throws IOException {
+      for (JsonObject snapshot :
+          client.send(ApiRequest.create("GET", "snapshots")).getObjects("snapshots")) {
+        if (snapshot.hasValue("upload")) {
+          getEnvironment()
+              .printLine(
+                  "Upload %s of %s needs its file %s in the cache-uploads of a worker"
+                      .formatted(
+                          snapshot.getString("name"),
+                          snapshot.getString("owner"),
+                          snapshot.getObject("upload").getString("file_name")));
+        }
+      }
+    }
   }
 
   /** Verifies the CRC of every entry, and returns the manifest. */
-  private static JsonObject readManifest(Path file) throws IOException {
+  private static JsonObject readManifest(Path file, String description) throws IOException {
     // ZipFile detects a truncation between two entries, and ZipInputStream a wrong CRC.
     try (ZipFile archive = new ZipFile(file.toFile());
         ZipInputStream entries =
@@ -111,7 +161,7 @@ public final class BackupCommand {
     } catch (ZipException | EOFException failure) {
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
-          file + " is not an intact backup: " + failure.getMessage(),
+          description + " is not an intact backup: " + failure.getMessage(),
           failure);
     }
   }
@@ -121,13 +171,21 @@ public final class BackupCommand {
         manifest.getObjects("users").stream()
             .map(user -> user.getString("name") + (user.getBoolean("admin") ? " (admin)" : ""))
             .toList();
+    List<String> unfinishedJobs =
+        manifest.getObjects("omitted_unfinished_jobs").stream()
+            .map(job ->
+                "%s of %s on %s"
+                    .formatted(
+                        job.getString("id"), job.getString("owner"), job.getString("snapshot")))
+            .toList();
+    List<String> uploads = manifest.getStrings("uploads");
     long omittedUploadCount = manifest.getLong("omitted_upload_count");
     return """
     Backup of %s, by version %s
     Users, with their tokens: %s
     Snapshots, with their readers: %s
     Finished jobs: %,d, with %,d bytes of results
-    Not included: %d unfinished job(s)%s; jobs whose result was lost: %s\
+    Not included: %d unfinished job(s)%s%s%s; jobs whose result was lost: %s\
     """
         .formatted(
             manifest.getString("created_at"),
@@ -137,6 +195,8 @@ public final class BackupCommand {
             manifest.getLong("job_count"),
             manifest.getLong("result_bytes"),
             manifest.getLong("omitted_unfinished_job_count"),
+            unfinishedJobs.isEmpty() ? "" : " (" + formatNames(unfinishedJobs) + ")",
+            uploads.isEmpty() ? "" : "; the files of the uploads " + formatNames(uploads),
             omittedUploadCount == 0 ? "" : ", " + omittedUploadCount + " uploaded snapshot(s)",
             formatNames(manifest.getStrings("omitted_lost_jobs")));
   }
