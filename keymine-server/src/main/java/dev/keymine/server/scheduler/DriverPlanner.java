@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToIntFunction;
 
 /**
  * The scheduling policy: from the waiting jobs, the running drivers and the free hosts, decides
@@ -41,9 +41,9 @@ final class DriverPlanner {
   /**
    * A job that could run now, with the workers that have its shards.
    *
-   * @param avoidedWorkerId a host from which the previous driver could not reach the shards
+   * @param holdCounts by host, how many of the job's drivers could not reach the shards from there
    */
-  record WaitingJob(JobRecord job, Set<String> shardWorkerIds, @Nullable String avoidedWorkerId) {}
+  record WaitingJob(JobRecord job, Set<String> shardWorkerIds, Map<String, Integer> holdCounts) {}
 
   /** A job that has a driver. */
   record RunningJob(JobRecord job, boolean held) {}
@@ -79,15 +79,12 @@ final class DriverPlanner {
   private final Map<String, Host> hosts = new TreeMap<>();
   private final Map<String, Integer> driverCountByUser = new HashMap<>();
   private final Map<String, Integer> slotCountByUser = new HashMap<>();
-  private final long maxDriverMemoryBytes;
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
   private DriverPlanner(
       List<RunningJob> running, List<WorkerRegistration> workers, long nowMillis) {
     this.nowMillis = nowMillis;
     workers.forEach(worker -> hosts.put(worker.getWorkerId(), new Host(worker)));
-    maxDriverMemoryBytes =
-        workers.stream().mapToLong(WorkerRegistration::driverMemoryBytes).max().orElse(0);
     running.forEach(this::addDriver);
   }
 
@@ -150,13 +147,17 @@ final class DriverPlanner {
     boolean requiresLarge = hasHighPriority(job) || job.execution().needsLargeShare();
     boolean prefersLarge =
         requiresLarge || job.submission().selectedColumnCount() > MAX_SMALL_COLUMN_COUNT;
-    if ((prefersLarge && startInFreeSlots(waiting, true))
-        || (!requiresLarge && startInFreeSlots(waiting, false))
-        || startByPreemption(waiting, requiresLarge)) {
-      return true;
+    List<List<Host>> tiers = groupHostsByHoldCount(waiting);
+    for (List<Host> tier : tiers) {
+      if ((prefersLarge && startInFreeSlots(waiting, tier, true))
+          || (!requiresLarge && startInFreeSlots(waiting, tier, false))
+          || startByPreemption(waiting, tier, requiresLarge)) {
+        return true;
+      }
     }
     if (requiresLarge) {
-      listCandidateHosts(waiting, true).stream()
+      tiers.stream()
+          .flatMap(tier -> listCandidateHosts(waiting, tier, true).stream())
           .filter(host -> !host.hasLargeDriver())
           .findFirst()
           .ifPresent(host -> host.reserved = true);
@@ -164,8 +165,24 @@ final class DriverPlanner {
     return false;
   }
 
-  private boolean startInFreeSlots(WaitingJob waiting, boolean large) {
-    for (Host host : listCandidateHosts(waiting, large)) {
+  /**
+   * Returns growing lists of hosts: those where the job was held least often, and then also those
+   * with each higher count. Any host may be the only one that reaches all shards.
+   */
+  private List<List<Host>> groupHostsByHoldCount(WaitingJob waiting) {
+    ToIntFunction<Host> holdCount =
+        host -> waiting.holdCounts().getOrDefault(host.worker.getWorkerId(), 0);
+    return hosts.values().stream()
+        .mapToInt(holdCount)
+        .distinct()
+        .sorted()
+        .mapToObj(max ->
+            hosts.values().stream().filter(host -> holdCount.applyAsInt(host) <= max).toList())
+        .toList();
+  }
+
+  private boolean startInFreeSlots(WaitingJob waiting, List<Host> tier, boolean large) {
+    for (Host host : listCandidateHosts(waiting, tier, large)) {
       if (host.countFreeSlots() >= countSlots(large)) {
         startDriver(waiting.job(), host, large);
         return true;
@@ -174,11 +191,11 @@ final class DriverPlanner {
     return false;
   }
 
-  private boolean startByPreemption(WaitingJob waiting, boolean large) {
+  private boolean startByPreemption(WaitingJob waiting, List<Host> tier, boolean large) {
     Host bestHost = null;
     List<RunningJob> bestVictims = List.of();
     long bestCostMillis = Long.MAX_VALUE;
-    for (Host host : listCandidateHosts(waiting, large)) {
+    for (Host host : listCandidateHosts(waiting, tier, large)) {
       List<RunningJob> victims = selectVictims(waiting.job(), host, large);
       long costMillis = victims.stream().mapToLong(this::computePreemptionCost).sum();
       if (!victims.isEmpty() && costMillis < bestCostMillis) {
@@ -236,14 +253,15 @@ final class DriverPlanner {
     return driver.held() ? 0 : nowMillis - driver.job().getPlacement().startTimeMillis();
   }
 
-  /** Returns the hosts that may run the job, best first. */
-  private List<Host> listCandidateHosts(WaitingJob waiting, boolean large) {
-    long minMemoryBytes = large ? maxDriverMemoryBytes / 2 : 0;
-    return hosts.values().stream()
+  /** Returns the hosts of {@code tier} that may run the job, best first. */
+  private static List<Host> listCandidateHosts(WaitingJob waiting, List<Host> tier, boolean large) {
+    long maxMemoryBytes =
+        tier.stream().mapToLong(host -> host.worker.driverMemoryBytes()).max().orElse(0);
+    long minMemoryBytes = large ? maxMemoryBytes / 2 : 0;
+    return tier.stream()
         .filter(host -> !host.reserved && host.worker.driverMemoryBytes() >= minMemoryBytes)
         .sorted(
             Comparator.comparingLong((Host host) -> large ? -host.worker.driverMemoryBytes() : 0)
-                .thenComparing(host -> host.worker.getWorkerId().equals(waiting.avoidedWorkerId()))
                 .thenComparing(Host::hasLargeDriver)
                 .thenComparing(
                     host -> !waiting.shardWorkerIds().contains(host.worker.getWorkerId()))

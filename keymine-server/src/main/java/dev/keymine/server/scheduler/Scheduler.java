@@ -36,8 +36,9 @@ public final class Scheduler {
   private static final long TIMEOUT_GRACE_MILLIS = 120_000;
 
   /**
-   * A driver that is held this long, doubled with each start, although the leader reaches the
-   * shards' workers, moves to another host: the cut may be between its host and those workers.
+   * A driver that is held this long, doubled with each return to its host, although the leader
+   * reaches the shards' workers, moves to another host: the cut may be between its host and those
+   * workers.
    */
   private static final long RELOCATION_MILLIS = 15_000;
 
@@ -74,6 +75,13 @@ public final class Scheduler {
   private final WorkerDirectory directory;
   private final BiConsumer<JobRecord, List<String>> expireJob;
   private final Map<String, Hold> holds = new HashMap<>();
+
+  /**
+   * By job and host, the drivers that were withdrawn while held, although the leader reached the
+   * shards.
+   */
+  private final Map<String, Map<String, Integer>> holdCounts = new HashMap<>();
+
   private final Map<String, Long> retryTimesMillis = new HashMap<>();
   private final Map<AvailabilityKey, Availability> availabilities = new HashMap<>();
   private MembershipVersion availabilityVersion = MembershipVersion.NONE;
@@ -104,6 +112,7 @@ public final class Scheduler {
     Set<String> activeIds =
         active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     holds.keySet().retainAll(activeIds);
+    holdCounts.keySet().retainAll(activeIds);
     retryTimesMillis.values().removeIf(timeMillis -> timeMillis <= nowMillis);
     MembershipVersion membershipVersion = directory.getVersion();
     if (!membershipVersion.equals(availabilityVersion)) {
@@ -151,9 +160,7 @@ public final class Scheduler {
       if (remainingMillis <= 0) {
         expireJob.accept(job, shardIds);
       } else if (shardIds.isEmpty() && !availability.shardWorkerIds().isEmpty()) {
-        waiting.add(
-            new WaitingJob(
-                job, availability.shardWorkerIds(), hold == null ? null : hold.workerId()));
+        waiting.add(new WaitingJob(job, availability.shardWorkerIds(), getHoldCounts(job)));
       }
     }
     waiting = DriverPlanner.sortFairly(waiting, running);
@@ -194,6 +201,12 @@ public final class Scheduler {
       List<Command.Withdrawal> withdrawals, List<Command.DriverStart> starts, long nowMillis) {
     log.submitCommand(new Command.ScheduleDrivers(withdrawals, starts, nowMillis));
     for (Command.Withdrawal withdrawal : withdrawals) {
+      Hold hold = holds.get(withdrawal.driver().jobId());
+      if (hold != null && hold.sinceMillis() < nowMillis) {
+        holdCounts
+            .computeIfAbsent(withdrawal.driver().jobId(), _ -> new HashMap<>())
+            .merge(hold.workerId(), 1, Integer::sum);
+      }
       LOGGER.log(
           Level.INFO,
           "job=%s epoch=%d: driver withdrawn because %s"
@@ -252,7 +265,8 @@ public final class Scheduler {
     if (!host.incarnation().equals(job.getPlacement().incarnation())) {
       return new Command.Withdrawal(job.getDriverId(), lossCause, workerId + " restarted");
     }
-    long relocationMillis = RELOCATION_MILLIS << Math.min(job.execution().startCount() - 1, 5);
+    long relocationMillis =
+        RELOCATION_MILLIS << Math.min(getHoldCounts(job).getOrDefault(workerId, 0), 5);
     if (hold != null
         && nowMillis - hold.sinceMillis() >= relocationMillis
         && job.submission().getRemainingMillis(nowMillis) > RELOCATION_MILLIS) {
@@ -260,6 +274,10 @@ public final class Scheduler {
           job.getDriverId(), WithdrawalCause.PREEMPTED, workerId + " cannot reach the shards");
     }
     return null;
+  }
+
+  private Map<String, Integer> getHoldCounts(JobRecord job) {
+    return holdCounts.getOrDefault(job.getId(), Map.of());
   }
 
   private Availability getAvailability(JobRecord job) {

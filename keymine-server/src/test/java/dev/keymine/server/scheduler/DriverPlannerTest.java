@@ -46,7 +46,7 @@ class DriverPlannerTest {
     for (int i = 0; i < 5; i++) {
       waiting.add(
           new WaitingJob(
-              createJob("j" + i, "user" + i, 20, Priority.NORMAL), Set.of("worker-2"), null));
+              createJob("j" + i, "user" + i, 20, Priority.NORMAL), Set.of("worker-2"), Map.of()));
     }
     assertThat(planDrivers(3, 0).starts())
         .extracting(start -> start.placement().workerId())
@@ -195,7 +195,7 @@ class DriverPlannerTest {
   }
 
   private void addWaiting(JobRecord job) {
-    waiting.add(new WaitingJob(job, Set.of("worker-0"), null));
+    waiting.add(new WaitingJob(job, Set.of("worker-0"), Map.of()));
   }
 
   private void addRunning(JobRecord job, int workerIndex, boolean large, boolean held) {

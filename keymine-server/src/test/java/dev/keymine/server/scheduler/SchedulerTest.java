@@ -28,11 +28,14 @@ import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs scheduling rounds at chosen times, on a real log with one member. */
 class SchedulerTest {
@@ -77,6 +80,43 @@ class SchedulerTest {
     scheduler.runRound(16_001);
     assertThat(getJob().getPlacement().workerId()).isEqualTo("worker-1");
     assertThat(getJob().getDriverId().epoch()).isGreaterThan(first.epoch());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NORMAL, 100", "HIGH, 100", "HIGH, 104", "HIGH, 400"})
+  void triesEveryHostBeforeOneThatWasHeld(JobOptions.Priority priority, int firstMemoryPercent) {
+    List<WorkerRegistration> workers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      WorkerRegistration worker = Fixtures.createWorker(i);
+      workers.add(
+          new WorkerRegistration(
+              worker.capacity(),
+              worker.incarnation(),
+              worker.host(),
+              worker.port(),
+              worker.driverMemoryBytes() * (i == 0 ? firstMemoryPercent : 100) / 100));
+      log.submitCommand(new Command.RegisterWorker(workers.get(i)));
+      sendHeartbeat(workers.get(i), List.of());
+    }
+    JobOptions options = Fixtures.createOptions(-1, 0, priority);
+    log.submitCommand(
+        new Command.SubmitJob(JobSubmission.create(JOB_ID, "ana", null, SNAPSHOT, options, 0)));
+
+    // Every driver is held. It moves after 15 s, and after 30 s on a host's second turn.
+    long nowMillis = 0;
+    for (long holdMillis : new long[] {15_000, 30_000}) {
+      for (WorkerRegistration worker : workers) {
+        scheduler.runRound(nowMillis);
+        assertThat(getJob().getPlacement().workerId()).isEqualTo(worker.getWorkerId());
+        sendHeartbeat(worker, List.of(createHeldDriver(getJob().getDriverId())));
+        scheduler.runRound(nowMillis);
+        nowMillis += holdMillis;
+        scheduler.runRound(nowMillis - 1);
+        assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+        scheduler.runRound(nowMillis);
+        assertThat(getJob().state()).isEqualTo(JobState.QUEUED);
+      }
+    }
   }
 
   @Test
@@ -190,6 +230,10 @@ class SchedulerTest {
   }
 
   private void reportHold(DriverId driver) {
+    sendHeartbeat(0, List.of(createHeldDriver(driver)));
+  }
+
+  private static Heartbeat.Driver createHeldDriver(DriverId driver) {
     JobProgress held =
         new JobProgress(
             "encode",
@@ -202,7 +246,7 @@ class SchedulerTest {
             -1,
             List.of(),
             JobViews.createEmptyStatistics(5));
-    sendHeartbeat(0, List.of(new Heartbeat.Driver(driver, held)));
+    return new Heartbeat.Driver(driver, held);
   }
 
   /** Submits the job and starts its driver, both at time 0. */
@@ -220,15 +264,12 @@ class SchedulerTest {
   }
 
   private void sendHeartbeat(int workerIndex, List<Heartbeat.Driver> drivers) {
+    sendHeartbeat(Fixtures.createWorker(workerIndex), drivers);
+  }
+
+  private void sendHeartbeat(WorkerRegistration worker, List<Heartbeat.Driver> drivers) {
     directory.answerHeartbeat(
         new Heartbeat(
-            Fixtures.createWorker(workerIndex),
-            true,
-            null,
-            0,
-            drivers,
-            List.of(),
-            List.of(),
-            Fixtures.WORKER_REPORT));
+            worker, true, null, 0, drivers, List.of(), List.of(), Fixtures.WORKER_REPORT));
   }
 }
