@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.client.format.ColumnLists;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
 
 /** Serves the stored result of a job: as a file, in each format, in pages, ranked and compared. */
 final class ResultRoutes {
+  static final String STATE_HEADER = "Keymine-Job-State";
+
   private static final int MAX_REQUESTS_PER_USER = 16;
   private static final int DEFAULT_PAGE_LIMIT = 100;
   private static final int DEFAULT_DIFF_LIMIT = 20;
@@ -89,10 +92,24 @@ final class ResultRoutes {
     Route.Action openResult =
         exchange -> {
           try (ResultReader reader = openResult(exchange, exchange.pathVariable())) {
+            describeResult(exchange, reader);
             action.execute(exchange, reader);
           }
         };
     return exchange -> limiter.execute(openResult, exchange);
+  }
+
+  /** Sets the response headers. The job may have finished since an interim result was opened. */
+  private void describeResult(Exchange exchange, ResultReader reader) {
+    boolean complete =
+        reader.isComplete()
+            && service.getJob(exchange.getCaller(), exchange.pathVariable()).state()
+                == JobState.COMPLETE;
+    exchange
+        .response()
+        .getHeaders()
+        .put(STATE_HEADER, JsonObject.formatEnum(complete ? JobState.COMPLETE : JobState.PARTIAL))
+        .put("Keymine-Checked-Level", reader.getCheckedLevel());
   }
 
   private Path getRequestedFile(Exchange exchange, String jobId) {
@@ -117,7 +134,6 @@ final class ResultRoutes {
                 query.getStrings("extract").stream()
                     .map(key -> ColumnLists.parseLists(List.of(key)))
                     .toList()));
-    exchange.response().getHeaders().put("Keymine-Job-State", JsonObject.formatEnum(job.state()));
     long requestedBytes = format.listsItems() ? estimateHeapBytes(reader) : 0;
     try (ResultMemory.Reservation reservation =
         memory.reserveForListing(exchange.getCaller().name(), requestedBytes)) {
@@ -132,6 +148,12 @@ final class ResultRoutes {
 
   private void sendFile(Exchange exchange) throws IOException {
     Path file = getRequestedFile(exchange, exchange.pathVariable());
+    if (service.getJob(exchange.getCaller(), exchange.pathVariable()).options().getType()
+        == JobType.PROFILE) {
+      try (ResultReader reader = ResultFile.open(file)) {
+        describeResult(exchange, reader);
+      }
+    }
     exchange.sendStream("application/octet-stream", output -> Files.copy(file, output));
   }
 

@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.api.result.ViolationFile;
@@ -93,7 +94,9 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             job.options().getType());
     int top = (int) exchange.query().getLong("top", 0, Summary.MAX_TOP, 0);
     Path file = service.getResultFile(exchange.getCaller(), job.id());
-    exchange.response().getHeaders().put("Keymine-Job-State", JsonObject.formatEnum(job.state()));
+    // The job is final now, but may not have been when it was first read.
+    JobState state = service.getJob(exchange.getCaller(), job.id()).state();
+    exchange.response().getHeaders().put(ResultRoutes.STATE_HEADER, JsonObject.formatEnum(state));
     if (format == ReportFormat.JSON) {
       exchange.sendStream(Exchange.JSON_TYPE, output -> Files.copy(file, output));
       return;

@@ -247,6 +247,7 @@ paths:
           description: Chunked. After a failure the connection is closed without the final chunk.
           headers:
             Keymine-Job-State: {schema: {enum: [complete, partial]}}
+            Keymine-Checked-Level: {description: "The highest fully checked level of this body, or -1", schema: {type: integer, format: int64}}
           content:
             text/plain: {schema: {type: string}}
             text/csv: {schema: {type: string}}

@@ -43,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP protocol, byte by byte, over a service that holds one result. */
 class ApiServerTest {
@@ -55,8 +57,7 @@ class ApiServerTest {
   /** Blocks the requests for the result while a test holds it. */
   private final ReentrantLock resultLock = new ReentrantLock();
 
-  @BeforeEach
-  void startServer() throws IOException {
+  private void writeResult(int checkedLevel) throws IOException {
     ProfileResult result =
         new ProfileResult(
             List.of(new ColumnStatistics("a", 0, 1), new ColumnStatistics("b", 0, 1)),
@@ -67,11 +68,16 @@ class ApiServerTest {
             new int[0],
             List.of(new int[0], new int[] {0}, new int[] {1}),
             List.of(new ItemBlock(new long[][] {{0b010}}, new long[][] {{0b101}})),
-            2,
+            checkedLevel,
             List.of());
     try (OutputStream output = Files.newOutputStream(getResultFile())) {
       ResultFile.write(result, output);
     }
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    writeResult(2);
     JobView job =
         JobView.builder()
             .setId("1")
@@ -93,7 +99,7 @@ class ApiServerTest {
                 (_, method, _) ->
                     switch (method.getName()) {
                       case "authenticate" -> User.ADMIN;
-                      case "getResultFile" -> getResultFile();
+                      case "getResultFile", "getLatestResultFile" -> getResultFile();
                       case "getJob" -> job;
                       case "submitJob" -> {
                         var _ = getResultFile();
@@ -118,6 +124,19 @@ class ApiServerTest {
         .startsWith("HTTP/1.1 200")
         .contains("FD 0->1\n", "UCC 0\n")
         .endsWith(FINAL_CHUNK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"result?format=canonical&", "items?", "summary?", "file?"})
+  void describesTheResultThatItSendsAndNotTheJobsLaterState(String resource) throws IOException {
+    String request = "GET /api/v1/jobs/1/" + resource + "interim=true HTTP/1.1";
+    assertThat(sendRequest(request))
+        .contains("Keymine-Job-State: complete\r\n", "Keymine-Checked-Level: 2\r\n");
+
+    // The job has become complete since its interim result was selected.
+    writeResult(1);
+    assertThat(sendRequest(request))
+        .contains("Keymine-Job-State: partial\r\n", "Keymine-Checked-Level: 1\r\n");
   }
 
   @Test
