@@ -28,6 +28,8 @@ class Profile:
         self.row_count: int = status["stats"]["row_count"]
         self.complete: bool = status["state"] == "complete"
         """False if items with more columns than the checked levels may be missing."""
+        self.checked_levels: list[int] = status["levels_checked"]
+        """The LHS sizes of which the result has every item."""
 
     @cached_property
     def keys(self) -> list[tuple[str, ...]]:

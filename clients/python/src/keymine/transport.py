@@ -24,6 +24,8 @@ _PROBE_INTERVAL_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 3.0
 _RETRY_DELAY_SECONDS = 0.1
 _BLOCK_BYTES = 1 << 18
+_MAX_TIMEOUT_RESTART_COUNT = 3
+"""Bounds the repetitions of a long request that always fails."""
 
 
 @dataclass(frozen=True)
@@ -83,15 +85,21 @@ class Transport:
         urls = self._config.coordinators
         deadline = None
         attempt_count = 0
+        restart_count = 0
         while True:
             url = self._leader_url
+            confirmed = threading.Event()
             try:
-                return self._attempt_request(url, request, read_body)
+                return self._attempt_request(url, request, read_body, confirmed)
             except ssl.SSLCertVerificationError as error:
                 message = f"The certificate of {url} is not trusted; check ca_certificate"
                 raise KeymineError("unauthenticated", message) from error
             except (_RetryableError, OSError, http.client.HTTPException) as error:
                 attempt_count += 1
+                # The time for which the leader has worked, as on a scan, is not retry time.
+                if confirmed.is_set() and restart_count < _MAX_TIMEOUT_RESTART_COUNT:
+                    restart_count += 1
+                    deadline = None
                 deadline = deadline or time.monotonic() + self._retry_timeout
                 if attempt_count > len(urls) and time.monotonic() >= deadline:
                     raise KeymineError("unavailable", f"{url}: {error}") from error
@@ -103,7 +111,11 @@ class Transport:
                     time.sleep(_RETRY_DELAY_SECONDS)
 
     def _attempt_request(
-        self, url: str, request: Request, read_body: Callable[[http.client.HTTPResponse], T]
+        self,
+        url: str,
+        request: Request,
+        read_body: Callable[[http.client.HTTPResponse], T],
+        confirmed: threading.Event,
     ) -> T:
         headers = {"Authorization": f"Bearer {self._config.token}"}
         with contextlib.ExitStack() as resources:
@@ -118,16 +130,28 @@ class Transport:
             connection = resources.enter_context(self._open_connection(url))
             # A scan takes any time, so the probes replace the timeout.
             connection.sock.settimeout(None)
-            resources.enter_context(self._monitor_leader(url, connection.sock))
+            resources.enter_context(self._monitor_leader(url, connection.sock, confirmed))
             connection.request(request.method, request.format_target(), body, headers)
             response = connection.getresponse()
+            # http.client takes the end of the stream for the end of the header, and of the body.
+            if response.length is None and not response.chunked:
+                raise http.client.HTTPException("the response is truncated or has no length")
             if response.status >= 300:
                 raise _read_error(response)
-            return read_body(response)
+            value = read_body(response)
+            # Unlike read(), read(size) does not raise for a body that is shorter than its length.
+            if response.length:
+                raise http.client.IncompleteRead(b"", response.length)
+            return value
 
     @contextlib.contextmanager
-    def _monitor_leader(self, url: str, request_socket: socket.socket) -> Iterator[None]:
-        """Shuts ``request_socket`` down once ``url`` stops confirming that it is the leader."""
+    def _monitor_leader(
+        self, url: str, request_socket: socket.socket, confirmed: threading.Event
+    ) -> Iterator[None]:
+        """Shuts ``request_socket`` down once ``url`` stops confirming that it is the leader.
+
+        Sets ``confirmed`` at its first confirmation.
+        """
         finished = threading.Event()
 
         def probe_leader() -> None:
@@ -136,6 +160,7 @@ class Transport:
                     with contextlib.suppress(OSError):
                         request_socket.shutdown(socket.SHUT_RDWR)
                     return
+                confirmed.set()
 
         threading.Thread(target=probe_leader, daemon=True).start()
         try:

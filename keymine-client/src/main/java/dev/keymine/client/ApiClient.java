@@ -23,6 +23,9 @@ public final class ApiClient {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofMillis(350));
   private static final Duration WARNING_DELAY = Duration.ofSeconds(3);
 
+  /** Bounds the repetitions of a long request that always fails. */
+  private static final int MAX_TIMEOUT_RESTART_COUNT = 3;
+
   private final CoordinatorConnector connector;
   private final List<String> coordinators;
   private final Consumer<String> warningListener;
@@ -88,7 +91,10 @@ public final class ApiClient {
     execute(request, /* streamed= */ true, download::copyBody, download::getWrittenBytes);
   }
 
-  /** Retries until the timeout, which restarts whenever {@code progress} grows. */
+  /**
+   * Retries until the timeout. It restarts whenever {@code progress} grows, and after a long
+   * attempt on the leader, such as a scan.
+   */
   private void execute(
       ApiRequest request, boolean streamed, BodyReader reader, LongSupplier progress) {
     boolean possiblyExecuted = false;
@@ -97,6 +103,7 @@ public final class ApiClient {
     long lastProgress = -1;
     Failure reported = null;
     int retryIndex = 0;
+    int restartCount = 0;
     for (int attemptIndex = 0; ; attemptIndex++) {
       Failure failure;
       try {
@@ -114,7 +121,8 @@ public final class ApiClient {
       }
       possiblyExecuted |= failure.possiblyExecuted();
 
-      if (progress.getAsLong() > lastProgress) {
+      if (progress.getAsLong() > lastProgress
+          || (connector.wasLeaderConfirmed() && restartCount++ < MAX_TIMEOUT_RESTART_COUNT)) {
         lastProgress = progress.getAsLong();
         retryIndex = 0;
         firstFailureNanos = System.nanoTime();

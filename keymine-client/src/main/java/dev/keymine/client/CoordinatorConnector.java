@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.security.NodeCredentials;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,6 +44,7 @@ final class CoordinatorConnector {
 
   private final ClientConfig config;
   private @Nullable SSLSocketFactory socketFactory;
+  private boolean leaderConfirmed;
 
   /** A response. The body is empty if there is none. */
   record Response(int status, @Nullable String contentType, InputStream body) {}
@@ -80,6 +82,7 @@ final class CoordinatorConnector {
    * @param streamed whether to return once the header has arrived, and not the whole body
    */
   Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
+    leaderConfirmed = false;
     FutureTask<Response> response =
         new FutureTask<>(() -> exchangeMessages(baseUrl, request, streamed));
     Thread.ofPlatform().daemon().name("api-request").start(response);
@@ -92,6 +95,7 @@ final class CoordinatorConnector {
           if (!baseUrl.equals(leaderUrl) && response.cancel(true)) {
             throw new LeaderLostException(leaderUrl);
           }
+          leaderConfirmed |= !response.isDone();
         }
       }
     } catch (ExecutionException failure) {
@@ -103,6 +107,13 @@ final class CoordinatorConnector {
       Thread.currentThread().interrupt();
       throw KeymineException.from(interrupt);
     }
+  }
+
+  /**
+   * Returns whether the coordinator confirmed its leadership while it worked on the last request.
+   */
+  boolean wasLeaderConfirmed() {
+    return leaderConfirmed;
   }
 
   private Response exchangeMessages(String baseUrl, ApiRequest request, boolean streamed)
@@ -144,6 +155,14 @@ final class CoordinatorConnector {
       }
     }
     int status = connection.getResponseCode();
+    if (status != HttpURLConnection.HTTP_NO_CONTENT
+        && connection.getContentLengthLong() < 0
+        && !"chunked".equalsIgnoreCase(connection.getHeaderField("Transfer-Encoding"))) {
+      // HttpURLConnection takes the end of the stream for the end of the header, and of the body.
+      connection.disconnect();
+      throw new EOFException(
+          "the response with status " + status + " is truncated or has no length");
+    }
     InputStream body =
         status < HttpURLConnection.HTTP_BAD_REQUEST
             ? connection.getInputStream()

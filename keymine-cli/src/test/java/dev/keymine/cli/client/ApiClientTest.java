@@ -18,12 +18,15 @@ import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import dev.keymine.server.http.ApiServer;
 import dev.keymine.server.service.ClusterService;
+import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +37,9 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -224,6 +230,76 @@ class ApiClientTest {
     String leader = startServer(exchange -> sendJson(exchange, 200, "FD 0->2\nFD 0->3\n"));
     assertThatThrownBy(() -> createClient(crashing, leader).downloadResponse(LIST_JOBS, output))
         .hasMessageContaining("differs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n"
+            + "a\r\n{\"id\":\"1\"}\r\n0",
+        "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 10\r\n\r\n{\"id\":\"1\"}",
+        "HTTP/1.1 503 Unavailable\r\nContent-Type: application/json\r\nContent-Length: 10\r\n\r\n{\"error\":{"
+      })
+  void retriesAResponseThatIsCutAtAnyByte(String response) throws IOException {
+    String leader = startServer(exchange -> sendJson(exchange, 200, "{\"id\":\"1\"}"));
+    for (int length = 0; length < response.length(); length++) {
+      String prefix = response.substring(0, length);
+      try (ServerSocket cutting = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+        executor.execute(() -> answerRequests(cutting, prefix));
+        String url = "http://127.0.0.1:" + cutting.getLocalPort();
+        output.reset();
+        createClient(url, leader).downloadResponse(LIST_JOBS, output);
+        assertThat(output.toString(StandardCharsets.UTF_8)).as(prefix).isEqualTo("{\"id\":\"1\"}");
+        assertThat(createClient(url, leader).send(LIST_JOBS).findString("id"))
+            .as(prefix)
+            .isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void doesNotCountTheLeadersWorkAsRetryTime() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    String leader = startSlowLeader(() -> requestCount.incrementAndGet() > 1);
+    String follower = startServer(exchange -> sendError(exchange, 421, "not_leader", leader));
+    assertThat(createClient(follower).send(LIST_JOBS).getString("id")).isEqualTo("1");
+  }
+
+  @Test
+  void stopsRetryingALongRequestThatAlwaysFails() throws IOException {
+    String leader = startSlowLeader(() -> false);
+    assertThatThrownBy(() -> createClient(leader).send(LIST_JOBS)).hasMessage("unavailable");
+  }
+
+  /** Fails each request for which {@code succeeds} is false, once it has answered two probes. */
+  private String startSlowLeader(BooleanSupplier succeeds) throws IOException {
+    Semaphore probes = new Semaphore(0);
+    return startServer(exchange -> {
+      if (exchange.getRequestURI().getPath().equals("/health")) {
+        sendJson(exchange, 200, "{\"leader\":true}");
+        probes.release();
+      } else if (succeeds.getAsBoolean()) {
+        sendJson(exchange, 200, "{\"id\":\"1\"}");
+      } else {
+        probes.acquireUninterruptibly(2);
+        sendError(exchange, 503, "unavailable", null);
+      }
+    });
+  }
+
+  /** Sends {@code response} to each request and closes its connection, until the server closes. */
+  private static void answerRequests(ServerSocket server, String response) {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
+            .lines()
+            .takeWhile(line -> !line.isEmpty())
+            .forEach(_ -> {});
+        socket.getOutputStream().write(response.getBytes(StandardCharsets.UTF_8));
+      } catch (IOException closed) {
+        return;
+      }
+    }
   }
 
   @Test
