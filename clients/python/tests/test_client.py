@@ -173,3 +173,33 @@ def test_refuses_bad_configurations(
     with pytest.raises(KeymineError) as refusal:
         keymine.connect()
     assert refusal.value.code == "unauthenticated"
+
+
+def test_refuses_a_column_whose_text_would_be_quoted_for_all_but_a_profile(
+    client: keymine.Client,
+) -> None:
+    frame = pandas.DataFrame({"id": [1, 2, 3, 3], "depot": [17, "17", "HEL", "HEL"]})
+    assert set(client.profile(frame).dependencies) == {
+        Dependency(("id",), "depot"),
+        Dependency(("depot",), "id"),
+    }
+    message = "Column 'depot' has the unequal values 17 and '17'"
+    with pytest.raises(ValueError, match=message):
+        client.check(frame, {"keys": [{"columns": ["id"], "where": "depot = 'HEL'"}]})
+    with pytest.raises(ValueError, match=message):
+        client.violations(frame, ["id"])
+    with pytest.raises(ValueError, match=message):
+        client.join(pandas.DataFrame({"depot": ["HEL"]}), frame, ["depot"])
+    with pytest.raises(ValueError, match=message):
+        client.upload(frame, "depots")
+
+
+def test_states_the_checked_levels_of_a_partial_result(client: keymine.Client) -> None:
+    profile = client.profile(ORDERS, max_lhs=1)
+    assert (profile.complete, profile.checked_levels) == (False, [0, 1])
+
+
+def test_refuses_a_directory_without_retries(client: keymine.Client, tmp_path: Path) -> None:
+    (tmp_path / "table.csv").mkdir()
+    with pytest.raises(IsADirectoryError):
+        client.profile(tmp_path / "table.csv")

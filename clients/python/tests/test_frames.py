@@ -16,7 +16,7 @@ DAY_AND_TIMES = [date(2026, 3, 1), datetime(2026, 3, 1, 8), datetime(2026, 3, 1,
 
 
 def read_columns(frame: Any) -> Any:
-    with open_table_file(frame) as path:
+    with open_table_file(frame, allow_repr=True) as path:
         return pyarrow.parquet.read_table(path).flatten().to_pydict()
 
 

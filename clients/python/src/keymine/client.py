@@ -58,17 +58,7 @@ class Client:
         ``options`` are ``readers`` and the input options of the API, such as ``delimiter``.
         """
         with open_table_file(table) as path:
-            query = {
-                "snapshot": name,
-                "file_name": path.name,
-                "size_bytes": path.stat().st_size,
-                "expires_millis": _convert_to_millis("expires", expires),
-                "options": json.dumps(options),
-                "request_id": uuid.uuid4().hex,
-            }
-            self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}))
-            snapshot = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
-        return Snapshot(name, snapshot["id"])
+            return self._upload_file(path, name, expires, options)
 
     def create_snapshot(
         self,
@@ -133,7 +123,8 @@ class Client:
             **_create_scheduling_options(timeout, priority),
         }
         result_type = Profile if max_error is None else ApproximateProfile
-        return result_type(self._transport, self._run_job(table, options, allow_partial))
+        job = self._run_job(table, options, allow_partial, allow_repr=True)
+        return result_type(self._transport, job)
 
     def check(
         self,
@@ -254,16 +245,32 @@ class Client:
         job = self._run_job(next(iter(tables.values())), options, tables=tables)
         return ForeignKeys(self._transport, job["id"])
 
+    def _upload_file(
+        self, path: Path, name: str, expires: Duration | None, options: Mapping[str, object]
+    ) -> Snapshot:
+        query = {
+            "snapshot": name,
+            "file_name": path.name,
+            "size_bytes": path.stat().st_size,
+            "expires_millis": _convert_to_millis("expires", expires),
+            "options": json.dumps(options),
+            "request_id": uuid.uuid4().hex,
+        }
+        self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}))
+        snapshot = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
+        return Snapshot(name, snapshot["id"])
+
     def _run_job(
         self,
         table: Table,
         options: JsonObject,
         allow_partial: bool = False,
         tables: Mapping[str, Table] | None = None,
+        allow_repr: bool = False,
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
         with contextlib.ExitStack() as stack:
-            snapshot = stack.enter_context(self._open_snapshot(table))
+            snapshot = stack.enter_context(self._open_snapshot(table, allow_repr))
             others = {
                 name: snapshot if each is table else stack.enter_context(self._open_snapshot(each))
                 for name, each in (tables or {}).items()
@@ -305,7 +312,7 @@ class Client:
                 )
 
     @contextlib.contextmanager
-    def _open_snapshot(self, table: Table) -> Iterator[Snapshot]:
+    def _open_snapshot(self, table: Table, allow_repr: bool = False) -> Iterator[Snapshot]:
         if isinstance(table, Snapshot):
             yield table
             return
@@ -313,7 +320,8 @@ class Client:
         if isinstance(table, str) and table.startswith(_SOURCE_SCHEMES):
             snapshot = self.create_snapshot(name, table)
         else:
-            snapshot = self.upload(table, name, expires=timedelta(days=1))
+            with open_table_file(table, allow_repr=allow_repr) as path:
+                snapshot = self._upload_file(path, name, timedelta(days=1), {})
         try:
             yield snapshot
         finally:

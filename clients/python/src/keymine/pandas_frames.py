@@ -12,14 +12,16 @@ from keymine.columns import check_column_names, create_column_error
 LOSSLESS_OBJECT_TYPES = {"empty", "string", "bytes", "boolean"}
 
 
-def write_frame(frame: Any, path: Path) -> None:
-    arrays = {name: create_array(name, column) for name, column in list_columns(frame).items()}
+def write_frame(frame: Any, path: Path, *, allow_repr: bool) -> None:
+    arrays = {
+        name: create_array(name, column, allow_repr) for name, column in list_columns(frame).items()
+    }
     write_stream(pyarrow.table(arrays), path)
 
 
-def create_array(name: str, column: Any) -> Any:
+def create_array(name: str, column: Any, allow_repr: bool) -> Any:
     try:
-        return pyarrow.array(convert_column(name, column), from_pandas=True)
+        return pyarrow.array(convert_column(name, column, allow_repr), from_pandas=True)
     except (pyarrow.ArrowException, OverflowError, TypeError, UnicodeError) as error:
         raise create_column_error(name, column.dtype, error) from error
 
@@ -45,7 +47,7 @@ def list_columns(frame: Any) -> dict[str, Any]:
     return levels | columns
 
 
-def convert_column(name: str, column: Any) -> Any:
+def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     """Returns ``column``, as text if no Arrow type keeps its distinct values distinct."""
     # The kind "O" includes periods, and the intervals of pandas.cut.
     if (
@@ -59,24 +61,28 @@ def convert_column(name: str, column: Any) -> Any:
     values = [None if null else value for value, null in zip(column, column.isna(), strict=True)]
     present_values = [value for value in values if value is not None]
     if all(isinstance(value, dict) for value in present_values):
-        return pandas.Series(convert_structs(name, values), dtype=object)
+        return pandas.Series(convert_structs(name, values, allow_repr), dtype=object)
     try:
         distinct_values = list(dict.fromkeys(present_values))
     except TypeError:
         # Lists, which a job must exclude.
         return column
     stored_values = (
-        distinct_values if has_arrow_type(distinct_values) else format_values(name, distinct_values)
+        distinct_values
+        if has_arrow_type(distinct_values)
+        else format_values(name, distinct_values, allow_repr)
     )
     mapping = dict(zip(distinct_values, stored_values, strict=True))
     return pandas.Series([mapping.get(value) for value in values], dtype=object)
 
 
-def convert_structs(name: str, structs: list[Any]) -> list[Any]:
+def convert_structs(name: str, structs: list[Any], allow_repr: bool) -> list[Any]:
     converted: list[Any] = [None if struct is None else {} for struct in structs]
     for key in dict.fromkeys(key for struct in structs for key in struct or ()):
         field = pandas.Series([(struct or {}).get(key) for struct in structs], dtype=object)
-        for struct, value in zip(converted, convert_column(f"{name}.{key}", field), strict=True):
+        for struct, value in zip(
+            converted, convert_column(f"{name}.{key}", field, allow_repr), strict=True
+        ):
             if struct is not None:
                 struct[key] = value
     return converted
@@ -90,9 +96,16 @@ def has_arrow_type(distinct_values: list[Any]) -> bool:
         return False
 
 
-def format_values(name: str, distinct_values: list[Any]) -> list[str]:
-    for format_value in (str, repr):
-        texts = [format_value(value) for value in distinct_values]
-        if len(set(texts)) == len(texts):
-            return texts
-    raise ValueError(f"Column {name!r} has unequal objects with equal repr(); convert it first")
+def format_values(name: str, distinct_values: list[Any], allow_repr: bool) -> list[str]:
+    texts = [str(value) for value in distinct_values]
+    if allow_repr and len(set(texts)) < len(texts):
+        texts = [repr(value) for value in distinct_values]
+    values_by_text: dict[str, Any] = {}
+    for text, value in zip(texts, distinct_values, strict=True):
+        if text in values_by_text:
+            raise ValueError(
+                f"Column {name!r} has the unequal values {values_by_text[text]!r} and {value!r},"
+                ' whose texts are equal; convert it to one type, as with astype("string")'
+            )
+        values_by_text[text] = value
+    return texts

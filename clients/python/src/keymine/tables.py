@@ -45,18 +45,24 @@ Table: TypeAlias = Snapshot | LocalTable
 
 
 @contextlib.contextmanager
-def open_table_file(table: LocalTable) -> Iterator[Path]:
-    """Yields the file of ``table``. A data frame is written to a temporary Parquet file."""
+def open_table_file(table: LocalTable, *, allow_repr: bool = False) -> Iterator[Path]:
+    """Yields the file of ``table``. A data frame is written to a temporary Parquet file.
+
+    With ``allow_repr``, a pandas column with both ``17`` and ``"17"`` is stored as the ``repr()``
+    of its values. These equal no literal and no other table's values, so only a profile may use it.
+    """
     if isinstance(table, str | os.PathLike):
+        # A local failure must not be retried as a failure of the connection.
+        Path(table).open("rb").close()
         yield Path(table)
         return
     with tempfile.TemporaryDirectory(prefix="keymine-") as directory:
         path = Path(directory, "dataframe.parquet")
-        _write_parquet(table, path)
+        _write_parquet(table, path, allow_repr)
         yield path
 
 
-def _write_parquet(table: object, path: Path) -> None:
+def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
     # Each module imports an optional dependency.
     if isinstance(table, PolarsFrame):
         from keymine import polars_frames
@@ -65,7 +71,7 @@ def _write_parquet(table: object, path: Path) -> None:
     elif isinstance(table, PandasFrame):
         from keymine import pandas_frames
 
-        pandas_frames.write_frame(table, path)
+        pandas_frames.write_frame(table, path, allow_repr=allow_repr)
     elif isinstance(table, ArrowStream):
         from keymine import arrow_tables
 
