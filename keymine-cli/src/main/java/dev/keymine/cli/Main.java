@@ -62,6 +62,15 @@ public final class Main implements RootCommand {
 
   /** Runs one command line and returns its exit status. */
   public static int execute(ProcessEnvironment environment, String... arguments) {
+    for (String argument : arguments) {
+      // The JVM puts this character in the place of bytes that it cannot decode.
+      if (argument.indexOf('\uFFFD') >= 0) {
+        environment.printMessage(
+            "The argument \"%s\" is not valid %s, the encoding of the locale"
+                .formatted(argument, System.getProperty("native.encoding")));
+        return ExitStatus.BAD_USAGE;
+      }
+    }
     if (arguments.length > 0 && arguments[0].equals("help")) {
       return execute(
           environment,
