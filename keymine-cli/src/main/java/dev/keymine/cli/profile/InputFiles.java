@@ -3,6 +3,8 @@ package dev.keymine.cli.profile;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
@@ -61,8 +63,15 @@ final class InputFiles {
   /** Returns each matching file once, and refuses a pattern that matches nothing. */
   static List<String> listFiles(List<String> patterns) {
     checkNoStreams(patterns);
-    ListFiles.Result listing =
-        new ListFiles(patterns).listUnder(DirectoryDataRoot.createUnconfined());
+    ListFiles.Result listing;
+    try {
+      listing = new ListFiles(patterns).listUnder(DirectoryDataRoot.createUnconfined());
+    } catch (KeymineException e) {
+      // As in snapshot create, an unreadable path is bad input.
+      throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE
+          ? new KeymineException(ErrorCode.INVALID_INPUT, String.valueOf(e.getMessage()), e)
+          : e;
+    }
     OptionChecks.require(
         listing.unmatchedPatterns().isEmpty(),
         "No data file matches " + String.join(", ", listing.unmatchedPatterns()));

@@ -32,10 +32,11 @@ public final class DirectoryDataRoot implements DataRoot {
   @Override
   public Path resolveFile(String path) {
     Path file = resolvePath(path);
-    if (!Files.isRegularFile(file)) {
+    BasicFileAttributes attributes = FileStatus.findAttributes(file, path);
+    if (attributes == null || !attributes.isRegularFile()) {
       throw new KeymineException(
           ErrorCode.SHARD_UNAVAILABLE,
-          path + (Files.exists(file) ? " is not a regular file" : " does not exist"));
+          path + (attributes == null ? " does not exist" : " is not a regular file"));
     }
     return file;
   }
@@ -79,27 +80,27 @@ public final class DirectoryDataRoot implements DataRoot {
 
   /** Resolves all symbolic links, and applies the confinement to the result. */
   private Path resolveLinks(Path path) {
-    Path realPath = findRealPath(directory.resolve(path));
-    if (confined && !realPath.startsWith(findRealPath(directory))) {
-      throw createOutsideError(path);
-    }
-    return realPath;
-  }
-
-  /** Resolves the existing prefix, so that a refusal does not reveal whether a file exists. */
-  private static Path findRealPath(Path path) {
-    Path parent = path.getParent();
     try {
-      if (parent != null && Files.notExists(path)) {
-        return findRealPath(parent).resolve(path.getFileName());
+      Path realPath = findRealPath(directory.resolve(path));
+      if (confined && !realPath.startsWith(findRealPath(directory))) {
+        throw createOutsideError(path);
       }
-      // A pipe, such as /dev/stdin, has no real path; resolveFile refuses it.
-      return parent != null && Files.readAttributes(path, BasicFileAttributes.class).isOther()
-          ? findRealPath(parent).resolve(path.getFileName())
-          : path.toRealPath();
+      return realPath;
     } catch (IOException e) {
       throw InputErrors.createUnavailable(path, e);
     }
+  }
+
+  /** Resolves the existing prefix, so that a refusal does not reveal whether a file exists. */
+  private static Path findRealPath(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && Files.notExists(path)) {
+      return findRealPath(parent).resolve(path.getFileName());
+    }
+    // A pipe, such as /dev/stdin, has no real path; resolveFile refuses it.
+    return parent != null && Files.readAttributes(path, BasicFileAttributes.class).isOther()
+        ? findRealPath(parent).resolve(path.getFileName())
+        : path.toRealPath();
   }
 
   private static KeymineException createOutsideError(Path path) {

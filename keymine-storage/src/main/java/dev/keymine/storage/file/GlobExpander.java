@@ -1,15 +1,15 @@
 package dev.keymine.storage.file;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,12 +18,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.PatternSyntaxException;
 
 /**
  * Expands one glob a segment at a time, so that every directory passes the resolver before it is
- * listed. An unreadable directory is an error, because skipping it would drop shards.
+ * listed. An entry that cannot be read or named is an error, because skipping it could drop shards.
  */
 public final class GlobExpander {
   static final String ANY_DIRECTORIES = "**";
@@ -36,7 +36,7 @@ public final class GlobExpander {
   /**
    * Real directories, each with the number of segments that remained. Ends symbolic link cycles.
    */
-  private final Set<String> visits = new HashSet<>();
+  private final Set<Map.Entry<Path, Integer>> visits = new HashSet<>();
 
   /** The real path of each directory that a wildcard or a recursion selected. */
   private final Map<Path, Path> enteredDirectories = new TreeMap<>();
@@ -77,62 +77,79 @@ public final class GlobExpander {
 
   /** Expands a directory entry that a wildcard or a recursion selected. */
   private void expandEntry(Path path, List<String> segments) {
-    Path realPath = resolver.apply(path);
-    if (Files.isDirectory(realPath)) {
-      enteredDirectories.put(path, realPath);
-    }
-    expandResolvedPath(path, realPath, segments);
+    expandPath(path, segments, /* selected= */ true);
   }
 
   private void expandSegments(Path path, List<String> segments) {
-    expandResolvedPath(path, resolver.apply(path), segments);
+    expandPath(path, segments, /* selected= */ false);
   }
 
-  private void expandResolvedPath(Path path, Path realPath, List<String> segments) {
-    if (!Files.isDirectory(realPath)) {
-      // A dangling link is listed, so that opening it fails.
-      if (segments.isEmpty() && Files.exists(realPath, LinkOption.NOFOLLOW_LINKS)) {
-        files.putIfAbsent(realPath, path.toString());
+  private void expandPath(Path path, List<String> segments, boolean selected) {
+    Path realPath = resolver.apply(path);
+    // A dangling link that matches is listed, so that opening it fails.
+    BasicFileAttributes attributes =
+        segments.isEmpty()
+            ? FileStatus.findEntryAttributes(realPath, path)
+            : FileStatus.findAttributes(realPath, path);
+    if (attributes == null) {
+      if (selected) {
+        throw InputErrors.createUnavailable(
+            path, new IOException("it was listed, but does not exist"));
       }
-      return;
+    } else if (attributes.isDirectory()) {
+      if (selected) {
+        enteredDirectories.put(path, realPath);
+      }
+      if (visits.add(Map.entry(realPath, segments.size()))) {
+        expandDirectory(path, realPath, segments);
+      }
+    } else if (segments.isEmpty()) {
+      checkDecodable(path);
+      files.putIfAbsent(realPath, path.toString());
     }
-    if (!visits.add(segments.size() + ":" + realPath)) {
-      return;
-    }
+  }
+
+  private void expandDirectory(Path path, Path realPath, List<String> segments) {
     String segment = segments.isEmpty() ? ANY_DIRECTORIES : segments.getFirst();
     List<String> rest = segments.isEmpty() ? segments : segments.subList(1, segments.size());
     if (segment.equals(ANY_DIRECTORIES)) {
       if (!segments.isEmpty()) {
         expandSegments(path, rest);
       }
-      for (String name : listNames(realPath, "*")) {
-        if (segments.isEmpty() || Files.isDirectory(realPath.resolve(name))) {
+      for (Path name : listNames(path, realPath, name -> !isMetadata(name))) {
+        if (segments.isEmpty()
+            || FileStatus.isDirectory(realPath.resolve(name), path.resolve(name))) {
           expandEntry(path.resolve(name), segments);
         }
       }
-    } else if (!hasWildcard(segment) || Files.exists(realPath.resolve(segment))) {
+    } else if (!hasWildcard(segment) || !listNames(path, realPath, segment::equals).isEmpty()) {
       expandSegments(path.resolve(segment), rest);
     } else {
-      checkRecursion(segment);
-      for (String name : listNames(realPath, segment)) {
+      NameGlob glob = new NameGlob(segment);
+      for (Path name :
+          listNames(
+              path,
+              realPath,
+              name -> (!isMetadata(name) || isMetadata(segment)) && glob.matchesName(name))) {
         expandEntry(path.resolve(name), rest);
       }
     }
   }
 
-  static void checkRecursion(String segment) {
-    if (segment.contains(ANY_DIRECTORIES) && !segment.equals(ANY_DIRECTORIES)) {
-      throw new KeymineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "'**' must be a whole path segment, as in **/*.csv: " + segment);
+  /** Shards are named by strings, so a path whose bytes do not survive decoding cannot be one. */
+  private static void checkDecodable(Path path) {
+    boolean decodable;
+    try {
+      decodable = Path.of(path.toString()).equals(path);
+    } catch (InvalidPathException e) {
+      decodable = false;
     }
-  }
-
-  static KeymineException createSyntaxError(String glob, PatternSyntaxException failure) {
-    return new KeymineException(
-        ErrorCode.INVALID_ARGUMENT,
-        "Invalid glob '" + glob + "': " + failure.getDescription(),
-        failure);
+    if (!decodable) {
+      throw InputErrors.createInvalidInput(
+          path,
+          "the path is not valid %s; rename the file or directory"
+              .formatted(System.getProperty("native.encoding")));
+    }
   }
 
   public static boolean hasWildcard(String segment) {
@@ -142,29 +159,27 @@ public final class GlobExpander {
         || segment.contains("{");
   }
 
-  private static Set<String> listNames(Path directory, String glob) {
-    Set<String> names = new TreeSet<>();
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
+  /** Returns the names as paths, which keep the bytes that a string cannot represent. */
+  private static List<Path> listNames(Path path, Path realPath, Predicate<String> filter) {
+    List<Path> names = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(realPath)) {
       for (Path entry : entries) {
-        String name = entry.getFileName().toString();
-        if (!isMetadata(name) || isMetadata(glob)) {
-          names.add(name);
+        if (filter.test(entry.getFileName().toString())) {
+          names.add(entry.getFileName());
         }
       }
     } catch (IOException e) {
-      throw InputErrors.createUnavailable(directory, e);
+      throw InputErrors.createUnavailable(path, e);
     } catch (DirectoryIteratorException e) {
-      throw InputErrors.createUnavailable(directory, Objects.requireNonNull(e.getCause()));
-    } catch (PatternSyntaxException e) {
-      throw createSyntaxError(glob, e);
+      throw InputErrors.createUnavailable(path, Objects.requireNonNull(e.getCause()));
     }
+    names.sort(Comparator.comparing(Path::toString));
     return names;
   }
 
   /** Follows Spark, for which {@code _name=value} is a partition directory. */
   static boolean isMetadata(String name) {
     return name.startsWith(".")
-        || name.endsWith(".crc")
-        || (name.startsWith("_") && !name.contains("="));
+        || ((name.startsWith("_") || name.endsWith(".crc")) && !name.contains("="));
   }
 }

@@ -5,11 +5,13 @@ import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,21 +19,35 @@ import org.jspecify.annotations.Nullable;
 public record LocalStore(DataRoot root) implements FileStore {
   @Override
   public DataFile openFile(FileReference file) {
-    return new LocalFile(root.resolveFile(file.path()), file.path());
+    LocalFile opened = new LocalFile(root.resolveFile(file.path()), file.path());
+    // Another worker may have listed the file, in its own copy of the table.
+    if (file.sizeBytes() >= 0 && opened.getSizeBytes() != file.sizeBytes()) {
+      throw InputErrors.createUnavailable(
+          opened,
+          new IOException(
+              "the file has changed since it was listed: it has %d bytes, expected %d"
+                  .formatted(opened.getSizeBytes(), file.sizeBytes())));
+    }
+    return opened;
   }
 
   @Override
   public @Nullable FileReference findFile(String path) {
-    Entry entry = findEntry(path);
-    return entry == null ? null : entry.file();
+    BasicFileAttributes attributes = FileStatus.findAttributes(root.resolvePath(path), path);
+    return attributes == null || !attributes.isRegularFile()
+        ? null
+        : createEntry(path, attributes).file();
   }
 
+  /** A dangling link is listed, so that opening it fails. */
   private @Nullable Entry findEntry(String path) {
-    Path file = root.resolvePath(path);
-    if (!Files.isRegularFile(file)) {
-      return null;
-    }
-    BasicFileAttributes attributes = new LocalFile(file, path).readAttributes();
+    BasicFileAttributes attributes = FileStatus.findEntryAttributes(root.resolvePath(path), path);
+    return attributes == null || attributes.isDirectory() || attributes.isOther()
+        ? null
+        : createEntry(path, attributes);
+  }
+
+  private static Entry createEntry(String path, BasicFileAttributes attributes) {
     FileTime modifiedTime = attributes.lastModifiedTime();
     return new Entry(
         path.substring(path.lastIndexOf('/') + 1),
@@ -53,12 +69,14 @@ public record LocalStore(DataRoot root) implements FileStore {
           .toList();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(directory, e);
+    } catch (UncheckedIOException e) {
+      throw InputErrors.createUnavailable(directory, Objects.requireNonNull(e.getCause()));
     }
   }
 
   @Override
   public boolean isDirectory(String path) {
-    return Files.isDirectory(root.resolvePath(path));
+    return FileStatus.isDirectory(root.resolvePath(path), path);
   }
 
   @Override

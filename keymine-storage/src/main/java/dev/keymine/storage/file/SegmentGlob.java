@@ -1,27 +1,18 @@
 package dev.keymine.storage.file;
 
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.PatternSyntaxException;
 
 /** Matches paths that are already listed, with the results that {@link GlobExpander} would give. */
 public final class SegmentGlob {
   private final List<String> segments;
-  private final List<PathMatcher> matchers = new ArrayList<>();
+  private final List<NameGlob> matchers = new ArrayList<>();
 
   public SegmentGlob(List<String> segments) {
     this.segments = segments;
     for (String segment : segments) {
-      GlobExpander.checkRecursion(segment);
-      try {
-        matchers.add(FileSystems.getDefault().getPathMatcher("glob:" + segment));
-      } catch (PatternSyntaxException e) {
-        throw GlobExpander.createSyntaxError(segment, e);
-      }
+      matchers.add(new NameGlob(segment));
     }
   }
 
@@ -51,7 +42,7 @@ public final class SegmentGlob {
   private boolean matchesName(int segmentIndex, String name) {
     String segment = segments.get(segmentIndex);
     return segment.equals(name)
-        || (matchers.get(segmentIndex).matches(Path.of(name))
+        || (matchers.get(segmentIndex).matchesName(name)
             && (!GlobExpander.isMetadata(name) || GlobExpander.isMetadata(segment)));
   }
 }

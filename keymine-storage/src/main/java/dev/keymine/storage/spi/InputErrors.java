@@ -4,6 +4,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 
 /** The failures that readers report. A {@code file} is a path or a {@link DataFile}. */
@@ -19,6 +20,8 @@ public final class InputErrors {
         switch (failure) {
           case NoSuchFileException _ -> "no such file";
           case AccessDeniedException _ -> "permission denied";
+          // Its message has the absolute path, which would show where a worker has its data root.
+          case FileSystemException other when other.getReason() != null -> other.getReason();
           default -> String.valueOf(failure.getMessage());
         };
     return new KeymineException(

@@ -2,11 +2,14 @@ package dev.keymine.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.keymine.common.ErrorCode;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,5 +105,64 @@ class DirectoryDataRootTest {
   void listsNothingUnderMissingRoot() {
     assertThat(DirectoryDataRoot.createConfined(directory.resolve("unmounted")).listFiles("*.csv"))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/*/*.csv", "t/**/*.csv", "*/volume/*.csv", "t/volume/a.csv"})
+  void refusesDanglingLinkThatMayBeADirectory(String pattern) throws IOException {
+    Files.createSymbolicLink(directory.resolve("root/t/volume"), Path.of("../unmounted/t"));
+    assertThatThrownBy(() -> root.listFiles(pattern))
+        .hasMessageContainingAll("t/volume", "dangling");
+  }
+
+  /** A link to itself fails with ELOOP, even for root, where EACCES needs another user. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "t/*/*.csv", "t/**/*.csv"})
+  void refusesEntryWhoseAttributesCannotBeRead(String pattern) throws IOException {
+    Files.createSymbolicLink(directory.resolve("root/t/volume"), Path.of("volume"));
+    assertThatThrownBy(() -> root.listFiles(pattern))
+        .hasMessageContaining("Cannot read t/volume")
+        .hasMessageNotContaining(directory.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "t/*/*.csv", "t/**/*.csv"})
+  void refusesDirectoryWhoseNameIsNotUtf8(String pattern) throws IOException {
+    Files.createFile(
+        Files.createDirectory(createRawPath("root/t/city=Jyv%E4skyl%E4")).resolve("a.csv"));
+    assertThatThrownBy(() -> root.listFiles(pattern))
+        .hasMessageContainingAll("t/city=Jyv", "rename");
+  }
+
+  @Test
+  void refusesFileWhoseNameIsNotUtf8OnlyIfItMatches() throws IOException {
+    Files.createFile(createRawPath("root/t/Jyv%E4skyl%E4.txt"));
+    assertThat(root.listFiles("t/**/*.csv")).hasSize(3);
+    assertThatThrownBy(() -> root.listFiles("t/*.txt")).hasMessageContainingAll("t/Jyv", "rename");
+  }
+
+  @Test
+  void listsPartitionWhoseValueEndsLikeAChecksumFile() throws IOException {
+    Files.createFile(
+        Files.createDirectory(directory.resolve("root/t/name=a.crc")).resolve("e.csv"));
+    assertThat(root.listFiles("t")).contains("t/name=a.crc/e.csv");
+  }
+
+  @Test
+  void matchesGlobWithoutBacktracking() throws IOException {
+    String name = "part-" + "0".repeat(100);
+    String glob = "*?".repeat(30) + "#";
+    Files.createFile(directory.resolve("root/t/" + name));
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () -> {
+          assertThat(root.listFiles("t/" + glob)).isEmpty();
+          assertThat(new SegmentGlob(List.of(glob)).matchesPath(List.of(name))).isFalse();
+        });
+  }
+
+  /** Each {@code %XX} of {@code escapedPath} is one byte of the name. */
+  private Path createRawPath(String escapedPath) {
+    return Path.of(URI.create(directory.toUri() + escapedPath));
   }
 }
