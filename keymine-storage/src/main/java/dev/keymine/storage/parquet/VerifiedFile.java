@@ -34,6 +34,7 @@ final class VerifiedFile implements InputFile {
   static final int MAX_RANGE_BYTES = 256 << 20;
 
   private final DataFile file;
+  private final Object initialVersion;
   private volatile DataFile.Channel channel;
   private final long sizeBytes;
   private final AtomicIntegerArray blockCrcs;
@@ -45,6 +46,7 @@ final class VerifiedFile implements InputFile {
 
   VerifiedFile(DataFile file) {
     this.file = file;
+    initialVersion = file.getVersion();
     sizeBytes = file.getSizeBytes();
     blockCrcs = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES)));
     channel = file.openChannel();
@@ -96,12 +98,23 @@ final class VerifiedFile implements InputFile {
     }
   }
 
-  /** Extends the checksum over the rest of the range, and from {@code footerOffset} to the end. */
+  /**
+   * Extends the checksum over the rest of the range, and from {@code footerOffset} to the end.
+   * Every block then has its CRC, so an unchanged version means that all are of one version.
+   */
   void finishChecksum(long footerOffset) {
     advanceChecksum(rangeEndOffset);
     checksumOffset = Math.max(checksumOffset, alignDown(footerOffset));
     rangeEndOffset = sizeBytes;
     advanceChecksum(sizeBytes);
+    if (!file.getVersion().equals(initialVersion)) {
+      throw createChangedError();
+    }
+  }
+
+  private KeymineException createChangedError() {
+    return InputErrors.createUnavailable(
+        file, new IOException("the file changed while it was read"));
   }
 
   private static long alignDown(long offset) {
@@ -157,8 +170,7 @@ final class VerifiedFile implements InputFile {
       int previous =
           blockCrcs.compareAndExchange((int) ((offset + position) / BLOCK_BYTES), 0, actual);
       if (previous != 0 && previous != actual) {
-        throw InputErrors.createUnavailable(
-            file, new IOException("the file changed while it was read"));
+        throw createChangedError();
       }
     }
   }

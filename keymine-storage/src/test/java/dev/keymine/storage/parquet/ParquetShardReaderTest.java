@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -235,6 +236,25 @@ class ParquetShardReaderTest {
     assertThat(mergeSchemas(first, second).columns())
         .extracting(column -> column.unsupportedReason() == null)
         .containsExactly(true, false, false);
+  }
+
+  @Test
+  void detectsEditOfABlockThatWasNotYetRead() throws SQLException, IOException {
+    Path file =
+        writeParquet(
+            "table",
+            "SELECT hash(i) a FROM range(100000) t(i)",
+            "COMPRESSION uncompressed, ROW_GROUP_SIZE 20480");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    TableSchema schema = TestTables.inferSchema(file);
+    ShardReader reader = ShardReaders.open(file, schema);
+    reader.readSplit().parse(batch -> batch.getColumn(0));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length * 3 / 4]++;
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> TestTables.readRows(reader, schema))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE)
+        .hasMessageContaining("changed while it was read");
   }
 
   @Test
