@@ -3,6 +3,7 @@ package dev.keymine.storage;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.csv.LineEnds;
 import dev.keymine.storage.file.ColumnNames;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.DataFile;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +70,16 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     DataFile file = storage.openFile(shard);
     TableSchema schema =
         known != null && known.schema.format() == TableSchema.Format.CSV
-            ? readCsvSchema(file, known.schema)
+            ? readCsvSchema(file, known.schema, options)
             : ShardReaders.inferSchema(file, options);
     return schema == null
         ? Optional.empty()
         : Optional.of(new SchemaUnion(schema, shard.getPath()));
   }
 
-  private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
+  private static @Nullable TableSchema readCsvSchema(
+      DataFile file, TableSchema first, InputOptions options) {
+    LineEnds.checkAgreement(file, options, Objects.requireNonNull(first.csvDialect()));
     List<TableColumn> columns = new ArrayList<>();
     for (String name : ShardReaders.readColumnNames(file, first)) {
       columns.add(new TableColumn(name, "text", null));

@@ -27,7 +27,13 @@ final class CsvBody implements AutoCloseable {
 
   CsvBody(DataFile file, CsvDialect dialect, int readAheadBytes) {
     this.file = file;
-    input = new TextInput(file, dialect.encoding(), dialect.skipFooterLineCount(), readAheadBytes);
+    input =
+        new TextInput(
+            file,
+            dialect.encoding(),
+            dialect.carriageReturnIsText(),
+            dialect.skipFooterLineCount(),
+            readAheadBytes);
     chunker = new CsvChunker(input, CsvSyntax.of(dialect));
     try {
       readHeader(dialect);

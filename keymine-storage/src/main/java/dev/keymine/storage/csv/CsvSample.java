@@ -44,14 +44,17 @@ record CsvSample(byte delimiter, List<Row> rows, @Nullable KeymineException erro
     }
   }
 
-  static CsvSample readSample(DataFile file, byte delimiter, InputOptions options) {
+  static CsvSample readSample(
+      DataFile file, byte delimiter, InputOptions options, boolean carriageReturnIsText) {
     int skipLineCount = Math.max(0, options.skipLineCount());
     CsvSyntax syntax = CsvSyntax.of(delimiter, options.quote(), options.escape());
     List<Row> rows = new ArrayList<>();
     int lineIndex = skipLineCount;
     try (CsvChunker chunker =
         new CsvChunker(
-            new TextInput(file, options.encoding(), options.skipFooterLineCount(), 0), syntax)) {
+            new TextInput(
+                file, options.encoding(), carriageReturnIsText, options.skipFooterLineCount(), 0),
+            syntax)) {
       chunker.skipLines(skipLineCount);
       byte[] buffer = CsvChunker.allocateBuffer(BUFFER_BYTES);
       boolean afterBlankLine = false;

@@ -27,10 +27,15 @@ public final class CsvSchemaInference {
   public static @Nullable TableSchema inferSchema(DataFile file, InputOptions options) {
     int skipLineCount = Math.max(0, options.skipLineCount());
     OtherFormats.checkFormat(file, options);
+    boolean carriageReturnIsText = LineEnds.isCarriageReturnText(file, options);
     CsvSample sample =
         options.delimiter() == null
-            ? DelimiterInference.chooseDelimiter(file, options)
-            : CsvSample.readSample(file, Delimiters.parseDelimiter(options.delimiter()), options);
+            ? DelimiterInference.chooseDelimiter(file, options, carriageReturnIsText)
+            : CsvSample.readSample(
+                file,
+                Delimiters.parseDelimiter(options.delimiter()),
+                options,
+                carriageReturnIsText);
     if (sample.rows().isEmpty()) {
       if (sample.error() != null) {
         throw sample.error();
@@ -68,16 +73,26 @@ public final class CsvSchemaInference {
       columns.add(new TableColumn(name, "text", null));
     }
     return new TableSchema(
-        columns, createDialect(sample.delimiter(), header, skipLineCount, options));
+        columns,
+        createDialect(sample.delimiter(), header, skipLineCount, carriageReturnIsText, options));
   }
 
   private static CsvDialect createDialect(
-      byte delimiterByte, boolean header, int skipLineCount, InputOptions options) {
+      byte delimiterByte,
+      boolean header,
+      int skipLineCount,
+      boolean carriageReturnIsText,
+      InputOptions options) {
     String delimiter = String.valueOf((char) delimiterByte);
     boolean escaped = options.escape() == CsvDialect.Escape.BACKSLASH;
     if (escaped && delimiterByte == CsvBytes.BACKSLASH) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT, "--delimiter cannot be a backslash with --escape backslash");
+    }
+    if (carriageReturnIsText && delimiterByte == 'r') {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--delimiter cannot be r with --quote none --escape backslash");
     }
     // Where every backslash is an escape, the text \N is written \\N.
     String defaultNullValue = escaped && options.quote() == CsvDialect.Quote.NONE ? "\\N" : "";
@@ -93,7 +108,8 @@ public final class CsvSchemaInference {
         options.skipFooterLineCount(),
         options.encoding() == null ? null : TextInput.parseEncoding(options.encoding()).name(),
         options.layoutRows(),
-        /* refusesNullMarker= */ options.nullValue() == null && nullValue.isEmpty());
+        /* refusesNullMarker= */ options.nullValue() == null && nullValue.isEmpty(),
+        carriageReturnIsText);
   }
 
   /** Refuses a header whose field count differs from that of all sampled rows below it. */

@@ -21,11 +21,12 @@ final class DelimiterInference {
 
   private DelimiterInference() {}
 
-  static CsvSample chooseDelimiter(DataFile file, InputOptions options) {
+  static CsvSample chooseDelimiter(
+      DataFile file, InputOptions options, boolean carriageReturnIsText) {
     List<CsvSample> bestSamples = new ArrayList<>();
     int bestRating = -1;
     for (byte delimiter : CANDIDATE_DELIMITERS) {
-      CsvSample sample = CsvSample.readSample(file, delimiter, options);
+      CsvSample sample = CsvSample.readSample(file, delimiter, options, carriageReturnIsText);
       int rating = scoreSample(sample);
       if (rating > bestRating) {
         bestSamples.clear();

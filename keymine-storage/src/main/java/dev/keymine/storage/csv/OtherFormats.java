@@ -20,7 +20,8 @@ final class OtherFormats {
   static void checkFormat(DataFile file, InputOptions options) {
     byte[] bytes = new byte[START_BYTES];
     String start;
-    try (TextInput input = new TextInput(file, options.encoding(), 0, 0)) {
+    try (TextInput input =
+        new TextInput(file, options.encoding(), /* carriageReturnIsText= */ false, 0, 0)) {
       start = new String(bytes, 0, input.read(bytes, 0, bytes.length), StandardCharsets.ISO_8859_1);
     }
     String format = findBinaryFormat(file, start);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param encoding the character set of files without a byte order mark; null to compare their bytes
  * @param refusesNullMarker whether an unquoted {@code \N} is an error, since no option says whether
  *     it is NULL
+ * @param carriageReturnIsText whether only a line feed ends a row, as MySQL writes; only with
+ *     {@code Quote.NONE} and {@code Escape.BACKSLASH}
  */
 public record CsvDialect(
     String delimiter,
@@ -22,7 +24,8 @@ public record CsvDialect(
     int skipFooterLineCount,
     @Nullable String encoding,
     LayoutRows layoutRows,
-    boolean refusesNullMarker) {
+    boolean refusesNullMarker,
+    boolean carriageReturnIsText) {
   /** The meaning of a double quote at the start of a field. */
   public enum Quote {
     /** As {@link #DOUBLE}, but a file that has more rows under {@link #NONE} is refused. */
@@ -63,7 +66,8 @@ public record CsvDialect(
         0,
         null,
         LayoutRows.KEEP,
-        /* refusesNullMarker= */ false);
+        /* refusesNullMarker= */ false,
+        /* carriageReturnIsText= */ false);
   }
 
   /** Returns this dialect with another syntax, empty fields as NULL, and no checks. */
@@ -78,6 +82,7 @@ public record CsvDialect(
         skipFooterLineCount,
         encoding,
         LayoutRows.KEEP,
-        /* refusesNullMarker= */ false);
+        /* refusesNullMarker= */ false,
+        carriageReturnIsText);
   }
 }

@@ -41,9 +41,14 @@ public final class Digest {
               var skipFooterLineCount,
               var encoding,
               var layoutRows,
-              var refusesNullMarker)) {
+              var refusesNullMarker,
+              var carriageReturnIsText)) {
         addValues(delimiter, header, skipLineCount, nullValue, quote, escape);
         addValues(skipFooterLineCount, encoding, layoutRows, refusesNullMarker);
+        // Omitted if false, so that the digests of stored dialects stay the same.
+        if (carriageReturnIsText) {
+          addValues(carriageReturnIsText);
+        }
       }
     }
     return this;

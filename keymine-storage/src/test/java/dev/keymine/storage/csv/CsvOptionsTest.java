@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.TestTables;
+import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.CsvDialect.Escape;
 import dev.keymine.storage.spi.CsvDialect.LayoutRows;
 import dev.keymine.storage.spi.CsvDialect.Quote;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
@@ -20,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -122,7 +127,7 @@ class CsvOptionsTest {
   @Test
   void storedDialectWithoutNewerFieldsReadsEveryRow() throws IOException {
     Path file = writeFile("a,b\n-,-\n\\N,\"x\n2,y\"\na,b\n,\n");
-    CsvDialect stored = new CsvDialect(",", true, 0, "", null, null, 0, null, null, false);
+    CsvDialect stored = new CsvDialect(",", true, 0, "", null, null, 0, null, null, false, false);
     assertThat(
             TestTables.readRows(
                 file, new TableSchema(TestTables.inferSchema(file).columns(), stored)))
@@ -145,6 +150,49 @@ class CsvOptionsTest {
         .hasMessageContaining("not valid UTF-32BE");
     assertThatThrownBy(() -> readRows(file, createEncodingOptions("ansi?")))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void readsUnescapedCarriageReturnsOfMysqlAsText() throws IOException {
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
+    // No sample of the first rows tells this file from one with CRLF line ends.
+    Path file =
+        writeFile("a,b\n" + "1,Oulu\r\n".repeat(5000) + "2,Gate\r\\\nOulu\n\r,\\\\\r\n\\\r,\\N\n");
+    List<List<String>> expected =
+        new ArrayList<>(Collections.nCopies(5000, List.of("1", "Oulu\r")));
+    expected.addAll(
+        List.of(List.of("2", "Gate\r\nOulu"), List.of("\r", "\\\r"), Arrays.asList("\r", null)));
+    TableSchema schema = ShardReaders.inferSchema(file, options);
+    for (int splitBytes : new int[] {1, 7, 100, 1 << 20}) {
+      assertThat(TestTables.readRows(file, schema, new SplitSizing(1, splitBytes)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "\r"})
+  void readsEscapedTextWithUniformLineEnds(String lineEnd) throws IOException {
+    assertThat(
+            readRows(
+                writeFile("a,b\n1,\\N\n2,x\\r\n".replace("\n", lineEnd)),
+                createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP)))
+        .containsExactly(Arrays.asList("1", null), List.of("2", "x\r"));
+  }
+
+  @Test
+  void refusesEscapedShardsOfWhichOnlyOneHasCrlfLineEnds() throws IOException {
+    Files.writeString(directory.resolve("crlf"), "a,b\n1,x\r\n");
+    Files.writeString(directory.resolve("lf"), "a,b\n1,x\n");
+    Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
+    for (List<String> paths : List.of(List.of("crlf", "lf"), List.of("lf", "crlf"))) {
+      assertThatThrownBy(() ->
+              SchemaUnion.inferSchema(
+                  null,
+                  storage,
+                  paths.stream().map(ShardFile::ofLocalPath).toList(),
+                  createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP)))
+          .hasMessageContainingAll(paths.getLast() + ":", "carriage return");
+    }
   }
 
   private void checkRandomTables(

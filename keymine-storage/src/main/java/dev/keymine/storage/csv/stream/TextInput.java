@@ -35,15 +35,23 @@ public final class TextInput implements AutoCloseable {
   private @Nullable Compression compression;
   private @Nullable Charset charset;
 
-  /** Opens {@code file}. A byte order mark overrides {@code encoding}. */
+  /**
+   * Opens {@code file}. A byte order mark overrides {@code encoding}.
+   *
+   * @param carriageReturnIsText see {@code CsvDialect}
+   */
   public TextInput(
-      DataFile file, @Nullable String encoding, int footerLineCount, int readAheadBytes) {
+      DataFile file,
+      @Nullable String encoding,
+      boolean carriageReturnIsText,
+      int footerLineCount,
+      int readAheadBytes) {
     this.file = file;
     charset = encoding == null ? null : parseEncoding(encoding);
     source = new ChecksumInputStream(file, readAheadBytes);
     text = source;
     try {
-      openDecoders(footerLineCount);
+      openDecoders(carriageReturnIsText, footerLineCount);
     } catch (IOException | KeymineException e) {
       close();
       throw e instanceof KeymineException known ? known : createDecodingError(e);
@@ -62,7 +70,7 @@ public final class TextInput implements AutoCloseable {
     }
   }
 
-  private void openDecoders(int footerLineCount) throws IOException {
+  private void openDecoders(boolean carriageReturnIsText, int footerLineCount) throws IOException {
     String start = peekStart();
     compression = Compression.findFormat(start);
     if (compression != null) {
@@ -79,6 +87,9 @@ public final class TextInput implements AutoCloseable {
     }
     if (charset != null) {
       text = Transcoder.transcodeToUtf8(text, charset);
+    }
+    if (carriageReturnIsText) {
+      text = new CarriageReturnEscaper(text);
     }
     if (footerLineCount > 0) {
       text = new FooterInputStream(text, footerLineCount);
