@@ -57,7 +57,7 @@ public final class ColumnDescriber {
     TableSchema schema = request.schema();
     ShardFile file = findFile(request.shard());
     Compute compute = context.getCompute(request.tag());
-    FirstRows rows = compute.call(() -> readFirstRows(file, schema));
+    FirstRows rows = readFirstRows(file, schema, compute);
     Map<String, List<String>> fieldPaths =
         StructFields.readPaths(() -> context.getStorage().openFile(file), schema);
     ColumnShape[] shapes = new ColumnShape[schema.columns().size()];
@@ -72,12 +72,14 @@ public final class ColumnDescriber {
     return List.of(shapes);
   }
 
-  private FirstRows readFirstRows(ShardFile file, TableSchema schema) {
+  /** Only parsing uses {@code compute}: a read may wait for a scan that needs a compute thread. */
+  private FirstRows readFirstRows(ShardFile file, TableSchema schema, Compute compute) {
     FirstRows rows = new FirstRows(schema.columns());
     try (ShardReader reader = ShardReaders.openShard(context.getStorage(), file, schema, SIZING)) {
       for (ShardReader.Split split;
           rows.rowCount < ROW_COUNT && (split = reader.readSplit()) != null; ) {
-        split.parse(rows::addBatch);
+        ShardReader.Split current = split;
+        compute.runAll(1, _ -> current.parse(rows::addBatch));
       }
     }
     return rows;
