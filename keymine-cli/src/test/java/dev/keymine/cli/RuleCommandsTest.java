@@ -266,7 +266,7 @@ class RuleCommandsTest {
     Files.write(
         table.resolve(commit),
         Files.readAllLines(TABLES.resolve("../tables/delta-overwrite").resolve(commit)).stream()
-            .filter(line -> !line.startsWith("{\"add\""))
+            .filter(line -> !line.startsWith("{\"add\"") && !line.startsWith("{\"commitInfo\""))
             .toList());
     Path contract =
         Files.writeString(

@@ -45,7 +45,8 @@ record ObjectListing(S3Store store, List<String> patterns) implements TableSourc
             .map(path ->
                 ShardFile.ofWholeFile(
                     Objects.requireNonNull(files.get(path)), options.s3Endpoint()))
-            .toList());
+            .toList(),
+        Map.of());
   }
 
   /** Returns, for each pattern, a path in its last directory without a wildcard. */

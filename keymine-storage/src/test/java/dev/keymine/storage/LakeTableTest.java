@@ -3,6 +3,7 @@ package dev.keymine.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.ShardFile;
@@ -13,7 +14,9 @@ import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import io.delta.kernel.internal.deletionvectors.Base85Codec;
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -159,9 +163,9 @@ class LakeTableTest {
                     + "3a3000000100000000000000100000000000");
     String path = file.getPath().substring("delta_history/".length());
     appendCommit(
-        ("{'remove':{'path':'%1$s','dataChange':true}}\n{'add':{'path':'%1$s','partitionValues':{'region':'south'},'size':1,'modificationTime':1,'dataChange':true,"
+        ("{'remove':{'path':'%1$s','dataChange':true}}\n{'add':{'path':'%1$s','partitionValues':{'region':'south'},'size':%3$d,'modificationTime':1,'dataChange':true,"
                 + "'deletionVector':{'storageType':'i','pathOrInlineDv':'@','sizeInBytes':%2$d,'cardinality':1}}}")
-            .formatted(path, vector.length)
+            .formatted(path, vector.length, file.file().sizeBytes())
             .replace("@", Base85Codec.encodeBytes(vector)));
     assertThat(readLines(directory, "t", null, null))
         .containsExactlyInAnyOrderElementsOf(readLines(LAKE, "delta_history", 13L, null));
@@ -222,6 +226,83 @@ class LakeTableTest {
             Objects.requireNonNull(planTable(directory, "t", null, null).metadataPath()));
     Files.writeString(metadata, Files.readString(metadata).replace(original, replacement));
     assertThatThrownBy(() -> planTable(directory, "t", null, null)).hasMessageContaining(message);
+  }
+
+  @Test
+  void refusesADeltaCommitThatIsCutAtALineEnd() throws IOException {
+    copyTable("delta_history");
+    Path commit = directory.resolve("t/_delta_log/00000000000000000014.json");
+    Files.write(commit, Files.readAllLines(commit).subList(0, 1));
+    assertThatThrownBy(() -> planTable(directory, "t", null, null))
+        .hasMessageContainingAll("14.crc", "numFiles");
+  }
+
+  /** Includes the manifests of delete files. A cut after a sync marker leaves valid Avro. */
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg_history", "iceberg_vectors", "iceberg_migrated"})
+  void neverOmitsTheFilesOfATruncatedManifestOrManifestList(String table) throws IOException {
+    copyTable(table);
+    List<ShardFile> expected = planTable(directory, "t", null, null).files();
+    int refusalCount = 0;
+    for (File file :
+        FileUtils.listFiles(directory.resolve("t").toFile(), new String[] {"avro"}, true)) {
+      byte[] bytes = Files.readAllBytes(file.toPath());
+      String text = new String(bytes, StandardCharsets.ISO_8859_1);
+      int headerLength = text.indexOf(text.substring(bytes.length - 16)) + 16;
+      for (int length : new int[] {bytes.length - 1, bytes.length - 40, headerLength}) {
+        Files.write(file.toPath(), Arrays.copyOf(bytes, length));
+        try {
+          assertThat(planTable(directory, "t", null, null).files())
+              .as("%s, length=%d", file, length)
+              .isEqualTo(expected);
+        } catch (KeymineException e) {
+          assertThat(e).hasMessageContaining(file.getName());
+          refusalCount++;
+        }
+      }
+      Files.write(file.toPath(), bytes);
+    }
+    assertThat(refusalCount).isGreaterThanOrEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta_types", "iceberg_types"})
+  void refusesADataFileThatDiffersFromTheMetadata(String table) throws Exception {
+    copyTable(table);
+    String path = planTable(directory, "t", null, null).files().getFirst().getPath();
+    TestTables.writeParquet(directory.resolve(path), "SELECT 1 id", "");
+    assertThatThrownBy(() -> planTable(directory, "t", null, null))
+        .hasMessageContainingAll(path, "bytes");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"POSITIONS", "EQUALITY"})
+  void refusesADeleteFileThatDiffersFromTheMetadata(DeleteFile.Kind kind) throws Exception {
+    copyTable("iceberg_history");
+    String path =
+        planTable(directory, "t", null, null).files().stream()
+            .flatMap(file -> file.deletes().stream())
+            .filter(delete -> delete.kind() == kind)
+            .findFirst()
+            .orElseThrow()
+            .file()
+            .path();
+    Path file = directory.resolve(path);
+    Path original = Files.move(file, directory.resolve("original"));
+    TestTables.writeParquet(file, "FROM read_parquet('" + original + "') LIMIT 0", "");
+    assertThatThrownBy(() -> planTable(directory, "t", null, null))
+        .hasMessageContainingAll(path, "bytes");
+  }
+
+  @Test
+  void refusesAVersionHintIfALaterMetadataFileFollowsAGap() throws IOException {
+    copyTable("iceberg_vectors");
+    Files.writeString(directory.resolve("t/metadata/version-hint.text"), "1");
+    Files.copy(
+        LAKE.resolve(planTable(LAKE, "iceberg_vectors", null, null).metadataPath()),
+        directory.resolve("t/metadata/v1.metadata.json"));
+    assertThatThrownBy(() -> planTable(directory, "t", null, null))
+        .hasMessageContaining("the path of the metadata file");
   }
 
   private List<String> listContentIds(long version) {

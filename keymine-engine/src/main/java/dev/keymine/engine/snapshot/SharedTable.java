@@ -22,11 +22,11 @@ import dev.keymine.storage.spi.TableSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,47 +41,85 @@ public final class SharedTable {
   private final TableSource.Plan plan;
   private final List<String> holderIds;
 
-  private SharedTable(SharedWorkers workers, SnapshotDefinition definition, List<String> patterns) {
+  private SharedTable(
+      SharedWorkers workers,
+      SnapshotDefinition definition,
+      TableSource.Plan plan,
+      List<String> holderIds) {
     this.workers = workers;
     this.definition = definition;
-    plan =
-        workers.callAny(
-            definition.name().hashCode(),
-            new PlanTable(patterns, definition.inputOptions().table()));
-    holderIds = FileReference.isS3Path(patterns.getFirst()) ? List.of() : workers.listLiveIds();
+    this.plan = plan;
+    this.holderIds = holderIds;
+  }
+
+  /** Like the other overload, for workers that are all live and the whole cluster. */
+  public static @Nullable SharedTable findTable(
+      Transport transport, List<String> workerIds, SnapshotDefinition definition) {
+    return findTable(transport, workerIds, workerIds, 0, definition);
   }
 
   /**
    * Lists the files of the table that {@code definition} names, or returns null if it names plain
    * files on the workers' own disks.
+   *
+   * @param workerIds every registered worker, live or not
+   * @param declaredWorkerCount the cluster's declared size, or 0 if none is declared
    */
   public static @Nullable SharedTable findTable(
-      Transport transport, List<String> liveWorkerIds, SnapshotDefinition definition) {
+      Transport transport,
+      List<String> workerIds,
+      List<String> liveWorkerIds,
+      int declaredWorkerCount,
+      SnapshotDefinition definition) {
     List<String> patterns = definition.patterns();
+    SharedWorkers liveWorkers = new SharedWorkers(transport, liveWorkerIds);
     boolean inCatalog = !patterns.isEmpty() && CatalogTable.isCatalogPath(patterns.getFirst());
     if (inCatalog) {
-      patterns =
-          List.of(resolveTable(new SharedWorkers(transport, liveWorkerIds), patterns.getFirst()));
+      patterns = List.of(resolveTable(liveWorkers, patterns.getFirst()));
     }
     if (!patterns.isEmpty() && FileReference.isS3Path(patterns.getFirst())) {
-      return new SharedTable(new SharedWorkers(transport, liveWorkerIds), definition, patterns);
+      return new SharedTable(
+          liveWorkers, definition, planTable(liveWorkers, definition, patterns), List.of());
     }
-    List<String> holderIds =
-        patterns.size() == 1 ? findHolders(transport, liveWorkerIds, patterns) : List.of();
-    if (holderIds.isEmpty() && inCatalog) {
+    if (patterns.size() != 1) {
+      return null;
+    }
+    // Otherwise an absent worker may have a later version at the path, or shards of its own.
+    boolean tableStated = inCatalog || definition.expectedShardCount() >= 0;
+    WorkerCalls calls =
+        new WorkerCalls(
+            transport, tableStated ? liveWorkerIds : workerIds, /* toleratesLoss= */ tableStated);
+    TableHolders holders = new TableHolders(calls, patterns.getFirst());
+    if (holders.listIds().isEmpty()) {
+      if (!inCatalog) {
+        return null;
+      }
+      calls.checkNoLoss();
       throw InputErrors.createInvalidInput(
           definition.patterns().getFirst(),
           "its metadata file "
               + patterns.getFirst()
               + " does not exist under the data root of a live worker");
     }
-    if (holderIds.isEmpty()) {
-      return null;
+    if (!tableStated && workerIds.size() < declaredWorkerCount) {
+      throw TableCoverage.createSizeRefusal(declaredWorkerCount, workerIds.size());
     }
-    SharedTable table =
-        new SharedTable(new SharedWorkers(transport, holderIds), definition, patterns);
-    table.checkSameTable();
-    return table;
+    if (!inCatalog) {
+      holders.checkNoOtherFiles();
+    }
+    TableSource.Plan plan =
+        planTable(new SharedWorkers(transport, holders.listIds()), definition, patterns);
+    holders.checkSameTable(
+        Objects.requireNonNull(plan.metadataPath()),
+        /* isCurrent= */ definition.inputOptions().table().version() == null);
+    SharedWorkers workers = new SharedWorkers(transport, holders.listIds());
+    return new SharedTable(workers, definition, plan, workers.listLiveIds());
+  }
+
+  private static TableSource.Plan planTable(
+      SharedWorkers workers, SnapshotDefinition definition, List<String> patterns) {
+    return workers.callAny(
+        definition.name().hashCode(), new PlanTable(patterns, definition.inputOptions().table()));
   }
 
   private static String resolveTable(SharedWorkers workers, String path) {
@@ -91,54 +129,11 @@ public final class SharedTable {
         return result.metadataPath();
       }
     }
+    workers.checkNoLoss();
     throw new KeymineException(
         ErrorCode.INVALID_ARGUMENT,
         path
             + " needs a catalog; set KEYMINE_CATALOGS to a file of catalog properties, on the workers or for 'profile'");
-  }
-
-  private static List<String> findHolders(
-      Transport transport, List<String> workerIds, List<String> patterns) {
-    SharedWorkers workers = new SharedWorkers(transport, workerIds);
-    Iterator<Boolean> replies =
-        WorkerCalls.mapWorkers(
-                workerIds,
-                workerId -> {
-                  FindTable.Result result = workers.tryCall(workerId, new FindTable(patterns));
-                  return result != null && result.found();
-                })
-            .iterator();
-    List<String> holderIds = new ArrayList<>();
-    for (String workerId : workerIds) {
-      if (replies.next()) {
-        holderIds.add(workerId);
-      }
-    }
-    return holderIds;
-  }
-
-  /**
-   * Refuses workers that each have a table of their own at the path, of which one would be read.
-   */
-  private void checkSameTable() {
-    if (holderIds.size() == 1) {
-      return;
-    }
-    ComputeChecksum request = new ComputeChecksum(Objects.requireNonNull(plan.metadataPath()));
-    Set<String> checksums = ConcurrentHashMap.newKeySet();
-    var _ =
-        WorkerCalls.mapWorkers(
-            holderIds,
-            workerId -> {
-              ComputeChecksum.Result result = workers.tryCall(workerId, request);
-              return result != null && checksums.add(result.checksum());
-            });
-    if (checksums.size() > 1) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT,
-          "The workers have different tables at %s: %s differs. They must share one directory, or have equal copies"
-              .formatted(definition.patterns().getFirst(), plan.metadataPath()));
-    }
   }
 
   /** Returns all files that the snapshot would read. A table's metadata may name files anywhere. */
@@ -165,6 +160,7 @@ public final class SharedTable {
     TableSchema schema = projection.apply(plan.schema() != null ? plan.schema() : inferSchema());
 
     List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
+    checkRowCounts(shards);
     Snapshot snapshot =
         new Snapshot(
             SnapshotBuilder.createSnapshotId(),
@@ -193,6 +189,22 @@ public final class SharedTable {
       }
       return scan.scanFiles(plan.files());
     }
+  }
+
+  private void checkRowCounts(List<Shard> shards) {
+    Map<String, Long> rowCounts = new TreeMap<>();
+    for (Shard shard : shards) {
+      rowCounts.merge(Objects.requireNonNull(shard.file()).getPath(), shard.rowCount(), Long::sum);
+    }
+    rowCounts.forEach((path, rowCount) -> {
+      Long recordedCount = plan.rowCounts().get(path);
+      if (recordedCount != null && !recordedCount.equals(rowCount)) {
+        throw InputErrors.createInvalidInput(
+            path,
+            "the file has %d rows, but the table's metadata records %d; it or its deletion vector was overwritten"
+                .formatted(rowCount, recordedCount));
+      }
+    });
   }
 
   private void checkOptions(TableOptions options) {

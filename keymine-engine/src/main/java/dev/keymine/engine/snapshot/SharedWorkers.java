@@ -37,6 +37,11 @@ final class SharedWorkers {
     return workerIds;
   }
 
+  /** See {@link WorkerCalls#checkNoLoss}. */
+  void checkNoLoss() {
+    calls.checkNoLoss();
+  }
+
   /** Returns null, and stops using the worker, if it does not answer. */
   <R> @Nullable R tryCall(String workerId, Request<R> request) {
     return calls.tryCall(workerId, request);

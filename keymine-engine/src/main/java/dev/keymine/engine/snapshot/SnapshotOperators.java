@@ -41,6 +41,11 @@ public final class SnapshotOperators {
                 TableDirectories.isLocalTable(context.dataRoot(), request.patterns())));
     router.register(ResolveTable.class, SnapshotOperators::resolveTable);
     router.register(PlanTable.class, this::planTable);
+    router.register(
+        FindVersion.class,
+        request ->
+            new FindVersion.Result(
+                getSource(context.getStorage(), request.patterns()).findCurrentMetadata()));
     router.register(DivideFiles.class, this::divideFiles);
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
@@ -77,12 +82,16 @@ public final class SnapshotOperators {
             .getStorage()
             .withS3Endpoint(request.options().s3Endpoint())
             .withScope(request.scope());
-    TableSource source = TableDirectories.findSource(storage, request.patterns());
+    return getSource(storage, request.patterns()).planTable(request.options());
+  }
+
+  private static TableSource getSource(Storage storage, List<String> patterns) {
+    TableSource source = TableDirectories.findSource(storage, patterns);
     if (source == null) {
       throw new KeymineException(
-          ErrorCode.INVALID_INPUT, request.patterns().getFirst() + " is no longer a table");
+          ErrorCode.INVALID_INPUT, patterns.getFirst() + " is no longer a table");
     }
-    return source.planTable(request.options());
+    return source;
   }
 
   private DivideFiles.Result divideFiles(DivideFiles request) {

@@ -29,9 +29,7 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
           "The cluster's size is not declared, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
     }
     if (listings.size() != declaredWorkerCount) {
-      throw createRefusal(
-          "The cluster's declared size is %d workers, but %d are registered. Start the missing ones, or run 'keymine cluster set-size N'"
-              .formatted(declaredWorkerCount, listings.size()));
+      throw createSizeRefusal(declaredWorkerCount, listings.size());
     }
     List<String> gaps = new ArrayList<>();
     listings.forEach((workerId, listing) -> {
@@ -49,6 +47,12 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
                   String.join(", ", gaps.stream().limit(MAX_LISTED_GAP_COUNT).toList()),
                   gaps.size() > MAX_LISTED_GAP_COUNT ? ", ..." : ""));
     }
+  }
+
+  static KeymineException createSizeRefusal(int declaredWorkerCount, int registeredWorkerCount) {
+    return createRefusal(
+        "The cluster's declared size is %d workers, but %d are registered. Start the missing ones, or run 'keymine cluster set-size N'"
+            .formatted(declaredWorkerCount, registeredWorkerCount));
   }
 
   /** Refuses shards that may be diverged replicas of one shard. */

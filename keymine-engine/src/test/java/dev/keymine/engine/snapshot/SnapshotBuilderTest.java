@@ -12,26 +12,15 @@ import dev.keymine.common.ComputePool;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.job.JobTag;
-import dev.keymine.engine.runtime.EngineConfig;
-import dev.keymine.engine.runtime.JobRegistry;
-import dev.keymine.engine.runtime.MemoryPool;
-import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.Request;
-import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
-import dev.keymine.storage.ShardReaders;
-import dev.keymine.storage.Storage;
-import dev.keymine.storage.file.DataRoot;
-import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
-import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.storage.spi.SplitSizing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +31,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -446,33 +434,9 @@ class SnapshotBuilderTest {
       Files.createDirectories(file.getParent());
       Files.writeString(file, namesAndContents[i + 1]);
     }
-    DataRoot root = DirectoryDataRoot.createConfined(rootDirectory);
-    EngineConfig config =
-        new EngineConfig(workerId, 2, 1 << 20, directory.resolve("cache"), 0, false, 64);
-    RequestRouter router = new RequestRouter();
-    new SnapshotOperators(
-            new WorkerContext(
-                config, transport, root, computePool, new MemoryPool(1 << 20), new JobRegistry()))
-        .registerHandlers(router);
-    router.register(ScanShard.class, request -> scanShard(root, request));
-    transport.addNode(workerId, router);
+    transport.addNode(
+        workerId,
+        SnapshotWorker.createRouter(workerId, rootDirectory, transport, computePool, scanCount));
     workerIds.add(workerId);
-  }
-
-  /** Scans without staging any columns. */
-  private ScanShard.Result scanShard(DataRoot root, ScanShard request) {
-    scanCount.incrementAndGet();
-    AtomicLong rowCount = new AtomicLong();
-    try (ShardReader reader =
-        ShardReaders.openShard(
-            new Storage(root, Path.of(""), null),
-            request.file(),
-            request.schema(),
-            SplitSizing.DEFAULT)) {
-      for (ShardReader.Split split; (split = reader.readSplit()) != null; ) {
-        split.parse(batch -> rowCount.addAndGet(batch.getRowCount()));
-      }
-      return new ScanShard.Result(reader.getSizeBytes(), reader.getChecksum(), rowCount.get());
-    }
   }
 }

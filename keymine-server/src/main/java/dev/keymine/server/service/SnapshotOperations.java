@@ -195,12 +195,14 @@ final class SnapshotOperations {
 
   private @Nullable SharedTable findSharedTable(
       User caller, SnapshotDefinition definition, List<WorkerRegistration> workers) {
+    List<String> workerIds = workers.stream().map(WorkerRegistration::getWorkerId).toList();
     return SharedTable.findTable(
         createTransport(caller, workers),
-        workers.stream()
-            .map(WorkerRegistration::getWorkerId)
+        workerIds,
+        workerIds.stream()
             .filter(workerId -> directory.getLiveness(workerId) != WorkerDirectory.Liveness.DEAD)
             .toList(),
+        state.getDeclaredWorkerCount(),
         definition);
   }
 

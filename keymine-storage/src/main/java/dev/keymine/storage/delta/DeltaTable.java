@@ -16,7 +16,10 @@ import io.delta.kernel.SnapshotBuilder;
 import io.delta.kernel.TableManager;
 import io.delta.kernel.data.Row;
 import io.delta.kernel.engine.Engine;
+import io.delta.kernel.exceptions.KernelException;
 import io.delta.kernel.internal.InternalScanFileUtils;
+import io.delta.kernel.internal.ScanImpl;
+import io.delta.kernel.internal.actions.AddFile;
 import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
 import io.delta.kernel.internal.util.Utils;
 import io.delta.kernel.utils.CloseableIterator;
@@ -25,10 +28,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +58,11 @@ public final class DeltaTable implements TableSource {
   private final TablePaths paths;
   private final boolean besideIceberg;
 
-  /** A data file of the version. */
+  /** A data file of the version. {@code rowCount} excludes deleted rows, and is null if unknown. */
   private record AddedFile(
       String location,
+      long sizeBytes,
+      @Nullable Long rowCount,
       List<ShardFile.Constant> constants,
       @Nullable DeletionVectorDescriptor vector) {}
 
@@ -84,7 +91,7 @@ public final class DeltaTable implements TableSource {
             "it has both a Delta log and Iceberg metadata, and either may be stale; pass its _delta_log directory, or the Iceberg table's iceberg:// name or metadata file");
       }
       if (options.version() == null) {
-        checkBackfilled(snapshot.getVersion());
+        new LogDirectory(paths).checkBackfilled(snapshot.getVersion());
       }
       List<TableColumn> columns = DeltaColumns.listColumns(snapshot);
       List<AddedFile> files = listFiles(engine, snapshot, columns, options);
@@ -93,28 +100,26 @@ public final class DeltaTable implements TableSource {
           snapshot.getVersion(),
           paths.resolveLocation(snapshot.getLogSegment().getDeltaFileAtEndVersion().getPath()),
           TableSchema.ofFields(columns),
-          describeFiles(files, options));
+          describeFiles(files, options),
+          collectRowCounts(files));
     } catch (RuntimeException | IOException e) {
       throw paths.describeFailure("Delta", e);
     }
   }
 
-  /** Only a table's commit coordinator knows which of the staged commit files it has accepted. */
-  private void checkBackfilled(long version) throws IOException {
-    for (String name : List.of("_commits", "_staged_commits")) {
-      for (FileStore.Entry entry :
-          paths
-              .store()
-              .listDirectory(
-                  paths.directory() + "/_delta_log/" + name,
-                  String.format(Locale.ROOT, "%020d", version + 1))) {
-        if (entry.name().matches("\\d{20}\\..*json")) {
-          throw new IOException(
-              "the table feature 'coordinatedCommits-preview' has not backfilled %s/%s; wait for the backfill, or pass --table-version %d"
-                  .formatted(name, entry.name(), version));
-        }
+  @Override
+  public @Nullable String findCurrentMetadata() {
+    return new LogDirectory(paths).findLastCommit();
+  }
+
+  private Map<String, Long> collectRowCounts(List<AddedFile> files) {
+    Map<String, Long> rowCounts = new HashMap<>();
+    for (AddedFile file : files) {
+      if (file.rowCount() != null) {
+        rowCounts.merge(paths.resolveLocation(file.location()), file.rowCount(), Long::sum);
       }
     }
+    return rowCounts;
   }
 
   private List<AddedFile> listFiles(
@@ -132,8 +137,13 @@ public final class DeltaTable implements TableSource {
                   new IOException("the partition column '" + name + "' is not in the schema")));
     }
     List<AddedFile> files = new ArrayList<>();
+    Set<String> locations = new HashSet<>();
+    long tableBytes = 0;
+    long deletedRowCount = 0;
     try (CloseableIterator<Row> rows =
-        Utils.intoRows(snapshot.getScanBuilder().build().getScanFiles(engine))) {
+        Utils.intoRows(
+            ((ScanImpl) snapshot.getScanBuilder().build())
+                .getScanFiles(engine, /* includeStats= */ true))) {
       while (rows.hasNext()) {
         Row row = rows.next();
         Map<String, String> recordedValues = InternalScanFileUtils.getPartitionValues(row);
@@ -146,16 +156,53 @@ public final class DeltaTable implements TableSource {
               new ShardFile.Constant(Objects.requireNonNull(column.field()).formatKey(), text));
         }
         String location = InternalScanFileUtils.getAddFileStatus(row).getPath();
+        if (!locations.add(location)) {
+          throw new IOException(
+              "the log adds "
+                  + location
+                  + " twice, with different deletion vectors; a commit is truncated");
+        }
+        AddFile action = new AddFile(row.getStruct(InternalScanFileUtils.ADD_FILE_ORDINAL));
+        DeletionVectorDescriptor vector =
+            InternalScanFileUtils.getDeletionVectorDescriptorFromRow(row);
+        long cardinality = vector == null ? 0 : vector.getCardinality();
+        tableBytes += action.getSize();
+        deletedRowCount += cardinality;
         if (filter.acceptsFile(paths.directory(), values::get)) {
+          Long rowCount = findRecordCount(action);
           files.add(
               new AddedFile(
                   location,
+                  action.getSize(),
+                  rowCount == null ? null : rowCount - cardinality,
                   constants,
-                  InternalScanFileUtils.getDeletionVectorDescriptorFromRow(row)));
+                  vector));
         }
       }
     }
+    new LogDirectory(paths)
+        .checkTotals(
+            snapshot.getVersion(),
+            new TreeMap<>(
+                Map.of(
+                    "numFiles",
+                    (long) locations.size(),
+                    "tableSizeBytes",
+                    tableBytes,
+                    "numDeletedRecordsOpt",
+                    deletedRowCount)));
     return files;
+  }
+
+  /**
+   * Statistics are optional, and some writers put values such as NaN into them that are not JSON.
+   */
+  private static @Nullable Long findRecordCount(AddFile action) {
+    try {
+      return action.getNumRecords().orElse(null);
+    } catch (KernelException e) {
+      return null;
+    }
   }
 
   private static List<String> getPath(TableColumn column) {
@@ -171,6 +218,10 @@ public final class DeltaTable implements TableSource {
       }
     }
     Map<String, FileReference> references = paths.findFiles(locations);
+    for (AddedFile file : files) {
+      TablePaths.checkSize(
+          Objects.requireNonNull(references.get(file.location())), file.sizeBytes());
+    }
     return files.stream()
         .map(file ->
             new ShardFile(

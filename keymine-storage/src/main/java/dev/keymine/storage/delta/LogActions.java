@@ -32,7 +32,22 @@ record LogActions(KernelFileIo files) {
     SeekableStream input = new SeekableStream(files.openFile(location));
     try {
       MappingIterator<ObjectNode> actions = MAPPER.readerFor(ObjectNode.class).readValues(input);
-      return new Cursor(actions::hasNext, () -> rewriteAction(actions.next()), input::close);
+      CommitCensus census = new CommitCensus(files.paths().resolveLocation(location));
+      return new Cursor(
+          () -> {
+            boolean hasAction = actions.hasNext();
+            // Kernel also reads checksum files and _last_checkpoint, which are optional.
+            if (!hasAction && location.endsWith(".json")) {
+              census.checkComplete();
+            }
+            return hasAction;
+          },
+          () -> {
+            ObjectNode action = actions.next();
+            census.addAction(action);
+            return rewriteAction(action);
+          },
+          input::close);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;

@@ -3,10 +3,12 @@ package dev.keymine.storage.iceberg;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.logging.Level;
@@ -18,6 +20,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
+import org.jspecify.annotations.Nullable;
 
 /** An Apache Iceberg table. Iceberg's library lists its data files, each with its delete files. */
 public final class IcebergTable implements TableSource {
@@ -41,10 +44,7 @@ public final class IcebergTable implements TableSource {
   public Plan planTable(TableOptions options) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       boolean namesFile = TablePaths.isIcebergMetadata(path);
-      FileReference metadataFile =
-          namesFile
-              ? store.getFile(path)
-              : new MetadataFiles(store, path).selectFile(options.version());
+      FileReference metadataFile = selectMetadata(options.version());
       TableMetadata metadata = MetadataFiles.readMetadata(store, metadataFile);
       String directory = namesFile ? findDirectory(metadata) : path;
       if (metadata.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
@@ -57,16 +57,37 @@ public final class IcebergTable implements TableSource {
       if (options.version() != null) {
         scan = scan.useSnapshot(options.version());
       }
+      if (scan.snapshot() != null) {
+        new ManifestValidation(paths, scan.snapshot()).checkManifests();
+      }
       IcebergColumns columns = new IcebergColumns(metadata);
+      ScanTranslator translator = new ScanTranslator(paths, columns, options);
+      List<ShardFile> files = translator.describeFiles(scan);
       return new Plan(
           Kind.ICEBERG,
           scan.snapshot() == null ? null : scan.snapshot().snapshotId(),
           metadataFile.path(),
           TableSchema.ofFields(columns.listColumns(scan.schema())),
-          new ScanTranslator(paths, columns, options).describeFiles(scan));
+          files,
+          translator.getRowCounts());
     } catch (RuntimeException | IOException e) {
       throw new TablePaths(store, path, path).describeFailure("Iceberg", e);
     }
+  }
+
+  @Override
+  public String findCurrentMetadata() {
+    try {
+      return selectMetadata(null).path();
+    } catch (RuntimeException e) {
+      throw new TablePaths(store, path, path).describeFailure("Iceberg", e);
+    }
+  }
+
+  private FileReference selectMetadata(@Nullable Long snapshotId) {
+    return TablePaths.isIcebergMetadata(path)
+        ? store.getFile(path)
+        : new MetadataFiles(store, path).selectFile(snapshotId);
   }
 
   /** Returns the recorded location, unless the metadata file is part of a copy of the table. */

@@ -89,7 +89,8 @@ record MetadataFiles(FileStore store, String tableDirectory) {
               ? next
               : null;
     }
-    return current;
+    // A file beyond a missing version shows that the table has later commits.
+    return current == null || Collections.max(filesByVersion.keySet()) > version ? null : current;
   }
 
   /** Returns -1 unless the hint is a number. */

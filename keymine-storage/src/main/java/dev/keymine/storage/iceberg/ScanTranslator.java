@@ -2,6 +2,7 @@ package dev.keymine.storage.iceberg;
 
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.parquet.RowGroups;
 import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.ShardFile;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,8 @@ final class ScanTranslator {
   private final IcebergColumns columns;
   private final TableOptions options;
   private final Map<Integer, TableColumn> keyColumnsById = new HashMap<>();
+  private final Map<String, Long> rowCounts = new HashMap<>();
+  private final Set<String> checkedDeleteLocations = new HashSet<>();
   private Map<String, FileReference> references = Map.of();
 
   ScanTranslator(TablePaths paths, IcebergColumns columns, TableOptions options) {
@@ -59,10 +63,57 @@ final class ScanTranslator {
       }
     }
     references = paths.findFiles(locations);
+    tasks.forEach(this::checkSizes);
+    collectRowCounts(tasks);
     return tasks.stream()
         .map(this::describeFile)
         .sorted(Comparator.comparing(ShardFile::getPath))
         .toList();
+  }
+
+  /** Returns the {@code rowCounts} of the plan, after {@link #describeFiles}. */
+  Map<String, Long> getRowCounts() {
+    return rowCounts;
+  }
+
+  private void checkSizes(FileScanTask task) {
+    TablePaths.checkSize(getReference(task.file()), task.file().fileSizeInBytes());
+    for (org.apache.iceberg.DeleteFile delete : task.deletes()) {
+      FileReference file = getReference(delete);
+      // A vector has its own CRC. A tool that rewrites the paths of a copied table changes the size
+      // of position deletes, but not their count.
+      if (delete.format() != FileFormat.PUFFIN
+          && file.sizeBytes() != delete.fileSizeInBytes()
+          && checkedDeleteLocations.add(delete.location())
+          && (delete.content() == FileContent.EQUALITY_DELETES
+              || RowGroups.countRows(paths.store().openFile(file)) != delete.recordCount())) {
+        TablePaths.checkSize(file, delete.fileSizeInBytes());
+      }
+    }
+  }
+
+  /** Only a vector records how many rows of one data file it deletes. */
+  private void collectRowCounts(List<FileScanTask> tasks) {
+    Set<String> uncountedPaths = new HashSet<>();
+    for (FileScanTask task : tasks) {
+      String path = getReference(task.file()).path();
+      rowCounts.merge(path, task.file().recordCount(), Long::sum);
+      // Files that were imported without metrics have the count -1.
+      if (task.file().recordCount() < 0) {
+        uncountedPaths.add(path);
+      }
+      for (org.apache.iceberg.DeleteFile delete : task.deletes()) {
+        rowCounts.merge(path, -delete.recordCount(), Long::sum);
+        if (delete.format() != FileFormat.PUFFIN) {
+          uncountedPaths.add(path);
+        }
+      }
+    }
+    rowCounts.keySet().removeAll(uncountedPaths);
+  }
+
+  private FileReference getReference(ContentFile<?> file) {
+    return Objects.requireNonNull(references.get(file.location()));
   }
 
   private static String getSupportedLocation(ContentFile<?> file) throws IOException {

@@ -72,6 +72,16 @@ public record TablePaths(FileStore store, String directory, String recordedDirec
     return file;
   }
 
+  /** Throws {@code INVALID_INPUT} unless {@code file} has the size that the metadata records. */
+  public static void checkSize(FileReference file, long recordedBytes) {
+    if (file.sizeBytes() != recordedBytes) {
+      throw InputErrors.createInvalidInput(
+          file.path(),
+          "the file has %d bytes, but the table's metadata records %d; it is truncated, or was overwritten"
+              .formatted(file.sizeBytes(), recordedBytes));
+    }
+  }
+
   /** Returns the error for a failure of a table format's library, which may wrap one of ours. */
   public KeymineException describeFailure(String formatName, Exception failure) {
     Throwable last = failure;

@@ -32,6 +32,15 @@ public final class RowGroups {
     return parts;
   }
 
+  /** Reads only the footer. */
+  public static long countRows(DataFile data) {
+    try (VerifiedFile file = new VerifiedFile(data)) {
+      return file.decodePart("footer", () -> ParquetFooter.readFooter(file)).rowGroups().stream()
+          .mapToLong(RowGroup::numRows)
+          .sum();
+    }
+  }
+
   /** Returns an offset from 0 to below {@code Long.MAX_VALUE}, so that exactly one range has it. */
   static long getStartOffset(RowGroup rowGroup) {
     long offset = Long.MAX_VALUE - 1;

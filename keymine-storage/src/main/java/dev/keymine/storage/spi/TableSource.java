@@ -1,6 +1,7 @@
 package dev.keymine.storage.spi;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +25,21 @@ public interface TableSource {
    * @param metadataPath the file that defines {@code version}; null for {@code FILES}
    * @param schema null if it must be inferred from the files
    * @param files whole files, sorted by path
+   * @param rowCounts by path, the rows that are not deleted, where the metadata records their count
    */
   record Plan(
       Kind kind,
       @Nullable Long version,
       @Nullable String metadataPath,
       @Nullable TableSchema schema,
-      List<ShardFile> files) {}
+      List<ShardFile> files,
+      Map<String, Long> rowCounts) {}
 
   /** Lists the files that the version and the partition filter of {@code options} select. */
   Plan planTable(TableOptions options);
+
+  /** Returns the file that defines the current version, or null if the source has no versions. */
+  default @Nullable String findCurrentMetadata() {
+    return null;
+  }
 }

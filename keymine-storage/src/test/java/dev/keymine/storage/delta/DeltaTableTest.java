@@ -9,6 +9,7 @@ import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.TableOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,6 +119,52 @@ class DeltaTableTest {
     assertThat(readLines(null, null)).containsExactly("1,", "2,");
   }
 
+  @Test
+  void refusesAnEmptyCommit() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    addRow(2, "");
+    Files.writeString(getLogFile(1, "json"), "");
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("01.json", "truncated");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"num_added_files", "num_removed_files"})
+  void refusesACommitWithFewerActionsThanItRecords(String metric) throws Exception {
+    createTable("long", "");
+    commitActions(
+        "{'commitInfo':{'operation':'WRITE','operationMetrics':{'%s':1}}}".formatted(metric));
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("01.json", metric);
+  }
+
+  @Test
+  void refusesALogWhoseLastCommitIsUnreadableOrMissing() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    Path commit = Files.createSymbolicLink(getLogFile(2, "json"), Path.of("unmounted/2.json"));
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("02.json", "dangling");
+    Files.delete(commit);
+    Files.writeString(getLogFile(2, "crc"), "{}");
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContaining("checksum version (2)");
+    assertThat(readLines(1L, null)).containsExactly("1,");
+  }
+
+  @Test
+  void refusesAFileThatIsAddedWithTwoDeletionVectors() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    commitActions(
+        Files.readString(getLogFile(1, "json"))
+            .replace(
+                "true}",
+                "true,'deletionVector':{'storageType':'i','pathOrInlineDv':'00000','sizeInBytes':4,'cardinality':1}}"));
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("1.parquet", "twice");
+  }
+
+  private Path getLogFile(int version, String extension) {
+    return directory.resolve("_delta_log/%020d.%s".formatted(version, extension));
+  }
+
   /** Creates a table of the columns {@code id} and {@code v}. */
   private void createTable(String type, String partitionColumns) throws IOException {
     String schema =
@@ -135,8 +182,9 @@ class DeltaTableTest {
 
   private void addFile(String path, String partitionValues) throws IOException {
     commitActions(
-        "{'add':{'path':'%s','partitionValues':{%s},'size':1,'modificationTime':1,'dataChange':true}}"
-            .formatted(path, partitionValues));
+        "{'add':{'path':'%s','partitionValues':{%s},'size':%d,'modificationTime':1,'dataChange':true}}"
+            .formatted(
+                path, partitionValues, Files.size(directory.resolve(URI.create(path).getPath()))));
   }
 
   private void commitActions(String actions) throws IOException {

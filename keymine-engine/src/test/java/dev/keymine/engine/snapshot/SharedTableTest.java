@@ -1,0 +1,147 @@
+package dev.keymine.engine.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.common.ComputePool;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.rpc.InMemoryTransport;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table in a directory, of which each of two workers may have its own copy. */
+class SharedTableTest {
+  private static final Path LAKE = Path.of("../keymine-storage/src/test/resources/lake");
+  private static final JobTag TAG = new JobTag("snapshot", 0, "user", JobOptions.Priority.NORMAL);
+  private static final List<String> WORKER_IDS = List.of("w0", "w1");
+
+  private final InMemoryTransport transport = new InMemoryTransport();
+  private final ComputePool computePool = new ComputePool(2);
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void addWorkers() throws IOException {
+    for (String workerId : WORKER_IDS) {
+      transport.addNode(
+          workerId,
+          SnapshotWorker.createRouter(
+              workerId,
+              Files.createDirectory(directory.resolve(workerId)),
+              transport,
+              computePool,
+              new AtomicInteger()));
+    }
+  }
+
+  @AfterEach
+  void closePool() {
+    computePool.close();
+  }
+
+  /** The snapshot's name selects the worker that lists the files. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void refusesADeltaCopyWithoutTheLastCommit(String name) throws IOException {
+    copyTable("delta_history", "w0", "w1");
+    assertThat(createSnapshot(name, -1).countRows()).isEqualTo(37);
+    Files.delete(directory.resolve("w1/t/_delta_log/00000000000000000014.json"));
+    Files.delete(directory.resolve("w1/t/_delta_log/00000000000000000014.crc"));
+    assertThatThrownBy(() -> createSnapshot(name, -1)).hasMessageContainingAll("w1", "14.json");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void refusesAnIcebergCopyWithoutTheLastCommit(String name) throws IOException {
+    copyTable("iceberg_vectors", "w0", "w1");
+    String shared = Objects.requireNonNull(createSnapshot(name, -1).source().metadataPath());
+    String current =
+        "t/metadata/v%d.metadata.json".formatted(Long.parseLong(shared.replaceAll("\\D", "")) + 1);
+    Files.copy(directory.resolve("w0/" + shared), directory.resolve("w0/" + current));
+    assertThatThrownBy(() -> createSnapshot(name, -1)).hasMessageContainingAll("w1", current);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta_history", "iceberg_vectors"})
+  void refusesATableIfAnotherWorkerHasPlainFilesAtItsPath(String table) throws IOException {
+    copyTable(table, "w0");
+    Path plainDirectory = Files.createDirectory(directory.resolve("w1/t"));
+    assertThat(createSnapshot("a", -1).countRows()).isPositive();
+    Files.writeString(plainDirectory.resolve("a.csv"), "id\n1\n");
+    assertThatThrownBy(() -> createSnapshot("a", -1)).hasMessageContainingAll("w1", "t/a.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta_history", "iceberg_vectors"})
+  void needsEveryWorkerOrAShardCount(String table) throws IOException {
+    copyTable(table, "w0", "w1");
+    Snapshot expected = createSnapshot("a", -1);
+    transport.removeNode("w1");
+    assertThatThrownBy(() -> createSnapshot("a", -1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("w1 did not answer");
+    assertThat(createSnapshot("a", expected.shards().size()).countRows())
+        .isEqualTo(expected.countRows());
+  }
+
+  @Test
+  void refusesACopyWhoseDataFilesDifferOnAWorkerThatOnlyScans() throws IOException {
+    copyTable("delta_history", "w0", "w1");
+    for (Shard shard : createSnapshot("a", -1).shards()) {
+      Files.copy(
+          LAKE.resolve("delta_history/_delta_log/00000000000000000005.checkpoint.parquet"),
+          directory.resolve("w1/" + shard.id()),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    assertThatThrownBy(() -> createSnapshot("b", -1)).hasMessageContainingAll("w1", "bytes");
+  }
+
+  @Test
+  void refusesADataFileWithAnotherRowCountThanTheLogRecords() throws IOException {
+    copyTable("delta_history", "w0");
+    Path commit = directory.resolve("w0/t/_delta_log/00000000000000000014.json");
+    Files.writeString(
+        commit, Files.readString(commit).replace("numRecords\\\":1,", "numRecords\\\":2,"));
+    assertThatThrownBy(() -> createSnapshot("a", -1))
+        .hasMessageContaining("1 rows, but the table's metadata records 2");
+  }
+
+  private void copyTable(String table, String... workerIds) throws IOException {
+    for (String workerId : workerIds) {
+      FileUtils.copyDirectory(
+          LAKE.resolve(table).toFile(), directory.resolve(workerId + "/t").toFile());
+    }
+  }
+
+  private Snapshot createSnapshot(String name, int expectedShardCount) {
+    SnapshotDefinition definition =
+        new SnapshotDefinition(
+            name,
+            List.of("t"),
+            List.of(),
+            expectedShardCount,
+            EqualFiles.REFUSE,
+            InputOptions.DEFAULT);
+    return Objects.requireNonNull(SharedTable.findTable(transport, WORKER_IDS, definition))
+        .createSnapshot(TAG);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keymine.storage.iceberg;
+
+import dev.keymine.common.Futures;
+import dev.keymine.storage.lake.SeekableStream;
+import dev.keymine.storage.lake.TablePaths;
+import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.InputErrors;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+
+/**
+ * Refuses a snapshot whose manifest list or manifests are truncated. Avro's reader takes the end of
+ * a file for the end of its records, even inside a block.
+ */
+record ManifestValidation(TablePaths paths, Snapshot snapshot) {
+  private static final int MAX_CONCURRENT_READS = 8;
+
+  void checkManifests() {
+    if (snapshot.manifestListLocation() != null) {
+      var _ = countRecords(getFile(snapshot.manifestListLocation()));
+    }
+    List<ManifestFile> manifests = snapshot.allManifests(new IcebergFileIo(paths));
+    Futures.runForEach(manifests, MAX_CONCURRENT_READS, this::checkManifest);
+    checkTotal(manifests, ManifestContent.DATA, SnapshotSummary.TOTAL_DATA_FILES_PROP);
+    checkTotal(manifests, ManifestContent.DELETES, SnapshotSummary.TOTAL_DELETE_FILES_PROP);
+  }
+
+  /** A tool that rewrites the paths of a copied table changes the length, but not the entries. */
+  private void checkManifest(ManifestFile manifest) {
+    FileReference file = getFile(manifest.path());
+    if (snapshot.manifestListLocation() == null) {
+      // Format version 1 may name manifests without their lengths.
+      var _ = countRecords(file);
+    } else if (file.sizeBytes() != manifest.length()
+        && (!hasCounts(manifest)
+            || countRecords(file) != countLiveFiles(manifest) + manifest.deletedFilesCount())) {
+      TablePaths.checkSize(file, manifest.length());
+    }
+  }
+
+  /** A list that is cut between two blocks is valid Avro. */
+  private void checkTotal(List<ManifestFile> manifests, ManifestContent content, String property) {
+    String total = snapshot.summary() == null ? null : snapshot.summary().get(property);
+    if (total == null || !manifests.stream().allMatch(ManifestValidation::hasCounts)) {
+      return;
+    }
+    long fileCount =
+        manifests.stream()
+            .filter(manifest -> manifest.content() == content)
+            .mapToLong(ManifestValidation::countLiveFiles)
+            .sum();
+    if (fileCount < Long.parseLong(total)) {
+      throw InputErrors.createInvalidInput(
+          paths.resolveLocation(
+              Objects.requireNonNullElse(
+                  snapshot.manifestListLocation(), paths.recordedDirectory() + "/metadata")),
+          "the manifest list is truncated: the snapshot records %s=%s, but its manifests have %d"
+              .formatted(property, total, fileCount));
+    }
+  }
+
+  /** The counts are optional in format version 1. */
+  private static boolean hasCounts(ManifestFile manifest) {
+    return manifest.addedFilesCount() != null
+        && manifest.existingFilesCount() != null
+        && manifest.deletedFilesCount() != null;
+  }
+
+  private static long countLiveFiles(ManifestFile manifest) {
+    return (long) manifest.addedFilesCount() + manifest.existingFilesCount();
+  }
+
+  /** Throws {@code INVALID_INPUT} unless the last block of the Avro file is complete. */
+  private long countRecords(FileReference file) {
+    try (SeekableStream input = new SeekableStream(paths.store().openFile(file));
+        DataFileReader<Object> reader =
+            new DataFileReader<>(
+                new SeekableByteArrayInput(input.readAllBytes()), new GenericDatumReader<>())) {
+      long recordCount = 0;
+      for (Object record = null; reader.hasNext(); recordCount++) {
+        record = reader.next(record);
+      }
+      if (reader.previousSync() != file.sizeBytes()) {
+        throw new IOException("it ends inside a block");
+      }
+      return recordCount;
+    } catch (IOException | AvroRuntimeException e) {
+      throw InputErrors.createInvalidInput(
+          file.path(),
+          "the Avro file is truncated or corrupt: "
+              + Objects.requireNonNullElse(e.getMessage(), "it ends early"));
+    }
+  }
+
+  private FileReference getFile(String location) {
+    return paths.store().getFile(paths.resolveLocation(location));
+  }
+}
