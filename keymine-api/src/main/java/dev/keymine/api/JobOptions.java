@@ -130,9 +130,12 @@ public record JobOptions(
    * previous count.
    */
   public @Nullable RowCountChange findUnresolvedChange() {
-    RowCountChange change =
-        task == null || task.contract() == null ? null : task.contract().rowCountChange();
+    RowCountChange change = findRowCountChange();
     return change == null || change.previousRowCount() != null ? null : change;
+  }
+
+  public @Nullable RowCountChange findRowCountChange() {
+    return task == null || task.contract() == null ? null : task.contract().rowCountChange();
   }
 
   public JobType getType() {

@@ -23,4 +23,15 @@ public record RowCountChange(
           ErrorCode.INVALID_ARGUMENT, "'row_count_change' needs 'max_decrease' or 'max_increase'");
     }
   }
+
+  /** Returns the limit for the direction of the change, or null if that has none. */
+  public @Nullable ErrorLimit findLimit(long previousCount, long rowCount) {
+    return rowCount < previousCount ? maxDecrease : maxIncrease;
+  }
+
+  public boolean allowsChange(long previousCount, long rowCount) {
+    ErrorLimit limit = findLimit(previousCount, rowCount);
+    return limit == null
+        || Math.abs(rowCount - previousCount) <= limit.resolveRowCount(previousCount);
+  }
 }

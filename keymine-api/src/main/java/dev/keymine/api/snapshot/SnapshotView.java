@@ -17,14 +17,6 @@ public record SnapshotView(
     List<String> readers,
     long createTimeMillis,
     @Nullable Upload upload) {
-  /**
-   * Returns a snapshot's name without a final date or number, which the snapshots of one table
-   * share.
-   */
-  public static String getSeriesName(String snapshotName) {
-    return snapshotName.replaceFirst("[-_.@]v?\\d[\\d_.TZ-]*$", "");
-  }
-
   /** Creates the view of files under the data roots. */
   public SnapshotView(
       Snapshot snapshot, String owner, List<String> readers, long createTimeMillis) {

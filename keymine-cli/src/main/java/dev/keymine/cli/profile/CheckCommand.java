@@ -2,7 +2,6 @@ package dev.keymine.cli.profile;
 
 import dev.keymine.api.Contract;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.RowCountChange;
 import dev.keymine.api.RuleTask;
 import dev.keymine.cli.command.BaseCommand;
 import dev.keymine.cli.option.OptionChecks;
@@ -135,10 +134,9 @@ public final class CheckCommand extends BaseCommand {
       contract = contract.withPrevious(previousSnapshot, previousRowCount);
     }
     JobOptions result = options.withTask(RuleTask.ofContract(contract));
-    RowCountChange change = result.findUnresolvedChange();
     OptionChecks.require(
-        !job.isLocal() || change == null || change.previousSnapshot() == null,
-        "A previous snapshot needs --snapshot NAME; with PATH, pass --previous-rows");
+        !job.isLocal() || result.findUnresolvedChange() == null,
+        "row_count_change: a previous snapshot needs --snapshot NAME; with PATH, pass --previous-rows");
     return result;
   }
 

@@ -1,7 +1,7 @@
 package dev.keymine.cli.profile;
 
 import dev.keymine.api.JobType;
-import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.cli.result.OutputOptions;
 import dev.keymine.client.format.ColumnLists;
@@ -84,13 +84,14 @@ public final class ForeignKeysCommand extends TablesCommand {
             .map(source ->
                 arePaths(sources)
                     ? OutputOptions.deriveTableName(source)
-                    : SnapshotView.getSeriesName(source))
+                    : SeriesName.parseName(source).tableName())
             .toList();
     JsonObject tables = new JsonObject();
     for (int i = 0; i < sources.size(); i++) {
       String argument = arguments.get(i);
       String name =
           Collections.frequency(defaultNames, defaultNames.get(i)) == 1
+                  && !defaultNames.get(i).isEmpty()
               ? defaultNames.get(i)
               : argument;
       if (!argument.equals(sources.get(i))) {

@@ -50,7 +50,7 @@ final class CheckReportJson {
 
   private static JsonObject encodeChange(RowCountChange change, long rowCount) {
     long previousCount = Objects.requireNonNullElse(change.previousRowCount(), rowCount);
-    ErrorLimit limit = rowCount < previousCount ? change.maxDecrease() : change.maxIncrease();
+    ErrorLimit limit = change.findLimit(previousCount, rowCount);
     JsonObject check =
         createCheck(
                 RuleVerdict.ROW_COUNT_CHANGE_KIND,

@@ -34,7 +34,7 @@ final class RuleGauges {
             "rule_violations", "The rule's violation count in the latest check");
     Map<String, Integer> ruleCountsByOwner = new HashMap<>();
     for (ClusterMetrics.CheckedTable table : tables) {
-      if (!Permissions.allowsMetrics(caller, table.owner())
+      if (!isVisible(table, caller)
           || ruleCountsByOwner.getOrDefault(table.owner(), 0) >= MAX_RULE_COUNT_PER_USER) {
         continue;
       }
@@ -49,6 +49,14 @@ final class RuleGauges {
           });
     }
     return List.of(times.build(), passes.build(), counts.build());
+  }
+
+  /** A former reader loses the counts of their own checks, as they lose the reports. */
+  private static boolean isVisible(ClusterMetrics.CheckedTable table, User caller) {
+    return Permissions.allowsMetrics(caller, table.owner())
+        && (caller.monitor()
+            || table.accesses().stream()
+                .allMatch(access -> Permissions.allowsRead(caller, access)));
   }
 
   /**

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a job's status says of its result. See {@link JobOutcome}.
  *
- * @param verdicts null unless the job is a check, and for the checks that release 0.1.0 stored
+ * @param verdicts null unless the job is a check, and for a check of a release before 0.3.0 until
+ *     the leader has read its report
  */
 public record ResultSummary(
     @Nullable PartialReason partialReason,
@@ -54,6 +55,18 @@ public record ResultSummary(
   public ResultSummary withReason(@Nullable PartialReason reason, List<String> shardIds) {
     return new ResultSummary(
         reason, shardIds, checkedLevel, keyCount, dependencyCount, checksum, statistics);
+  }
+
+  public ResultSummary withVerdicts(List<RuleVerdict> added) {
+    return new ResultSummary(
+        partialReason,
+        unreachableShards,
+        checkedLevel,
+        keyCount,
+        dependencyCount,
+        checksum,
+        statistics,
+        added);
   }
 
   /** Writes the report of a rule job, unless it is a listing, which the job has written itself. */

@@ -89,7 +89,8 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
   /** Returns why the job or its contract failed, or for which workers and files it is held. */
   private @Nullable String describeState(
       JobRecord job, JobState shownState, List<String> shardIds) {
-    if (job.findVerdict() == RuleVerdict.Status.FAILED) {
+    // A check of a release before 0.3.0 gains a verdict, but keeps the message that it had.
+    if (job.findVerdict() == RuleVerdict.Status.FAILED && job.submission().version() != null) {
       return "%d of %d rules failed"
           .formatted(
               job.listVerdicts().stream()

@@ -1,25 +1,21 @@
 package dev.keymine.server.scheduler;
 
-import dev.keymine.api.Contract;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.RowCountChange;
-import dev.keymine.api.RuleTask;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
-import dev.keymine.server.state.JobTable;
-import dev.keymine.server.state.LatestChecks;
+import dev.keymine.server.state.RowCountBaseline;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,37 +26,17 @@ final class PreviousSnapshots {
 
   private PreviousSnapshots() {}
 
-  /**
-   * Returns the job's options, with the row count that its contract compares with. By default, that
-   * is of the latest earlier snapshot of the same creator and series. One whose own change was
-   * refused is passed over, so that a repair raises no alert and a lasting loss does.
-   */
+  /** Returns the job's options, with the row count that its contract compares with. */
   static JobOptions addPreviousRowCount(ClusterState state, JobSubmission job) {
-    RowCountChange change = job.options().findUnresolvedChange();
-    User owner = findOwner(state, job);
-    if (change == null || owner == null) {
-      return job.options();
+    RowCountBaseline baseline = job.baseline();
+    if (baseline == null) {
+      // Release 0.3.0 queued checks without one. A revoked owner keeps the access of its name.
+      User owner =
+          Objects.requireNonNullElse(
+              findOwner(state, job), new User(job.owner(), false, false, List.of()));
+      baseline = BaselineSelector.selectBaseline(state, owner, job);
     }
-    SnapshotView current = state.getSnapshot(job.snapshotName());
-    String seriesName = SnapshotView.getSeriesName(job.snapshotName());
-    LatestChecks checks = new LatestChecks(state.readJobs(JobTable::listJobs));
-    Predicate<SnapshotView> isCandidate =
-        change.previousSnapshot() != null
-            ? view -> view.snapshot().name().equals(change.previousSnapshot())
-            : view ->
-                view.createTimeMillis() < current.createTimeMillis()
-                    && view.owner().equals(current.owner())
-                    && SnapshotView.getSeriesName(view.snapshot().name()).equals(seriesName)
-                    && !checks.hasFailedRowCountChange(job.owner(), view.snapshot().id());
-    Contract contract =
-        Objects.requireNonNull(Objects.requireNonNull(job.options().task()).contract());
-    return state.listSnapshots().stream()
-        .filter(isCandidate)
-        .filter(view -> Permissions.allowsRead(owner, SnapshotAccess.of(view)))
-        .max(Comparator.comparingLong(SnapshotView::createTimeMillis))
-        .map(view -> contract.withPrevious(view.snapshot().name(), view.snapshot().countRows()))
-        .map(resolved -> job.options().withTask(RuleTask.ofContract(resolved)))
-        .orElse(job.options());
+    return baseline == null ? job.options() : baseline.resolveOptions(job.options());
   }
 
   private static @Nullable User findOwner(ClusterState state, JobSubmission job) {

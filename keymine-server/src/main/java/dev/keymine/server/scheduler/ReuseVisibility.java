@@ -1,13 +1,18 @@
 package dev.keymine.server.scheduler;
 
+import dev.keymine.api.Contract;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
+import dev.keymine.api.RowCountChange;
+import dev.keymine.api.RuleTask;
 import dev.keymine.api.cluster.User;
 import dev.keymine.server.auth.Permissions;
+import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
   JobOptions redactOptions() {
-    JobOptions options = job.submission().options();
+    JobOptions options = redactPreviousSnapshot(job.submission().options());
     String previous = options.previous();
     return previous == null
             || previous.equals(JobOptions.NO_PREVIOUS)
@@ -50,6 +55,18 @@ record ReuseVisibility(ClusterState state, JobRecord job, User viewer) {
         reuse,
         // It describes the snapshots that the job's owner may read.
         ownsJob(producerId) ? statistics.noReuseReason() : null);
+  }
+
+  private JobOptions redactPreviousSnapshot(JobOptions options) {
+    RowCountChange change = options.findUnresolvedChange();
+    if (change == null || change.previousSnapshot() == null || ownsJob(job.getId())) {
+      return options;
+    }
+    SnapshotAccess access = state.findBaselineAccess(job.submission());
+    Contract contract = Objects.requireNonNull(Objects.requireNonNull(options.task()).contract());
+    return access != null && Permissions.allowsRead(viewer, access)
+        ? options
+        : options.withTask(RuleTask.ofContract(contract.withPrevious(null, null)));
   }
 
   private boolean ownsJob(String jobId) {

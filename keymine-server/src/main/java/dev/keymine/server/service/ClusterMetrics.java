@@ -4,10 +4,12 @@ import dev.keymine.api.JobState;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.cluster.WorkerReport;
-import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.raft.model.FileReference;
+import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.LatestChecks;
 import dev.keymine.server.state.WorkerRecord;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +55,17 @@ public record ClusterMetrics(
       long startTimeMillis,
       long finishTimeMillis) {}
 
-  /** A user's latest check of any snapshot of one series. */
+  /**
+   * A user's latest check of any snapshot of one series.
+   *
+   * @param accesses of each snapshot that the verdicts describe
+   */
   public record CheckedTable(
-      String owner, String seriesName, long finishTimeMillis, List<RuleVerdict> verdicts) {}
+      String owner,
+      String seriesName,
+      long finishTimeMillis,
+      List<RuleVerdict> verdicts,
+      List<SnapshotAccess> accesses) {}
 
   /** Reads the local replica. {@code term} is null unless this coordinator is the leader. */
   static ClusterMetrics collect(ClusterState state, @Nullable LeaderTerm term) {
@@ -102,18 +113,28 @@ public record ClusterMetrics(
         state.getReferencedFiles().stream().mapToLong(FileReference::sizeBytes).sum(),
         shuffledBytes,
         timings,
-        listCheckedTables(checks),
+        listCheckedTables(state, checks),
         reports);
   }
 
-  private static List<CheckedTable> listCheckedTables(LatestChecks checks) {
+  private static List<CheckedTable> listCheckedTables(ClusterState state, LatestChecks checks) {
     Map<List<String>, CheckedTable> tables = new LinkedHashMap<>();
     for (JobRecord check : checks.listChecks()) {
-      String owner = check.submission().owner();
-      String seriesName = SnapshotView.getSeriesName(check.submission().snapshotName());
-      tables.putIfAbsent(
-          List.of(owner, seriesName),
-          new CheckedTable(owner, seriesName, check.finishTimeMillis(), check.listVerdicts()));
+      JobSubmission job = check.submission();
+      String seriesName = SeriesName.parseName(job.snapshotName()).tableName();
+      tables.computeIfAbsent(
+          List.of(job.owner(), seriesName),
+          _ ->
+              new CheckedTable(
+                  job.owner(),
+                  seriesName,
+                  check.finishTimeMillis(),
+                  check.listVerdicts(),
+                  Stream.concat(
+                          job.listSnapshots().stream()
+                              .map(binding -> state.getAccess(job, binding)),
+                          Stream.ofNullable(state.findBaselineAccess(job)))
+                      .toList()));
     }
     return List.copyOf(tables.values());
   }

@@ -32,6 +32,7 @@ record LeaderTerm(
     Scheduler scheduler =
         new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
     SnapshotOperations snapshots = new SnapshotOperations(state, log, transport, directory);
+    new OlderChecks(state, log).startAddingVerdicts();
     return new LeaderTerm(
         log,
         directory,

@@ -7,7 +7,6 @@ import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RowAccess;
-import dev.keymine.api.RowCountChange;
 import dev.keymine.api.cluster.CoordinatorView;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.cluster.WorkerView;
@@ -31,6 +30,7 @@ import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.scheduler.JobViews;
+import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
@@ -218,10 +218,6 @@ public final class ReplicatedClusterService implements ClusterService {
     if (options.previous() != null && !options.previous().equals(JobOptions.NO_PREVIOUS)) {
       checkReader(caller, getVisibleJob(caller, options.previous()).submission());
     }
-    RowCountChange change = options.findUnresolvedChange();
-    if (change != null && change.previousSnapshot() != null) {
-      var _ = getReadableSnapshot(caller, change.previousSnapshot(), null);
-    }
     JobSnapshots snapshots =
         new JobSnapshots(
             getReadableSnapshot(caller, snapshotName, snapshotId).snapshot(),
@@ -238,6 +234,8 @@ public final class ReplicatedClusterService implements ClusterService {
                 options,
                 submitTimeMillis)
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
+    submission =
+        submission.withBaseline(BaselineSelector.selectBaseline(state, caller, submission));
     String jobId =
         term.log()
             .submitCommand(new Command.SubmitJob(submission, findUnreadableResults(submission)));
@@ -325,6 +323,7 @@ public final class ReplicatedClusterService implements ClusterService {
                   jobId, views.createView(job, caller).state().name().toLowerCase(Locale.ROOT)));
     }
     JobSubmission submission = job.submission();
+    checkBaselineReader(caller, job);
     JobType type = submission.options().getType();
     if (type == JobType.CHECK || type == JobType.VIOLATIONS) {
       recordRowAccess(
@@ -440,6 +439,7 @@ public final class ReplicatedClusterService implements ClusterService {
   public void restoreBackup(User caller, InputStream content) {
     Permissions.checkAdmin(caller);
     new BackupOperations(state, awaitCurrentState().log()).restoreBackup(content);
+    new OlderChecks(state, getTerm().log()).startAddingVerdicts();
     LOGGER.log(Level.INFO, "backup restored by " + caller.name());
   }
 
@@ -541,6 +541,17 @@ public final class ReplicatedClusterService implements ClusterService {
         (job.referencedSnapshots().isEmpty() ? "the" : "every") + " snapshot of job " + job.id();
     for (SnapshotBinding snapshot : job.listSnapshots()) {
       Permissions.checkReader(caller, subject, state.getAccess(job, snapshot));
+    }
+  }
+
+  /** The report of a check tells the name and the row count of the previous snapshot. */
+  private void checkBaselineReader(User caller, JobRecord job) {
+    SnapshotAccess access =
+        job.submission().baseline() == null
+            ? new OlderChecks(state, getTerm().log()).findPreviousAccess(job)
+            : state.findBaselineAccess(job.submission());
+    if (access != null) {
+      Permissions.checkReader(caller, "the previous snapshot of job " + job.getId(), access);
     }
   }
 

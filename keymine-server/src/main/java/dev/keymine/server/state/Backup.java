@@ -4,6 +4,7 @@ import dev.keymine.api.RowAccess;
 import dev.keymine.server.auth.SnapshotAccess;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the replicated state that a backup holds. Its field names are the backup's format.
@@ -17,7 +18,8 @@ public record Backup(
       List<UserRecord> users,
       Map<String, SnapshotAccess> deletedSnapshots,
       int declaredWorkerCount,
-      List<RowAccess> auditLog) {}
+      List<RowAccess> auditLog,
+      SeriesHistory.@Nullable Image seriesHistory) {}
 
   /** The restore that a cluster has begun or finished. */
   record Restore(String backupId, boolean finished) {}

@@ -47,7 +47,8 @@ public final class ClusterState implements ReplicatedState {
       @Nullable Map<String, SnapshotAccess> deletedSnapshots,
       @Nullable List<RowAccess> auditLog,
       Backup.@Nullable Restore restore,
-      @Nullable List<String> knownUploadIds) {}
+      @Nullable List<String> knownUploadIds,
+      SeriesHistory.@Nullable Image seriesHistory) {}
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -70,6 +71,7 @@ public final class ClusterState implements ReplicatedState {
   private final SequencedSet<String> knownUploadIds = new LinkedHashSet<>();
 
   private JobTable jobs = new JobTable();
+  private SeriesHistory seriesHistory = new SeriesHistory();
   private long version;
 
   private final Deque<RowAccess> auditLog = new ArrayDeque<>();
@@ -104,7 +106,8 @@ public final class ClusterState implements ReplicatedState {
               new TreeMap<>(deletedSnapshots),
               listRowAccesses(),
               restore,
-              List.copyOf(knownUploadIds));
+              List.copyOf(knownUploadIds),
+              getSeriesHistory());
     }
     StateCodec.writeValue(image, output);
   }
@@ -131,6 +134,8 @@ public final class ClusterState implements ReplicatedState {
       auditLog.addAll(Objects.requireNonNullElse(image.auditLog(), List.of()));
       deletedSnapshots.clear();
       deletedSnapshots.putAll(Objects.requireNonNullElse(image.deletedSnapshots(), Map.of()));
+      seriesHistory = new SeriesHistory();
+      seriesHistory.addImage(image.seriesHistory());
       jobs = new JobTable();
       image.jobs().forEach(jobs::putJob);
     }
@@ -284,6 +289,23 @@ public final class ClusterState implements ReplicatedState {
         : deletedSnapshots.getOrDefault(binding.id(), new SnapshotAccess(job.owner(), List.of()));
   }
 
+  /**
+   * Returns who may read the snapshot that {@code job} compares its row count with, or null if it
+   * has recorded none.
+   */
+  public synchronized @Nullable SnapshotAccess findBaselineAccess(JobSubmission job) {
+    SnapshotBinding binding = job.baseline() == null ? null : job.baseline().snapshot();
+    if (binding == null) {
+      return null;
+    }
+    SeriesHistory.Member deleted = seriesHistory.findDeletedSnapshot(binding.id());
+    return deleted == null ? getAccess(job, binding) : deleted.access();
+  }
+
+  synchronized SeriesHistory.Image getSeriesHistory() {
+    return seriesHistory.createImage();
+  }
+
   /** Returns the snapshot that the same request created, or throws if another one has the name. */
   public synchronized @Nullable SnapshotView findCreatedSnapshot(
       String name, String requestDigest) {
@@ -318,7 +340,8 @@ public final class ClusterState implements ReplicatedState {
             List.copyOf(usersByTokenHash.values()),
             accessById,
             declaredWorkerCount,
-            listRowAccesses()));
+            listRowAccesses(),
+            getSeriesHistory()));
   }
 
   /**
@@ -377,8 +400,13 @@ public final class ClusterState implements ReplicatedState {
       case Command.FinishRestore(var settings) -> finishRestore(settings);
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
           changeReaders(caller, name, added, removed);
-      case Command.DeleteSnapshot(var caller, var name, var expectedId) -> {
-        return deleteSnapshot(caller, name, expectedId);
+      case Command.DeleteSnapshot(var caller, var name, var expectedId, var keepsRowCount) -> {
+        SnapshotView view = getSnapshot(name, expectedId);
+        String snapshotId = deleteSnapshot(caller, name, expectedId);
+        if (Objects.requireNonNullElse(keepsRowCount, false)) {
+          seriesHistory.addDeletedSnapshot(SeriesHistory.Member.of(view));
+        }
+        return snapshotId;
       }
       case Command.SubmitJob(var submission, var unreadableFileIds) -> {
         return submitJob(submission, Objects.requireNonNullElse(unreadableFileIds, List.of()));
@@ -394,6 +422,7 @@ public final class ClusterState implements ReplicatedState {
                   ? result.keepSavedLevels(jobs.getCurrentJob(driver).result())
                   : result,
               timeMillis);
+      case Command.AddVerdicts(var jobId, var verdicts) -> jobs.addVerdicts(jobId, verdicts);
       case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
           jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
       case Command.CancelJob(var caller, var jobId, var timeMillis) ->
@@ -481,6 +510,7 @@ public final class ClusterState implements ReplicatedState {
         }
       }
       deletedSnapshots.putAll(settings.deletedSnapshots());
+      seriesHistory.addImage(settings.seriesHistory());
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
       restore = new Backup.Restore(current.backupId(), true);
@@ -527,6 +557,10 @@ public final class ClusterState implements ReplicatedState {
             ErrorCode.NOT_FOUND, "Snapshot '" + binding.name() + "' has been deleted");
       }
     }
-    return jobs.submitJob(submission, unreadableFileIds);
+    String jobId = jobs.submitJob(submission, unreadableFileIds);
+    if (submission.baseline() != null && jobId.equals(submission.id())) {
+      submission.baseline().approvals().forEach(seriesHistory::addApproval);
+    }
+    return jobId;
   }
 }

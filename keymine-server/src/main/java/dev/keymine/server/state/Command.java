@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.keymine.api.RowAccess;
+import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -44,8 +45,16 @@ public sealed interface Command {
    * Returns the snapshot's id.
    *
    * @param expectedId if given, any other snapshot of that name is {@code NOT_FOUND}
+   * @param keepsRowCount whether the snapshot enters the {@link SeriesHistory}; null in older log
+   *     entries
    */
-  record DeleteSnapshot(User caller, String name, @Nullable String expectedId) implements Command {
+  record DeleteSnapshot(
+      User caller, String name, @Nullable String expectedId, @Nullable Boolean keepsRowCount)
+      implements Command {
+    public DeleteSnapshot(User caller, String name, @Nullable String expectedId) {
+      this(caller, name, expectedId, true);
+    }
+
     public DeleteSnapshot(User caller, String name) {
       this(caller, name, null);
     }
@@ -80,6 +89,9 @@ public sealed interface Command {
       this(driver, result, timeMillis, true);
     }
   }
+
+  /** Completes a check that a release before 0.3.0 stored. A deleted job is skipped. */
+  record AddVerdicts(String jobId, List<RuleVerdict> verdicts) implements Command {}
 
   record FailJob(DriverId driver, String reason, String message, long timeMillis)
       implements Command {}

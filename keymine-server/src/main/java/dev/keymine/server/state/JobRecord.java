@@ -107,6 +107,22 @@ public record JobRecord(
     return new JobRecord(submission, JobState.CANCELLED, execution, result, null, null, timeMillis);
   }
 
+  JobRecord withVerdicts(List<RuleVerdict> verdicts) {
+    StoredResult stored = Objects.requireNonNull(result);
+    return new JobRecord(
+        submission,
+        state,
+        execution,
+        new StoredResult(
+            stored.producerJobId(),
+            stored.file(),
+            stored.summary().withVerdicts(verdicts),
+            stored.version()),
+        reason,
+        message,
+        finishTimeMillis);
+  }
+
   /** Returns the job with a copy of its result in {@code file}. */
   public JobRecord withResultFile(FileReference file) {
     StoredResult stored = Objects.requireNonNull(result);

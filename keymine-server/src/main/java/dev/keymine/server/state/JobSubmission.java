@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param referencedSnapshots the other snapshots that the job's task names
  * @param profiledKeys of a search for foreign keys, those that its tables' profiles had at the
  *     submit
+ * @param baseline null unless the job has a {@code row_count_change}, and before release 0.4.0
  */
 public record JobSubmission(
     String id,
@@ -39,7 +40,8 @@ public record JobSubmission(
     long submitTimeMillis,
     @Nullable String version,
     List<SnapshotBinding> referencedSnapshots,
-    List<ForeignKeySearch.Key> profiledKeys) {
+    List<ForeignKeySearch.Key> profiledKeys,
+    @Nullable RowCountBaseline baseline) {
   public JobSubmission {
     // Absent from the jobs that release 0.2.0 stored.
     referencedSnapshots = Objects.requireNonNullElse(referencedSnapshots, List.of());
@@ -103,7 +105,8 @@ public record JobSubmission(
         submitTimeMillis,
         Version.CURRENT,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns this job bound to its other snapshots, or throws if its task does not fit them. */
@@ -130,7 +133,25 @@ public record JobSubmission(
         submitTimeMillis,
         version,
         bindings,
-        keys);
+        keys,
+        baseline);
+  }
+
+  public JobSubmission withBaseline(@Nullable RowCountBaseline selected) {
+    return new JobSubmission(
+        id,
+        owner,
+        requestId,
+        snapshotName,
+        snapshotId,
+        options,
+        selectedColumnCount,
+        resultKey,
+        submitTimeMillis,
+        version,
+        referencedSnapshots,
+        profiledKeys,
+        selected);
   }
 
   /** Returns every snapshot that the job reads, with its own first. */

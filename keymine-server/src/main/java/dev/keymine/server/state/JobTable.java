@@ -2,6 +2,7 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
+import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -207,6 +208,11 @@ public final class JobTable {
         }
       }
     }
+  }
+
+  void addVerdicts(String jobId, List<RuleVerdict> verdicts) {
+    // The state stays, so no index changes.
+    jobs.computeIfPresent(jobId, (_, job) -> job.withVerdicts(verdicts));
   }
 
   void cancelJob(User caller, String jobId, long timeMillis) {

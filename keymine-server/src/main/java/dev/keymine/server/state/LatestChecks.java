@@ -14,7 +14,8 @@ public final class LatestChecks {
 
   public LatestChecks(List<JobRecord> jobs) {
     for (JobRecord job : jobs) {
-      if (job.findVerdict() != null) {
+      if (job.state() == JobState.COMPLETE
+          && job.submission().options().getType() == JobType.CHECK) {
         checksByOwnerAndSnapshot.merge(
             createKey(job),
             job,
@@ -40,15 +41,6 @@ public final class LatestChecks {
     return checksByOwnerAndSnapshot.values().stream()
         .sorted(Comparator.comparingLong(JobRecord::finishTimeMillis).reversed())
         .toList();
-  }
-
-  public boolean hasFailedRowCountChange(String owner, String snapshotId) {
-    JobRecord check = checksByOwnerAndSnapshot.get(List.of(owner, snapshotId));
-    return check != null
-        && check.listVerdicts().stream()
-            .anyMatch(rule ->
-                rule.kind().equals(RuleVerdict.ROW_COUNT_CHANGE_KIND)
-                    && rule.status() == RuleVerdict.Status.FAILED);
   }
 
   private static List<String> createKey(JobRecord job) {

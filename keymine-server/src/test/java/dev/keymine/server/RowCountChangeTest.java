@@ -1,0 +1,304 @@
+package dev.keymine.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keymine.api.cluster.User;
+import java.io.ByteArrayOutputStream;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which snapshot {@code row_count_change} compares with, and who may learn its row count. */
+class RowCountChangeTest {
+  private static final String CONTRACT = "{'row_count_change': '10%'}";
+
+  @TempDir static Path directory;
+  private static TestApi api;
+  private static String nightly;
+  private static String ben;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    api = new TestApi(new TestCluster(directory, 1, 1));
+    nightly = addUser("nightly");
+    ben = addUser("ben");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    api.close();
+  }
+
+  @Test
+  void separatesTablesWhoseNamesHaveANumber() throws Exception {
+    checkNewSnapshot("depot-47-2027-01-06", 10);
+    assertThat(checkNewSnapshot("depot-12-2027-01-06", 100)).isEqualTo("skipped null");
+    assertThat(checkNewSnapshot("depot-47-2027-01-07", 10)).isEqualTo("passed depot-47-2027-01-06");
+    assertThat(checkNewSnapshot("depot-12-2027-01-07", 10)).isEqualTo("failed depot-12-2027-01-06");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a20270106, a20270107",
+    "v9, v10",
+    "b_v1.9, b_v1.10",
+    "c-2027-W01, c-2027-W02",
+    "d-2026-12, d-2027-01",
+    "e-2026-Q4, e-2027-Q1",
+    "f@2027-01-06T23Z, f@2027-01-07T00Z",
+    "g_20270107_0300, g_20270107_1500",
+    "2027-01-06-h, 2027-01-07-h",
+    "i-2027-01-06.csv, i-2027-01-07.csv",
+    "j-1799459621, j-1799546021",
+    "k-2027-1-9, k-2027-1-10"
+  })
+  void recognizesASeries(String first, String second) throws Exception {
+    checkNewSnapshot(first, 100);
+    assertThat(checkNewSnapshot(second, 70)).isEqualTo("failed " + first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store-12, store-47",
+    "site-2027-01-07-12, site-2027-01-07-13",
+    "export-06-01-2027, export-07-01-2027",
+    "range-2027-01-01-2027-01-02, range-2027-01-02-2027-01-03"
+  })
+  void refusesNamesThatMayBeTablesOrVersions(String first, String second) throws Exception {
+    checkNewSnapshot(first, 100);
+    createSnapshot(second, 70);
+    HttpResponse<String> refusal = sendCheck(second, CONTRACT, nightly);
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("--previous-snapshot", "2027-01-31");
+    assertThat(describeCheck(runCheck(second, createContract(first), nightly)))
+        .isEqualTo("failed " + first);
+  }
+
+  @Test
+  void comparesALateLoadWithTheDayBefore() throws Exception {
+    checkNewSnapshot("late-2027-01-06", 100);
+    checkNewSnapshot("late-2027-01-08", 110);
+    assertThat(checkNewSnapshot("late-2027-01-07", 105)).isEqualTo("passed late-2027-01-06");
+    assertThat(checkNewSnapshot("late-2027-01-09", 115)).isEqualTo("passed late-2027-01-08");
+  }
+
+  @Test
+  void keepsAnAcceptanceWhenTheCheckIsRepeated() throws Exception {
+    String name = "grown-2027-01-07";
+    checkNewSnapshot("grown-2027-01-06", 100);
+    assertThat(checkNewSnapshot(name, 160)).startsWith("failed");
+    runCheck(name, createContract(name), nightly);
+    assertThat(describeCheck(runCheck(name, CONTRACT, nightly))).isEqualTo("passed " + name);
+    assertThat(checkNewSnapshot("grown-2027-01-08", 161)).isEqualTo("passed " + name);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          unchecked |
+          keys      | {'keys': [{'columns': ['id']}]}
+          lenient   | {'row_count_change': '50%'}
+          warning   | {'row_count_change': {'max_decrease': '10%', 'severity': 'warn'}}
+          """)
+  void reportsALastingLossWhateverElseWasChecked(String series, String otherContract)
+      throws Exception {
+    checkNewSnapshot(series + "-2027-01-01", 100);
+    for (String day : new String[] {"-2027-01-02", "-2027-01-03"}) {
+      createSnapshot(series + day, 70);
+      if (otherContract != null) {
+        runCheck(series + day, otherContract, nightly);
+      }
+    }
+    assertThat(checkNewSnapshot(series + "-2027-01-04", 70))
+        .isEqualTo("failed " + series + "-2027-01-01");
+  }
+
+  @Test
+  void ignoresAnotherReadersAcceptance() throws Exception {
+    checkNewSnapshot("shared-2027-01-01", 100);
+    createSnapshot("shared-2027-01-02", 70);
+    changeReaders("shared-2027-01-02", "add");
+    runCheck("shared-2027-01-02", createContract("shared-2027-01-02"), ben);
+    assertThat(checkNewSnapshot("shared-2027-01-03", 70)).isEqualTo("failed shared-2027-01-01");
+  }
+
+  @Test
+  void startsFromTheLastUncheckedSnapshotWithinTheLimits() throws Exception {
+    createSnapshot("new-2027-01-01", 100);
+    createSnapshot("new-2027-01-02", 108);
+    createSnapshot("new-2027-01-03", 116);
+    createSnapshot("new-2027-01-04", 70);
+    assertThat(checkNewSnapshot("new-2027-01-05", 70)).isEqualTo("failed new-2027-01-03");
+  }
+
+  @Test
+  void keepsTheBaselineAcrossDeletionsAndARestore(@TempDir Path restoreDirectory) throws Exception {
+    checkNewSnapshot("pruned-2027-01-01", 100);
+    createSnapshot("pruned-2027-01-02", 160);
+    runCheck("pruned-2027-01-02", createContract("pruned-2027-01-02"), nightly);
+    checkNewSnapshot("pruned-2027-01-03", 100);
+    for (JsonNode job : api.getJson("/jobs?limit=1000").get("jobs")) {
+      if (job.get("snapshot").asText().startsWith("pruned-")) {
+        deleteObject("/jobs/" + job.get("id").asText());
+      }
+    }
+    deleteObject("/snapshots/pruned-2027-01-01");
+    deleteObject("/snapshots/pruned-2027-01-02");
+    assertThat(checkNewSnapshot("pruned-2027-01-04", 100)).isEqualTo("failed pruned-2027-01-02");
+
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    api.getCluster().getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+    TestApi original = api;
+    try (TestApi restored = new TestApi(new TestCluster(restoreDirectory, 1, 1))) {
+      api = restored;
+      TestApi.requireBody(
+          api.sendBytes(
+              "POST", "/restore", backup.toByteArray(), api.getCluster().getAdminToken()));
+      assertThat(checkNewSnapshot("pruned-2027-01-05", 100)).isEqualTo("failed pruned-2027-01-02");
+    } finally {
+      api = original;
+    }
+  }
+
+  @Test
+  void comparesARecreatedSnapshotWithItsPredecessor() throws Exception {
+    checkNewSnapshot("recreated", 100);
+    deleteObject("/snapshots/recreated");
+    assertThat(checkNewSnapshot("recreated", 70)).isEqualTo("failed recreated");
+  }
+
+  @Test
+  void keepsThePreviousRowCountWhileTheCheckWaits() throws Exception {
+    String token = addUser("revoked");
+    createSnapshot("waiting-2027-01-01", 100, token);
+    createSnapshot("waiting-2027-01-02", 70, token);
+    api.getCluster().stopWorker("worker-0");
+    String job;
+    try {
+      job =
+          getJobPath(sendCheck("waiting-2027-01-02", createContract("waiting-2027-01-01"), token));
+      deleteObject("/snapshots/waiting-2027-01-01");
+      deleteObject("/users/revoked");
+    } finally {
+      api.getCluster().startWorker("worker-0");
+    }
+    api.awaitCompletion(job);
+    assertThat(describeCheck(job)).isEqualTo("failed waiting-2027-01-01");
+  }
+
+  @Test
+  void showsThePreviousRowCountOnlyToItsReaders() throws Exception {
+    createSnapshot("staff-2027-01-06", 4321);
+    createSnapshot("staff-2027-01-07", 10);
+    changeReaders("staff-2027-01-07", "add");
+    String job = runCheck("staff-2027-01-07", CONTRACT, nightly);
+    String explicitJob = runCheck("staff-2027-01-07", createContract("staff-2027-01-06"), nightly);
+    for (HttpResponse<String> refusal :
+        List.of(
+            api.sendJson("GET", job + "/report", "", ben),
+            api.sendJson("GET", explicitJob + "/report?format=junit", "", ben),
+            sendCheck("staff-2027-01-07", CONTRACT, ben))) {
+      assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(403);
+      assertThat(refusal.body()).doesNotContain("staff-2027-01-06");
+    }
+    assertThat(api.getText(explicitJob, ben)).contains("failed").doesNotContain("staff-2027-01-06");
+
+    changeReaders("staff-2027-01-06", "add");
+    deleteObject("/snapshots/staff-2027-01-06");
+    assertThat(api.getText(job + "/report", ben)).contains("4321");
+  }
+
+  @Test
+  void omitsTheMetricsOfAFormerReader() throws Exception {
+    createSnapshot("metered", 10);
+    changeReaders("metered", "add");
+    runCheck("metered", "{'min_rows': 20}", ben);
+    assertThat(api.getText("/../../metrics", ben)).contains("table=\"metered\"");
+    changeReaders("metered", "remove");
+    assertThat(api.getText("/../../metrics", ben)).doesNotContain("table=\"metered\"");
+    assertThat(api.getText("/../../metrics", api.getCluster().getAdminToken()))
+        .contains("table=\"metered\"");
+  }
+
+  private static String createContract(String previousSnapshot) {
+    return "{'row_count_change': {'max_decrease': '10%%', 'max_increase': '10%%', 'previous_snapshot': '%s'}}"
+        .formatted(previousSnapshot);
+  }
+
+  private static String checkNewSnapshot(String name, int rowCount) throws Exception {
+    createSnapshot(name, rowCount);
+    return describeCheck(runCheck(name, CONTRACT, nightly));
+  }
+
+  /** Returns the verdict of the first rule, and the snapshot that it compared with. */
+  private static String describeCheck(String jobPath) throws Exception {
+    JsonNode check = api.getJson(jobPath + "/report").at("/checks/0");
+    return check.get("verdict").asText() + " " + check.get("previous_snapshot").asText();
+  }
+
+  private static String runCheck(String name, String contract, String token) throws Exception {
+    String jobPath = getJobPath(sendCheck(name, contract, token));
+    api.awaitCompletion(jobPath);
+    return jobPath;
+  }
+
+  private static HttpResponse<String> sendCheck(String name, String contract, String token)
+      throws Exception {
+    return api.sendJson(
+        "POST",
+        "/jobs",
+        "{'snapshot': '%s', 'options': {'contract': %s}}".formatted(name, contract),
+        token);
+  }
+
+  private static String getJobPath(HttpResponse<String> response) throws Exception {
+    return "/jobs/" + TestApi.MAPPER.readTree(TestApi.requireBody(response)).get("id").asText();
+  }
+
+  private static void createSnapshot(String name, int rowCount) throws Exception {
+    createSnapshot(name, rowCount, nightly);
+  }
+
+  private static void createSnapshot(String name, int rowCount, String token) throws Exception {
+    Path file = api.getCluster().getDataRoot("worker-0").resolve(name + ".csv");
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, "id,weight\n" + "1,5\n".repeat(rowCount));
+    TestApi.requireBody(
+        api.sendJson(
+            "POST",
+            "/snapshots",
+            "{'name': '%s', 'path': '%s.csv', 'expect_shards': 1}".formatted(name, name),
+            token));
+  }
+
+  private static void changeReaders(String name, String operation) throws Exception {
+    TestApi.requireBody(
+        api.sendJson(
+            "POST", "/snapshots/" + name + "/readers", "{'" + operation + "': ['ben']}", nightly));
+  }
+
+  private static void deleteObject(String path) throws Exception {
+    TestApi.requireBody(api.sendJson("DELETE", path, "", api.getCluster().getAdminToken()));
+  }
+
+  private static String addUser(String name) throws Exception {
+    String body = "{'name': '%s', 'paths': ['.']}".formatted(name);
+    return TestApi.MAPPER
+        .readTree(
+            TestApi.requireBody(
+                api.sendJson("POST", "/users", body, api.getCluster().getAdminToken())))
+        .get("token")
+        .asText();
+  }
+}
