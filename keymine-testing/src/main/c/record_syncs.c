@@ -4,6 +4,9 @@
 // $RECORD_SYNCS_IN/ID, where ID names the inode, or is "root". For a regular file it holds the
 // content. For a directory it holds one line per entry: "file ID NAME" or "directory ID NAME".
 // A write that is made durable in another way (O_SYNC, msync) counts as unsynced.
+//
+// If the symbolic link $RECORD_SYNCS_IN/block exists, the sync of a file whose name starts with the
+// link's target never returns, and creates the directory $RECORD_SYNCS_IN/blocked.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -68,6 +71,19 @@ static void write_content(int source, int target) {
   close(source);
 }
 
+static void block_if_requested(const char *output_directory, const char *name) {
+  char path[PATH_MAX], prefix[NAME_MAX + 1];
+  snprintf(path, sizeof path, "%s/block", output_directory);
+  ssize_t length = readlink(path, prefix, sizeof prefix);
+  if (length > 0 && strncmp(name, prefix, length) == 0) {
+    snprintf(path, sizeof path, "%s/blocked", output_directory);
+    require(mkdir(path, 0700) == 0 || errno == EEXIST, "mkdir");
+    for (;;) {
+      pause();
+    }
+  }
+}
+
 static void record_sync(int descriptor) {
   const char *root = getenv("RECORD_SYNCS_OF");
   const char *output_directory = getenv("RECORD_SYNCS_IN");
@@ -78,6 +94,7 @@ static void record_sync(int descriptor) {
       (path[root_length] != '/' && path[root_length] != '\0')) {
     return;
   }
+  block_if_requested(output_directory, strrchr(path, '/') + 1);
   int is_root = path[root_length] == '\0', is_directory = 0;
   pthread_mutex_lock(&record_mutex);
   // The caller's descriptor may be write-only, and its offset must not move.

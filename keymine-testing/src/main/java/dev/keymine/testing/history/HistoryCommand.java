@@ -73,7 +73,10 @@ public final class HistoryCommand {
               description = "A new directory for the history, the logs and the nodes.")
           Path directory,
       @Option(names = "--seed", defaultValue = "1") long seed,
-      @Option(names = "--coordinators", defaultValue = "5", description = "3 or 5.")
+      @Option(
+              names = "--coordinators",
+              defaultValue = "5",
+              description = "3 or 5; with --torn-writes also 1.")
           int coordinatorCount,
       @Option(names = "--min-jobs", defaultValue = "500") int minJobCount,
       @Option(names = "--min-faults", defaultValue = "200") int minFaultCount,
@@ -82,13 +85,18 @@ public final class HistoryCommand {
               description = "Every other worker drives its jobs as if their tables were large.")
           boolean smallThresholds,
       @Option(
+              names = "--torn-writes",
+              description = "Every fault is a power loss of all nodes that tears their writes.")
+          boolean tornWrites,
+      @Option(
               names = "--launcher",
               defaultValue = "${sys:keymine.root}/build/keymine/bin/keymine",
               description = "The build to test.")
           Path launcher)
       throws Exception {
-    if (coordinatorCount != 3 && coordinatorCount != 5) {
-      throw new IllegalArgumentException("--coordinators must be 3 or 5: " + coordinatorCount);
+    if (coordinatorCount != 3 && coordinatorCount != 5 && !(tornWrites && coordinatorCount == 1)) {
+      throw new IllegalArgumentException(
+          "--coordinators must be 3 or 5, or 1 with --torn-writes: " + coordinatorCount);
     }
     Path historyFile = Files.createDirectories(directory).resolve("history.jsonl");
     TableCatalog catalog =
@@ -115,7 +123,11 @@ public final class HistoryCommand {
       FaultSchedule schedule = new FaultSchedule(cluster, history, workload, seed);
       while (recovered
           && (schedule.getFaultCount() < minFaultCount || workload.getJobCount() < minJobCount)) {
-        schedule.runRound();
+        if (tornWrites) {
+          schedule.runTornWriteRound();
+        } else {
+          schedule.runRound();
+        }
         recovered = cluster.waitUntilRecovered(LOCAL_RECOVERY_TIMEOUT);
         System.err.printf(
             "%s faults=%d jobs=%d%n",

@@ -6,6 +6,7 @@ import dev.keymine.testing.history.record.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,6 +54,30 @@ record FaultInjector(NamespaceCluster cluster, HistoryFile history) {
       node.getDisk().dropUnsyncedWrites(keepNames);
     }
     holdFault("power_loss of all nodes", listIds(nodes), true, Duration.ZERO);
+    cluster.startNodes();
+  }
+
+  /** Cuts the power of all nodes while a coordinator syncs a file whose name has this prefix. */
+  void tearWritesOfAllNodes(String namePrefix, Random random)
+      throws IOException, InterruptedException {
+    for (ClusterNode node : cluster.getCoordinators()) {
+      node.getDisk().blockSyncs(namePrefix);
+    }
+    Instant deadline = Instant.now().plus(START_TIMEOUT);
+    while (cluster.getCoordinators().stream().noneMatch(node -> node.getDisk().hasBlockedSync())) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new IllegalStateException(
+            "No coordinator synced " + namePrefix + " within " + START_TIMEOUT);
+      }
+      Thread.sleep(10);
+    }
+    List<ClusterNode> nodes = cluster.listNodes();
+    nodes.forEach(ClusterNode::sendKill);
+    for (ClusterNode node : nodes) {
+      node.waitForExit();
+      node.getDisk().tearUnsyncedWrites(random);
+    }
+    holdFault("torn write of " + namePrefix, listIds(nodes), true, Duration.ZERO);
     cluster.startNodes();
   }
 

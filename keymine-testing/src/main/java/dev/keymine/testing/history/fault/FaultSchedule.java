@@ -85,6 +85,14 @@ public final class FaultSchedule {
     roundIndex++;
   }
 
+  /** Cuts the power during a write to the Raft log or, in every third round, the commit file. */
+  public void runTornWriteRound() throws IOException, InterruptedException {
+    Thread.sleep(random.nextInt(1000, 4000));
+    injector.tearWritesOfAllNodes(roundIndex % 3 == 1 ? "commit" : "log_inprogress", random);
+    faultCount++;
+    roundIndex++;
+  }
+
   /** Leaves the next driver too little time to reach the levels that this one has saved. */
   private void killDriverBeforeTimeout() throws IOException, InterruptedException {
     Optional<String> workerId = longJobs.awaitDriver(SECOND_DRIVER_INTERVAL);

@@ -5,13 +5,14 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Changes the bytes of files without changing their sizes, or deletes files. */
+/** Changes the bytes of files, or deletes files. */
 final class FileDamage {
   /** Every value of a shard's last row ends with a digit, which this bit turns into a letter. */
   private static final int DIGIT_BIT = 0x40;
@@ -54,6 +55,35 @@ final class FileDamage {
       try (RandomAccessFile file = new RandomAccessFile(target.toFile(), "rw")) {
         flipBits(file, random.nextLong(Math.min(file.length(), 32)), 0xFF);
       }
+    }
+  }
+
+  /**
+   * Gives each file below {@code directory} the size of its counterpart below {@code written}, and
+   * either the start or the end of the range in which the two differ.
+   */
+  static void tearFiles(Path directory, Path written, Random random) throws IOException {
+    for (Path path : listFiles(directory)) {
+      Path writtenPath = written.resolve(directory.relativize(path));
+      if (Files.mismatch(path, writtenPath) < 0) {
+        continue;
+      }
+      byte[] writtenContent = Files.readAllBytes(writtenPath);
+      byte[] content = Arrays.copyOf(Files.readAllBytes(path), writtenContent.length);
+      int start = Arrays.mismatch(content, writtenContent);
+      if (start >= 0) {
+        int last = content.length - 1;
+        while (content[last] == writtenContent[last]) {
+          last--;
+        }
+        int split = start == last ? start : random.nextInt(start + 1, last + 1);
+        if (random.nextBoolean()) {
+          System.arraycopy(writtenContent, start, content, start, split - start);
+        } else {
+          System.arraycopy(writtenContent, split, content, split, last + 1 - split);
+        }
+      }
+      Files.write(path, content);
     }
   }
 

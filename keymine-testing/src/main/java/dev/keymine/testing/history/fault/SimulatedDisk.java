@@ -76,6 +76,25 @@ final class SimulatedDisk {
     markAllSynced();
   }
 
+  /** Keeps the syncs of files with this prefix from returning, until the disk is next changed. */
+  void blockSyncs(String namePrefix) throws IOException {
+    Files.createSymbolicLink(syncedDirectory.resolve("block"), Path.of(namePrefix));
+  }
+
+  boolean hasBlockedSync() {
+    return Files.exists(syncedDirectory.resolve("blocked"));
+  }
+
+  /** Keeps every name, and of each file a random part of what was written since its last sync. */
+  void tearUnsyncedWrites(Random random) throws IOException, InterruptedException {
+    syncTree("d");
+    Path written = Files.move(stateDirectory, stateDirectory.resolveSibling("written"));
+    restoreDirectory("root", Files.createDirectory(stateDirectory));
+    FileDamage.tearFiles(stateDirectory, written, random);
+    FileUtils.deleteDirectory(written.toFile());
+    markAllSynced();
+  }
+
   void eraseAll() throws IOException, InterruptedException {
     clearDirectory(stateDirectory);
     markAllSynced();

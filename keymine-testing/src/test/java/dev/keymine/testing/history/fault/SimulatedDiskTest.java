@@ -2,11 +2,13 @@ package dev.keymine.testing.history.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,27 @@ class SimulatedDiskTest {
                 "data\n",
                 "new_name",
                 "data\n"));
+  }
+
+  @Test
+  void tearsTheWriteWhoseSyncWasBlocked() throws Exception {
+    SimulatedDisk disk = writeFiles();
+    disk.blockSyncs("synced");
+    Process sync =
+        disk.recordSyncs(new ProcessBuilder("sync", "synced"))
+            .directory(disk.getStateDirectory().toFile())
+            .start();
+    try {
+      Conditions.waitUntil(disk::hasBlockedSync);
+    } finally {
+      sync.destroyForcibly().waitFor();
+    }
+    disk.tearUnsyncedWrites(new Random(1));
+    assertThat(readFiles(disk)).containsEntry("unsynced_name", "data\n");
+    assertThat(readFiles(disk).get("synced"))
+        .hasSize(8)
+        .matches("old\n((n|ne|new)\0+|\0+(ew|w|)\n)");
+    assertThat(disk.hasBlockedSync()).isFalse();
   }
 
   private SimulatedDisk writeFiles() throws Exception {
