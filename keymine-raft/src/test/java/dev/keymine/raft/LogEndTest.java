@@ -132,7 +132,13 @@ class LogEndTest {
       cluster.restoreDisk(followerIds.getFirst());
       damageSegment(findOpenSegment(cluster, leaderId), damage);
 
-      cluster.getMemberIds().forEach(cluster::start);
+      // An operator who considers a forced rejoin is told of the loss.
+      List.of(leaderId, followerIds.getFirst()).forEach(cluster::start);
+      cluster.waitUntilWaitingFor(followerIds.getFirst(), List.of(followerIds.getLast()));
+      assertThat(cluster.getStore(followerIds.getFirst()).findRejoinWait().reason())
+          .contains("The state of " + leaderId + " is damaged", "committed log index");
+
+      cluster.start(followerIds.getLast());
       cluster.getMemberIds().forEach(id -> cluster.waitUntilWaitingFor(id, List.of(leaderId)));
       assertThat(cluster.getStore(leaderId).findRejoinWait().reason())
           .contains("committed log index");

@@ -78,6 +78,15 @@ record ClusterPoll(
         .toList();
   }
 
+  /** Returns the members that recorded a commit beyond the end of every log. */
+  List<MemberStatus> listWitnessesOfLostCommits() {
+    List<MemberStatus> members = listMembers();
+    return members.stream()
+        .filter(status ->
+            members.stream().allMatch(other -> other.lastEntry().isBehind(status.lastCommit())))
+        .toList();
+  }
+
   /** Among directories of format version 1, an empty one is already a replacement. */
   ClusterIdentity createIdentity() {
     List<MemberStatus> members = listMembers();

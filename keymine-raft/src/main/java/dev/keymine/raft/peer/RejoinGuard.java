@@ -199,12 +199,7 @@ public final class RejoinGuard {
     if (lostDisks.size() >= config.getQuorumSize()) {
       return createWaitForDisks(lostDisks, "the state of a majority, %s, is damaged or empty");
     }
-    List<MemberStatus> members = poll.listMembers();
-    List<MemberStatus> witnesses =
-        members.stream()
-            .filter(status ->
-                members.stream().allMatch(other -> other.lastEntry().isBehind(status.lastCommit())))
-            .toList();
+    List<MemberStatus> witnesses = poll.listWitnessesOfLostCommits();
     return witnesses.isEmpty()
         ? null
         : createWaitForDisks(
@@ -248,6 +243,14 @@ public final class RejoinGuard {
       reason.append(
           ", or run 'keymine cluster force-rejoin --without %s --accept-data-loss'"
               .formatted(String.join(",", missingIds)));
+    }
+    for (MemberStatus member : poll.listKnownLostDisks()) {
+      reason.append(". The state of %s is damaged or empty".formatted(member.memberId()));
+    }
+    for (MemberStatus member : poll.listWitnessesOfLostCommits()) {
+      reason.append(
+          ". No coordinator that answers has the committed log index "
+              + member.lastCommit().index());
     }
     for (MemberStatus peer : poll.foreignPeers()) {
       reason.append(". %s has the state of another cluster".formatted(peer.memberId()));
