@@ -10,6 +10,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses a positive duration such as {@code 500ms}, {@code 90s}, {@code 1.5h} or {@code 1h30m}. */
 public final class DurationConverter implements ITypeConverter<Duration> {
+  /** Replaces any longer duration, so that a deadline in nanoseconds cannot overflow. */
+  private static final Duration MAX_DURATION = Duration.ofDays(36_500);
+
   @Override
   public Duration convert(String text) {
     Matcher term = Pattern.compile("\\G(\\d{1,9}(?:\\.\\d+)?)(ms|s|m|h|d)").matcher(text);
@@ -31,6 +34,10 @@ public final class DurationConverter implements ITypeConverter<Duration> {
       throw new TypeConversionException(
           "'" + text + "' is not a positive duration with a unit, such as 90s, 10m or 1h30m");
     }
-    return Duration.ofMillis(millis.setScale(0, RoundingMode.CEILING).longValue());
+    return Duration.ofMillis(
+        millis
+            .min(BigDecimal.valueOf(MAX_DURATION.toMillis()))
+            .setScale(0, RoundingMode.CEILING)
+            .longValue());
   }
 }

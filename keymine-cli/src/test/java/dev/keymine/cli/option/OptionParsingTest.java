@@ -37,6 +37,14 @@ class OptionParsingTest {
   }
 
   @Test
+  void limitsADurationToWhatNanosecondsCanExpress() {
+    for (String text : List.of("999999d", "999999999d".repeat(200))) {
+      assertThat(new DurationConverter().convert(text).toNanos())
+          .isEqualTo(Duration.ofDays(36_500).toNanos());
+    }
+  }
+
+  @Test
   void leavesTheHeaderUndecidedUnlessAFlagIsGiven() {
     assertThat(parseInputOptions()).isEqualTo(InputOptions.DEFAULT);
     assertThat(parseInputOptions("--header").header()).isTrue();
