@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A task cannot be preempted. For each that overruns its time slice, an overflow thread serves
  * the other accounts, and the operating system shares the core between the two.
  */
-public final class ComputePool implements AutoCloseable {
+public class ComputePool implements AutoCloseable {
   /**
    * Charged when a task starts and corrected when it ends, so that threads spread over accounts.
    */

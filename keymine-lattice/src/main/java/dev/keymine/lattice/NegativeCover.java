@@ -234,9 +234,11 @@ public final class NegativeCover {
 
   private void moveListToRuns(Compute compute) {
     List<Run> runs = createRuns(PackedSets.packSets(list, compute), list.size() == compactedSize);
-    list = new SetList(rhs.words().length);
+    SetList empty = new SetList(rhs.words().length);
+    // The list is replaced last, so that an OutOfMemoryError cannot lose its sets.
+    contents.updateAndGet(old -> old.replaceRuns(List.of(), runs).withList(empty.createView(), 0));
+    list = empty;
     compactedSize = 0;
-    contents.updateAndGet(old -> old.replaceRuns(List.of(), runs).withList(list.createView(), 0));
   }
 
   private static Contents packAll(Contents source, Compute compute) {

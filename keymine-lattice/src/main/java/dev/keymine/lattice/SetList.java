@@ -142,8 +142,9 @@ public final class SetList {
     }
   }
 
+  /** Word 0 gives the capacity, so it grows last: an OutOfMemoryError leaves the list intact. */
   private void resize(int capacity) {
-    for (int w = 0; w < words.length; w++) {
+    for (int w = words.length - 1; w >= 0; w--) {
       words[w] = Arrays.copyOf(words[w], capacity);
     }
   }

@@ -73,16 +73,19 @@ public record Checkpoint(
   }
 
   static Checkpoint capture(SearchState state, @Nullable FinishedRegions finished) {
+    // Sets enter the cover before the items that they decide, so the cover is read last.
+    List<Item> verifiedItems = List.copyOf(state.getVerifiedItems());
+    List<Item> decidedItems = List.copyOf(state.getDecidedItems());
     NegativeCover.Contents cover = state.cover.getContents();
     return new Checkpoint(
         state.space,
         cover.list().toArrays(),
         cover.runs().stream().map(NegativeCover.Run::runId).toList(),
         cover.runs().stream().map(NegativeCover.Run::sets).toList(),
-        List.copyOf(state.getVerifiedItems()),
+        verifiedItems,
         finished,
         List.copyOf(state.getLhsStatistics().values()),
-        List.copyOf(state.getDecidedItems()));
+        decidedItems);
   }
 
   Checkpoint withRuns(List<PackedSets> sets) {

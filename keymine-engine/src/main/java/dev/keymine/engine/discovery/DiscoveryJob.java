@@ -56,7 +56,7 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
                 ? NO_TIMEOUT
                 : Duration.ofMillis(specification.remainingMillis()));
     session.statistics.startPhase("", List.of());
-    boolean finished = search.hasReachedTarget();
+    boolean finished = search.isFinished();
     PartialReason reason =
         !finished ? stopReason : search.isLimitedByMaxLhs() ? PartialReason.MAX_LHS : null;
     return new JobOutcome(
@@ -66,10 +66,10 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
         session.statistics.getStatistics());
   }
 
-  /** Runs the search, and returns why it stopped in case that was before its target. */
+  /** Runs the search, and returns why it stopped in case it is not finished. */
   private static PartialReason runSearch(LatticeSearch search, Duration timeout) {
     try {
-      if (Deadlines.runWithin(timeout, search::run) && !search.hasReachedTarget()) {
+      if (Deadlines.runWithin(timeout, search::run) && !search.isFinished()) {
         throw new KeymineException(ErrorCode.INTERNAL, "The search ended with open candidates");
       }
       return PartialReason.TIMEOUT;

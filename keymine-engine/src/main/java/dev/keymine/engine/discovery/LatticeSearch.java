@@ -68,6 +68,7 @@ final class LatticeSearch {
   private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
   private List<ColumnShape> columnShapes = List.of();
 
+  private boolean ranked;
   private boolean allLevelsTooLarge;
   private boolean singleLevelsOnly;
   private int deepestBandLevel;
@@ -110,7 +111,12 @@ final class LatticeSearch {
     return targetLevel != PairRegion.UNLIMITED;
   }
 
-  boolean hasReachedTarget() {
+  /** Returns whether the result has all items and all counts. Level 0 alone has no counts. */
+  boolean isFinished() {
+    return hasReachedTarget() && (ranked || state == null || !session.listener.needsRanking());
+  }
+
+  private boolean hasReachedTarget() {
     return getCheckedLevel() == targetLevel;
   }
 
@@ -197,10 +203,9 @@ final class LatticeSearch {
       if (targetLevel == 0) {
         return;
       }
-      state = merger.mergeEquivalentColumns();
-      history.attachState(state, /* reduced= */ true);
-      results = StoredLevels.listLevelOne(session, state);
-      levelOneCheckpoint = createCheckpoint();
+      SearchState reduced = merger.mergeEquivalentColumns();
+      history.attachState(reduced, /* reduced= */ true);
+      adoptReducedState(reduced, Checkpoint.capture(reduced, reduced.finished));
     }
     session.phases.startPhase("search");
     try {
@@ -210,6 +215,7 @@ final class LatticeSearch {
       throw e;
     }
     rankItems(sample);
+    ranked = true;
     if (!allLevelsTooLarge) {
       history.saveBaseline(Objects.requireNonNull(state));
     }
@@ -426,10 +432,15 @@ final class LatticeSearch {
       seedState = restored;
       return;
     }
+    adoptReducedState(restored, checkpoint);
+  }
+
+  /** Merged columns imply items of level 1, so a result has them only with that whole level. */
+  private void adoptReducedState(SearchState reduced, Checkpoint checkpoint) {
     if (results == null) {
-      results = StoredLevels.listLevelOne(session, restored);
+      results = StoredLevels.listLevelOne(session, reduced);
     }
-    state = restored;
+    state = reduced;
     levelOneCheckpoint = checkpoint;
   }
 }

@@ -2,6 +2,8 @@ package dev.keymine.engine.discovery.band;
 
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.lattice.SetList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,19 +22,34 @@ final class AgreeSetBuffer {
 
   /** Takes over the word-major {@code agreeSets}. Thread-safe. */
   void addSets(long[][] agreeSets) {
-    batches.add(agreeSets);
-    if (setCount.addAndGet(agreeSets[0].length) > Math.min(MAX_SET_COUNT, state.getBatchSize())) {
+    if (queueBatch(agreeSets) > Math.min(MAX_SET_COUNT, state.getBatchSize())) {
       flushSets();
     }
   }
 
-  /** The cover has all sets on return, unless another thread adds or flushes any. */
+  /**
+   * The cover has all sets on return, unless another thread adds or flushes any. After a failure
+   * this buffer has them again, because a retry repeats only the current wave.
+   */
   void flushSets() {
-    SetList sets = new SetList(state.universe.words().length);
-    for (long[][] batch = batches.poll(); batch != null; batch = batches.poll()) {
-      sets.addAll(batch, batch[0].length);
+    List<long[][]> taken = new ArrayList<>();
+    try {
+      for (long[][] batch = batches.poll(); batch != null; batch = batches.poll()) {
+        taken.add(batch);
+        setCount.addAndGet(-batch[0].length);
+      }
+      state.addAgreeSets(
+          SetList.concatenate(
+              state.universe.words().length, taken.stream().map(SetList::new).toList()));
+    } catch (RuntimeException e) {
+      taken.forEach(this::queueBatch);
+      throw e;
     }
-    setCount.addAndGet(-sets.size());
-    state.addAgreeSets(sets.toArrays());
+  }
+
+  /** Returns the number of queued sets. */
+  private long queueBatch(long[][] agreeSets) {
+    batches.add(agreeSets);
+    return setCount.addAndGet(agreeSets[0].length);
   }
 }

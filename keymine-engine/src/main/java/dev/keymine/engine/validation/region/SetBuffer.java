@@ -35,7 +35,8 @@ final class SetBuffer {
   void reserveSets(int count) {
     if (size + count > words[0].length) {
       int capacity = Math.max(size + count, 64 + words[0].length / 2 * 3);
-      for (int w = 0; w < words.length; w++) {
+      // Word 0 gives the capacity, so it grows last: an OutOfMemoryError leaves the buffer intact.
+      for (int w = words.length - 1; w >= 0; w--) {
         words[w] = size == 0 ? new long[capacity] : Arrays.copyOf(words[w], capacity);
       }
     }
