@@ -56,13 +56,13 @@ class AnalystCommandsTest {
     run("upload", file, "--snapshot", "replicated").assertFailure(2, "already exists");
     fixture.killNode("worker-0");
     try {
-      run("upload", file, "--snapshot", "single").assertSuccess();
-      for (String name : List.of("replicated", "single")) {
-        String jobId = run("job", "submit", name, "--wait").assertSuccess().strip();
-        assertThat(run("job", "result", jobId, "--format", "csv").assertSuccess())
-            .isEqualTo("kind,lhs,level,rhs\nfd,\"id\",1,\"parity\"\nkey,\"id\",1,\n");
-        run("snapshot", "delete", name).assertSuccess();
-      }
+      assertThat(run("upload", file, "--snapshot", "single", "--retry-timeout", "1s").exitStatus())
+          .isOne();
+      run("snapshot", "show", "single").assertFailure(2, "does not exist");
+      String jobId = run("job", "submit", "replicated", "--wait").assertSuccess().strip();
+      assertThat(run("job", "result", jobId, "--format", "csv").assertSuccess())
+          .isEqualTo("kind,lhs,level,rhs\nfd,\"id\",1,\"parity\"\nkey,\"id\",1,\n");
+      run("snapshot", "delete", "replicated").assertSuccess();
     } finally {
       fixture.cluster().startNodes();
     }

@@ -115,15 +115,24 @@ public final class TestCluster implements AutoCloseable {
     workers.put(id, createWorker(id, id));
   }
 
+  /** Starts a worker that listens at {@code address}, a loopback address of this machine. */
+  public void startWorker(String id, InetAddress address) {
+    workers.put(id, createWorker(id, id, address));
+  }
+
   /** Starts a worker, on a new port, that the caller must close. */
   public WorkerNode createWorker(String id, String cacheName) {
+    return createWorker(id, cacheName, LOOPBACK);
+  }
+
+  private WorkerNode createWorker(String id, String cacheName, InetAddress address) {
     Path cacheDirectory = directory.resolve("state").resolve(cacheName);
     WorkerConfig config =
         new WorkerConfig(
             new EngineConfig(id, 2, 64 << 20, cacheDirectory, 64 << 20, true, 64),
             getDataRoot(id),
-            new TransportConfig(id, new InetSocketAddress(LOOPBACK, 0)),
-            LOOPBACK.getHostAddress(),
+            new TransportConfig(id, new InetSocketAddress(address, 0)),
+            address.getHostAddress(),
             members.stream()
                 .collect(
                     Collectors.toMap(

@@ -44,6 +44,7 @@ public final class WorkerRequests {
   private final TermLog log;
   private final Transport transport;
   private final WorkerDirectory directory;
+  private final DriverUploads driverUploads;
   private final Set<String> registeringWorkerIds = ConcurrentHashMap.newKeySet();
 
   public WorkerRequests(
@@ -52,6 +53,11 @@ public final class WorkerRequests {
     this.log = log;
     this.transport = transport;
     this.directory = directory;
+    driverUploads = new DriverUploads(state, log);
+  }
+
+  public DriverUploads getDriverUploads() {
+    return driverUploads;
   }
 
   /** Returns whether the process of {@code registration} answers at its registered address. */
@@ -119,6 +125,7 @@ public final class WorkerRequests {
   public JobSpecification fetchSpecification(FetchSpecification request) {
     // No read barrier: whatever a driver started by a deposed leader sends is fenced by its epoch.
     JobRecord job = getRunningJob(request.driver());
+    driverUploads.recordLocations(job);
     JobSubmission submission = job.submission();
     JobOptions options = submission.options();
     Snapshot snapshot = state.getSnapshot(submission.snapshotName()).snapshot();
@@ -168,6 +175,10 @@ public final class WorkerRequests {
   public Acknowledgement reportFailure(ReportFailure request) {
     DriverId driver = request.driver();
     JobRecord job = getRunningJob(driver);
+    if ((request.code() == ErrorCode.INVALID_INPUT || request.code() == ErrorCode.SHARD_UNAVAILABLE)
+        && driverUploads.restartIfOutdated(job)) {
+      return Acknowledgement.INSTANCE;
+    }
     JobExecution.WithdrawalCause cause =
         switch (request.code()) {
           case UNAVAILABLE, STATE_LOST, STALE_EPOCH, CANCELLED ->

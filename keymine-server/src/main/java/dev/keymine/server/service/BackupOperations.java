@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -40,10 +41,30 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /** Writes and restores backups on the leader. A restore that was interrupted can be repeated. */
-record BackupOperations(ClusterState state, TermLog log) {
-  /** Verifies the result files, and returns the writer of the current state with them. */
-  ContentWriter prepareBackup() {
-    Backup all = state.createBackup(Identifiers.generateId());
+final class BackupOperations {
+  private final ClusterState state;
+  private final TermLog log;
+
+  /** A repeated restore may overlap with the first, which continues after its client has gone. */
+  private final ReentrantLock restoreLock = new ReentrantLock();
+
+  BackupOperations(ClusterState state, TermLog log) {
+    this.state = state;
+    this.log = log;
+  }
+
+  /** Writes the current state with its result files. Writes nothing until those are verified. */
+  void writeBackup(OutputStream output) throws IOException {
+    String backupId = Identifiers.generateId();
+    try {
+      prepareBackup(state.openBackup(backupId)).writeContent(output);
+    } finally {
+      state.closeBackup(backupId);
+    }
+  }
+
+  private ContentWriter prepareBackup(ClusterState.OpenBackup opened) {
+    Backup all = opened.backup();
     Map<FileReference, Path> files = new LinkedHashMap<>();
     List<JobRecord> jobs = new ArrayList<>();
     List<String> lostJobIds = new ArrayList<>();
@@ -76,7 +97,22 @@ record BackupOperations(ClusterState state, TermLog log) {
                 backup.snapshots().stream().map(stored -> stored.view().snapshot().name()).toList())
             .set("job_count", jobs.size())
             .set("result_bytes", files.keySet().stream().mapToLong(FileReference::sizeBytes).sum())
-            .set("omitted_unfinished_job_count", state.getActiveJobs().jobs().size())
+            .set("omitted_unfinished_job_count", opened.unfinishedJobs().size())
+            .set(
+                "omitted_unfinished_jobs",
+                opened.unfinishedJobs().stream()
+                    .map(job ->
+                        new JsonObject()
+                            .set("id", job.getId())
+                            .set("owner", job.submission().owner())
+                            .set("snapshot", job.submission().snapshotName()))
+                    .toList())
+            .set(
+                "uploads",
+                backup.snapshots().stream()
+                    .filter(stored -> stored.view().upload() != null)
+                    .map(stored -> stored.view().snapshot().name())
+                    .toList())
             .set("omitted_upload_count", 0)
             .set("omitted_lost_jobs", lostJobIds);
     return output -> {
@@ -102,22 +138,35 @@ record BackupOperations(ClusterState state, TermLog log) {
     try {
       openEntry(archive, BackupEntries.MANIFEST);
       openEntry(archive, BackupEntries.STATE);
-      // Reading the whole entry verifies its CRC.
-      Backup backup = StateCodec.decodeValue(archive.readAllBytes(), Backup.class);
-      if (!state.checkRestore(backup.id())) {
-        log.submitCommand(new Command.BeginRestore(backup.id()));
-        backup
-            .snapshots()
-            .forEach(snapshot -> log.submitCommand(new Command.AddSnapshot(snapshot)));
-        restoreJobs(backup.jobs(), archive);
-        log.submitCommand(new Command.FinishRestore(backup.settings()));
-      }
+      Backup backup = StateCodec.readValue(archive, Backup.class);
+      // Verifies the CRC of the entry.
+      archive.closeEntry();
+      restoreState(backup, archive);
       content.transferTo(OutputStream.nullOutputStream());
     } catch (IOException | UncheckedIOException failure) {
       throw new KeymineException(
           ErrorCode.INVALID_INPUT,
           "The file is not an intact backup: " + failure.getMessage(),
           failure);
+    }
+  }
+
+  private void restoreState(Backup backup, ZipInputStream archive) throws IOException {
+    restoreLock.lock();
+    try {
+      if (!state.checkRestore(backup.id())) {
+        // Once this is applied, so is each command of an earlier attempt.
+        log.submitCommand(new Command.BeginRestore(backup.id()));
+      }
+      if (!state.checkRestore(backup.id())) {
+        backup
+            .snapshots()
+            .forEach(snapshot -> log.submitCommand(new Command.AddSnapshot(snapshot)));
+        restoreJobs(backup.jobs(), archive);
+        log.submitCommand(new Command.FinishRestore(backup.settings()));
+      }
+    } finally {
+      restoreLock.unlock();
     }
   }
 

@@ -17,6 +17,7 @@ record LeaderTerm(
     Scheduler scheduler,
     SnapshotOperations snapshots,
     UploadOperations uploads,
+    BackupOperations backups,
     CoordinatorProbe coordinators,
     JobViews jobViews) {
   /** Starts from the replicated state, once that has every command of the earlier terms. */
@@ -33,13 +34,16 @@ record LeaderTerm(
         new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
     SnapshotOperations snapshots = new SnapshotOperations(state, log, transport, directory);
     new OlderChecks(state, log).startAddingVerdicts();
+    WorkerRequests workerRequests = new WorkerRequests(state, log, transport, directory);
     return new LeaderTerm(
         log,
         directory,
-        new WorkerRequests(state, log, transport, directory),
+        workerRequests,
         scheduler,
         snapshots,
-        UploadOperations.start(state, log, transport, directory, snapshots),
+        UploadOperations.start(
+            state, log, transport, directory, snapshots, workerRequests.getDriverUploads()),
+        new BackupOperations(state, log),
         new CoordinatorProbe(transport),
         new JobViews(state, directory, scheduler));
   }

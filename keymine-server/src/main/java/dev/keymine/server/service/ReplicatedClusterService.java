@@ -425,7 +425,7 @@ public final class ReplicatedClusterService implements ClusterService {
     Permissions.checkAdmin(caller);
     // The results of checks and violations hold row values.
     recordRowAccess(caller, "*", "*", "backup");
-    return new BackupOperations(state, awaitCurrentState().log()).prepareBackup();
+    return awaitCurrentState().backups()::writeBackup;
   }
 
   @Override
@@ -438,7 +438,7 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public void restoreBackup(User caller, InputStream content) {
     Permissions.checkAdmin(caller);
-    new BackupOperations(state, awaitCurrentState().log()).restoreBackup(content);
+    awaitCurrentState().backups().restoreBackup(content);
     new OlderChecks(state, getTerm().log()).startAddingVerdicts();
     LOGGER.log(Level.INFO, "backup restored by " + caller.name());
   }

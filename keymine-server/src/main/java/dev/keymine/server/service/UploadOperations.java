@@ -1,7 +1,6 @@
 package dev.keymine.server.service;
 
 import dev.keymine.api.cluster.User;
-import dev.keymine.api.cluster.WorkerReport;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
@@ -15,13 +14,15 @@ import dev.keymine.rpc.Transport;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.server.scheduler.DriverUploads;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.TermLog;
-import dev.keymine.server.state.WorkerRecord;
+import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.EOFException;
@@ -31,8 +32,6 @@ import java.lang.System.Logger.Level;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,10 +42,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies uploaded files to workers, makes snapshots of them, and deletes them when they expire. */
 final class UploadOperations {
-  static final int REPLICA_COUNT = 2;
   static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_FILE_NAME_LENGTH = 255;
   private static final int MAX_UPLOAD_COUNT_PER_USER = 1_000;
@@ -59,6 +59,7 @@ final class UploadOperations {
   private final TermLog log;
   private final Transport transport;
   private final WorkerDirectory directory;
+  private final UploadPlacement placement;
   private final SnapshotOperations snapshots;
   private final Thread expiryThread = Thread.ofVirtual().unstarted(this::runExpiry);
   private final Thread repairThread;
@@ -71,16 +72,19 @@ final class UploadOperations {
       TermLog log,
       Transport transport,
       WorkerDirectory directory,
-      SnapshotOperations snapshots) {
+      SnapshotOperations snapshots,
+      DriverUploads driverUploads) {
     this.state = state;
     this.log = log;
     this.transport = transport;
     this.directory = directory;
     this.snapshots = snapshots;
+    placement = new UploadPlacement(state, directory);
     repairThread =
         Thread.ofVirtual()
             .unstarted(
-                new UploadRepairer(state, log, transport, directory, this::listTargets)::runRounds);
+                new UploadRepairer(state, log, transport, directory, placement, driverUploads)
+                    ::runRounds);
   }
 
   static UploadOperations start(
@@ -88,8 +92,10 @@ final class UploadOperations {
       TermLog log,
       Transport transport,
       WorkerDirectory directory,
-      SnapshotOperations snapshots) {
-    UploadOperations uploads = new UploadOperations(state, log, transport, directory, snapshots);
+      SnapshotOperations snapshots,
+      DriverUploads driverUploads) {
+    UploadOperations uploads =
+        new UploadOperations(state, log, transport, directory, snapshots, driverUploads);
     uploads.expiryThread.start();
     uploads.repairThread.start();
     return uploads;
@@ -104,8 +110,14 @@ final class UploadOperations {
     return pendingUploads.containsKey(uploadId);
   }
 
+  /** Throws if {@link #uploadFile} would refuse a new {@code request} before it reads the file. */
+  void checkUpload(User caller, UploadRequest request, long quotaBytes) {
+    checkRequest(caller, request, quotaBytes);
+    var _ = placement.selectNewWorkers(request.sizeBytes());
+  }
+
   /** Throws if {@code request} is invalid, its name is in use, or it exceeds {@code quotaBytes}. */
-  synchronized void checkUpload(User caller, UploadRequest request, long quotaBytes) {
+  private synchronized void checkRequest(User caller, UploadRequest request, long quotaBytes) {
     Identifiers.checkName("snapshot", request.snapshotName());
     Identifiers.checkRequestId(request.requestId());
     Permissions.checkReaderNames(request.readers());
@@ -152,41 +164,45 @@ final class UploadOperations {
             request.fileName(),
             request.sizeBytes(),
             System.currentTimeMillis() + request.lifetimeMillis());
-    if (request.requestId() != null && hasUpload(caller, request.snapshotName())) {
-      // A retry, if the content is the same too.
-      String digest = copyContent(caller, request, upload, content, List.of());
-      SnapshotView existing = state.findCreatedSnapshot(request.snapshotName(), digest);
-      if (existing == null) {
-        throw new KeymineException(
-            ErrorCode.UNAVAILABLE, "The snapshot was deleted meanwhile; retry");
-      }
-      return existing;
+    SnapshotView existing = findUpload(caller, request.snapshotName());
+    if (request.requestId() != null && existing != null) {
+      return repeatUpload(caller, request, upload, content, existing);
     }
-    List<String> workerIds = selectWorkers(request.sizeBytes());
+    List<String> selectedIds;
     synchronized (this) {
-      checkUpload(caller, request, quotaBytes);
+      checkRequest(caller, request, quotaBytes);
+      selectedIds = placement.selectNewWorkers(request.sizeBytes());
       pendingUploads.put(upload.id(), new Reservation(caller.name(), request.sizeBytes()));
     }
+    List<String> workerIds = new ArrayList<>(selectedIds);
     SnapshotRecord snapshot;
     try {
       log.submitCommand(new Command.BeginUpload(upload.id()));
-      String digest = copyContent(caller, request, upload, content, workerIds);
+      int requiredCount = Math.min(placement.getRequiredCopyCount(), selectedIds.size());
+      String digest = copyContent(caller, request, upload, content, workerIds, requiredCount);
       snapshot = new SnapshotRecord(scanUpload(caller, request, upload, workerIds), digest);
+      checkCopyCount(snapshot.view().snapshot().shards().getFirst().locations().size());
       if (isAbandoned.getAsBoolean()) {
         throw new KeymineException(
             ErrorCode.CANCELLED, "The client disconnected while its file was scanned");
       }
     } catch (RuntimeException failure) {
       pendingUploads.remove(upload.id());
-      workerIds.forEach(workerId -> snapshots.deleteUpload(workerId, upload));
+      workerIds.clear();
       throw failure;
+    } finally {
+      selectedIds.stream()
+          .filter(workerId -> !workerIds.contains(workerId))
+          .forEach(workerId -> snapshots.deleteUpload(workerId, upload));
     }
     try {
       log.submitCommand(new Command.AddSnapshot(snapshot));
     } catch (KeymineException failure) {
       // After any other failure the command may still be committed, so the files must stay.
-      if (failure.getCode() == ErrorCode.CONFLICT) {
+      if (failure.getCode() == ErrorCode.CONFLICT
+          || failure.getCode() == ErrorCode.LIMIT_EXCEEDED) {
         pendingUploads.remove(upload.id());
+        workerIds.forEach(workerId -> snapshots.deleteUpload(workerId, upload));
       }
       throw failure;
     }
@@ -200,60 +216,114 @@ final class UploadOperations {
         snapshot.view());
   }
 
-  private boolean hasUpload(User caller, String snapshotName) {
+  private @Nullable SnapshotView findUpload(User caller, String snapshotName) {
     return state.listSnapshots().stream()
-        .anyMatch(view ->
+        .filter(view ->
             view.snapshot().name().equals(snapshotName)
                 && view.owner().equals(caller.name())
-                && view.upload() != null);
+                && view.upload() != null)
+        .findAny()
+        .orElse(null);
   }
 
-  /** Returns the live workers that have the space, in random order, the draining ones last. */
-  private List<String> listTargets(long sizeBytes) {
-    List<WorkerRecord> workers = new ArrayList<>(state.listWorkers());
-    Collections.shuffle(workers);
-    return workers.stream()
-        .sorted(Comparator.comparing(WorkerRecord::draining))
-        .map(worker -> worker.registration().getWorkerId())
-        .filter(directory::isAlive)
-        .filter(workerId -> {
-          WorkerReport report = directory.findReport(workerId);
-          return report != null && report.diskFreeBytes() > sizeBytes;
-        })
-        .toList();
-  }
-
-  private List<String> selectWorkers(long sizeBytes) {
-    int liveCount = directory.countLiveWorkers();
-    // A new leader would otherwise store a single copy on the first worker that it hears.
-    boolean awaitsWorkers =
-        state.listWorkers().stream()
-            .anyMatch(worker ->
-                directory.getLiveness(worker.registration().getWorkerId())
-                    == WorkerDirectory.Liveness.UNKNOWN);
-    if (liveCount == 0 || (liveCount < REPLICA_COUNT && awaitsWorkers)) {
-      throw new KeymineException(
-          ErrorCode.UNAVAILABLE, "Too few workers are up to store the upload");
+  /**
+   * Answers a retry, and replaces the lost copies of {@code existing} with its content. That is
+   * written as {@code staged} first, since only its digest tells whether it is the same.
+   */
+  private SnapshotView repeatUpload(
+      User caller,
+      UploadRequest request,
+      Upload staged,
+      InputStream content,
+      SnapshotView existing) {
+    Upload upload = Objects.requireNonNull(existing.upload());
+    Snapshot snapshot = existing.snapshot();
+    Shard shard = snapshot.shards().getFirst();
+    List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
+    List<String> liveIds = listedIds.stream().filter(directory::isAlive).toList();
+    List<String> selectedIds =
+        request.sizeBytes() == upload.sizeBytes()
+            ? placement.selectWorkers(liveIds, upload.sizeBytes())
+            : List.of();
+    // The file already counts against the quota.
+    pendingUploads.put(staged.id(), new Reservation(caller.name(), 0));
+    try {
+      log.submitCommand(new Command.BeginUpload(staged.id()));
+      List<String> writtenIds = new ArrayList<>(selectedIds);
+      String digest = copyContent(caller, request, staged, content, writtenIds, 0);
+      SnapshotView current = state.findCreatedSnapshot(request.snapshotName(), digest);
+      if (current == null || !current.snapshot().id().equals(snapshot.id())) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE, "The snapshot was deleted meanwhile; retry");
+      }
+      List<String> intactIds = new ArrayList<>();
+      for (String workerId : selectedIds) {
+        if (restoreCopy(workerId, writtenIds.contains(workerId) ? staged : null, upload, shard)) {
+          intactIds.add(workerId);
+        }
+      }
+      if (!listedIds.containsAll(intactIds)) {
+        log.submitCommand(
+            new Command.SetUploadWorkers(
+                snapshot.name(),
+                snapshot.id(),
+                Stream.concat(listedIds.stream(), intactIds.stream()).distinct().toList()));
+      }
+      checkCopyCount(intactIds.size());
+      return state.getSnapshot(snapshot.name(), snapshot.id());
+    } finally {
+      pendingUploads.remove(staged.id());
+      selectedIds.forEach(workerId -> snapshots.deleteUpload(workerId, staged));
     }
-    List<String> selectedIds = listTargets(sizeBytes).stream().limit(REPLICA_COUNT).toList();
-    if (selectedIds.isEmpty()) {
-      throw new KeymineException(
-          ErrorCode.DISK_FULL, "No worker has %,d bytes of free disk space".formatted(sizeBytes));
-    }
-    return selectedIds;
   }
 
-  /** Returns a digest of the request and the content, by which a retry is recognized. */
+  /** Returns whether the worker has an intact copy of {@code upload} afterwards. */
+  private boolean restoreCopy(
+      String workerId, @Nullable Upload staged, Upload upload, Shard shard) {
+    try {
+      if (UploadRepairer.matchesChecksum(transport, workerId, upload, shard)) {
+        return true;
+      }
+      if (staged == null) {
+        return false;
+      }
+      transport.call(workerId, new RestoreUploadFile(staged, upload));
+      return UploadRepairer.matchesChecksum(transport, workerId, upload, shard);
+    } catch (KeymineException failure) {
+      LOGGER.log(
+          Level.WARNING,
+          "upload=%s: cannot restore the copy on %s: %s"
+              .formatted(upload.id(), workerId, failure.getMessage()));
+      return false;
+    }
+  }
+
+  private void checkCopyCount(int copyCount) {
+    int requiredCount = placement.getRequiredCopyCount();
+    if (copyCount < requiredCount) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "The upload needs %d workers, and %d stored it; retry"
+              .formatted(requiredCount, copyCount));
+    }
+  }
+
+  /**
+   * Returns a digest of the request and the content, by which a retry is recognized. Removes each
+   * worker whose write fails from {@code workerIds}, and fails once fewer than {@code
+   * requiredCount} remain.
+   */
   private String copyContent(
       User caller,
       UploadRequest request,
       Upload upload,
       InputStream content,
-      List<String> workerIds) {
+      List<String> workerIds,
+      int requiredCount) {
     MessageDigest digest = Identifiers.createDigest();
     String requestId = Objects.requireNonNullElse(request.requestId(), upload.id());
     digest.update(StateCodec.encodeValue(List.of(caller.name(), requestId, request)));
-    List<CompletableFuture<Acknowledgement>> writes = List.of();
+    Map<String, CompletableFuture<Acknowledgement>> writes = new HashMap<>();
     long offset = 0;
     try {
       do {
@@ -263,9 +333,9 @@ final class UploadOperations {
         }
         digest.update(data);
         // The previous chunk was written while this one was received.
-        writes.forEach(Futures::await);
+        awaitWrites(writes, workerIds, requiredCount);
         WriteUploadChunk chunk = new WriteUploadChunk(upload, offset, data);
-        writes = workerIds.stream().map(workerId -> transport.send(workerId, chunk)).toList();
+        workerIds.forEach(workerId -> writes.put(workerId, transport.send(workerId, chunk)));
         offset += data.length;
       } while (offset < request.sizeBytes());
       if (content.read() >= 0) {
@@ -279,10 +349,32 @@ final class UploadOperations {
           failure);
     } finally {
       // A write that overtook the deletion of a failed upload would create its file again.
-      writes.forEach(write -> write.exceptionally(_ -> Acknowledgement.INSTANCE).join());
+      writes.values().forEach(write -> write.exceptionally(_ -> Acknowledgement.INSTANCE).join());
     }
-    writes.forEach(Futures::await);
+    awaitWrites(writes, workerIds, requiredCount);
     return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private static void awaitWrites(
+      Map<String, CompletableFuture<Acknowledgement>> writes,
+      List<String> workerIds,
+      int requiredCount) {
+    for (Map.Entry<String, CompletableFuture<Acknowledgement>> write :
+        Map.copyOf(writes).entrySet()) {
+      String workerId = write.getKey();
+      try {
+        Futures.await(write.getValue());
+      } catch (KeymineException failure) {
+        workerIds.remove(workerId);
+        if (workerIds.size() < requiredCount) {
+          throw failure;
+        }
+        LOGGER.log(
+            Level.WARNING,
+            "worker=%s cannot store an upload: %s".formatted(workerId, failure.getMessage()));
+      }
+      writes.remove(workerId);
+    }
   }
 
   private SnapshotView scanUpload(
@@ -330,17 +422,23 @@ final class UploadOperations {
   }
 
   private void runExpiry() {
-    while (!Thread.currentThread().isInterrupted()) {
+    try {
+      while (true) {
+        Thread.sleep(EXPIRY_INTERVAL);
+        state.listSnapshots().forEach(this::deleteIfExpired);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void deleteIfExpired(SnapshotView view) {
+    if (view.upload() != null
+        && view.upload().expireTimeMillis() <= System.currentTimeMillis()
+        && !UploadRepairer.isInUse(state, view.snapshot())
+        && !Thread.currentThread().isInterrupted()) {
       try {
-        Futures.sleep(EXPIRY_INTERVAL);
-        for (SnapshotView view : state.listSnapshots()) {
-          if (view.upload() != null
-              && view.upload().expireTimeMillis() <= System.currentTimeMillis()
-              && state.getActiveJobs().jobs().stream()
-                  .noneMatch(job -> job.submission().snapshotId().equals(view.snapshot().id()))) {
-            snapshots.deleteSnapshot(User.ADMIN, view.snapshot().name(), view.snapshot().id());
-          }
-        }
+        snapshots.deleteSnapshot(User.ADMIN, view.snapshot().name(), view.snapshot().id());
       } catch (KeymineException failure) {
         LOGGER.log(Level.DEBUG, "Cannot delete an expired upload yet: " + failure.getMessage());
       }

@@ -13,6 +13,7 @@ import dev.keymine.server.protocol.ReadUploadChunk;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.server.scheduler.DriverUploads;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.TermLog;
@@ -23,14 +24,12 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the copies of uploads that are missing, corrupt or on a dead worker. Not thread-safe.
@@ -47,31 +46,41 @@ final class UploadRepairer {
   /** A file as one worker process lists it. Any change of these makes it a new copy to verify. */
   private record Copy(String incarnation, StoredUpload file) {}
 
+  /** What a worker has of an upload. {@code UNKNOWN} if it is down, or cannot tell. */
+  private enum CopyStatus {
+    INTACT,
+    DAMAGED,
+    MISSING,
+    UNKNOWN
+  }
+
   private record Verification(boolean intact, long timeNanos) {}
 
   private final ClusterState state;
   private final TermLog log;
   private final Transport transport;
   private final WorkerDirectory directory;
-  private final LongFunction<List<String>> listTargets;
+  private final UploadPlacement placement;
+  private final DriverUploads driverUploads;
   private final Map<Copy, Verification> verifications = new HashMap<>();
   private final Map<String, Long> absenceStartNanos = new HashMap<>();
 
   /** The replies of the current round, by worker id and upload id; empty without a reply. */
   private final Map<String, Optional<Map<String, StoredUpload>>> listings = new HashMap<>();
 
-  /** {@code listTargets} returns the workers that can store a file of that size, best first. */
   UploadRepairer(
       ClusterState state,
       TermLog log,
       Transport transport,
       WorkerDirectory directory,
-      LongFunction<List<String>> listTargets) {
+      UploadPlacement placement,
+      DriverUploads driverUploads) {
     this.state = state;
     this.log = log;
     this.transport = transport;
     this.directory = directory;
-    this.listTargets = listTargets;
+    this.placement = placement;
+    this.driverUploads = driverUploads;
   }
 
   /** Runs until the thread is interrupted. */
@@ -108,44 +117,117 @@ final class UploadRepairer {
   private void repairUpload(Snapshot snapshot, Upload upload) {
     Shard shard = snapshot.shards().getFirst();
     List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
-    List<String> intactIds = new ArrayList<>();
-    // These stay in the manifest, since their copies may return.
-    List<String> absentIds = new ArrayList<>();
-    for (String workerId : listedIds) {
-      WorkerRegistration worker = state.findRegistration(workerId);
-      Optional<Map<String, StoredUpload>> files =
-          listings.computeIfAbsent(workerId, this::listUploads);
-      if (worker == null || files.isEmpty()) {
-        absentIds.add(workerId);
-      } else if (isIntact(worker, files.get().get(upload.id()), upload, shard)) {
-        intactIds.add(workerId);
+    // In the order of the manifest, so that the original copies outlast their substitutes.
+    Map<String, CopyStatus> copies = new LinkedHashMap<>();
+    listedIds.forEach(workerId -> copies.put(workerId, checkCopy(workerId, upload, shard)));
+    if (!copies.containsValue(CopyStatus.INTACT) || !listMissingCopies(copies, upload).isEmpty()) {
+      // The file may have moved since a restored backup was made, or by the hand of an operator.
+      for (String workerId : placement.listLiveWorkers()) {
+        copies.computeIfAbsent(workerId, _ -> checkCopy(workerId, upload, shard));
       }
     }
-    if (intactIds.isEmpty()) {
+    List<String> sourceIds = listWorkers(copies, CopyStatus.INTACT);
+    if (sourceIds.isEmpty()) {
       return;
     }
-    if (intactIds.size() < UploadOperations.REPLICA_COUNT
-        && absentIds.stream().allMatch(this::isLost)) {
-      String sourceId = intactIds.getFirst();
-      Optional<String> targetId =
-          listTargets.apply(upload.sizeBytes()).stream()
-              .filter(id -> !id.equals(sourceId) && !absentIds.contains(id))
-              .findFirst();
-      if (targetId.isEmpty()) {
-        return;
+    // Before any copy is made, which may take minutes.
+    listedIds = updateManifest(snapshot, listedIds, copies);
+    driverUploads.restartDriversWithoutCopy(
+        snapshot.id(),
+        listedIds.stream().filter(id -> sourceIds.contains(id) || !isLost(id)).toList());
+    for (String targetId : listMissingCopies(copies, upload)) {
+      try {
+        copyFile(upload, shard, sourceIds.getFirst(), targetId);
+        // Last in the order of preference.
+        copies.remove(targetId);
+        copies.put(targetId, CopyStatus.INTACT);
+        LOGGER.log(Level.INFO, "snapshot=%s copied to %s".formatted(snapshot.name(), targetId));
+      } catch (KeymineException e) {
+        LOGGER.log(
+            Level.WARNING,
+            "snapshot=%s: cannot copy it to %s: %s"
+                .formatted(snapshot.name(), targetId, e.getMessage()));
       }
-      copyFile(upload, shard, sourceId, targetId.get());
-      intactIds.add(targetId.get());
-      LOGGER.log(Level.INFO, "snapshot=%s copied to %s".formatted(snapshot.name(), targetId.get()));
     }
+    List<String> selectedIds = selectWorkers(copies, upload);
+    List<String> surplusIds = new ArrayList<>();
+    // A driver may read any copy that the manifest had when the driver started.
+    if (listWorkers(copies, CopyStatus.INTACT).containsAll(selectedIds)
+        && !isInUse(state, snapshot)) {
+      surplusIds.addAll(listWorkers(copies, CopyStatus.INTACT));
+      surplusIds.addAll(listWorkers(copies, CopyStatus.DAMAGED));
+      surplusIds.removeAll(selectedIds);
+    }
+    copies.keySet().removeAll(surplusIds);
+    var _ = updateManifest(snapshot, listedIds, copies);
+    surplusIds.forEach(workerId -> transport.call(workerId, new DeleteUpload(upload.id())));
+  }
+
+  /** Returns whether an unfinished job reads {@code snapshot}. */
+  static boolean isInUse(ClusterState state, Snapshot snapshot) {
+    return state.getActiveJobs().jobs().stream()
+        .flatMap(job -> job.submission().listSnapshots().stream())
+        .anyMatch(binding -> binding.id().equals(snapshot.id()));
+  }
+
+  /** Returns the new locations. A listed worker that is down stays, since its copy may return. */
+  private List<String> updateManifest(
+      Snapshot snapshot, List<String> listedIds, Map<String, CopyStatus> copies) {
     List<String> keptIds =
-        Stream.concat(intactIds.stream().limit(UploadOperations.REPLICA_COUNT), absentIds.stream())
+        copies.keySet().stream()
+            .filter(id ->
+                copies.get(id) == CopyStatus.INTACT
+                    || (copies.get(id) == CopyStatus.UNKNOWN && listedIds.contains(id)))
             .toList();
-    if (!Set.copyOf(keptIds).equals(Set.copyOf(listedIds))) {
+    if (!keptIds.equals(listedIds)) {
       log.submitCommand(new Command.SetUploadWorkers(snapshot.name(), snapshot.id(), keptIds));
-      listedIds.stream()
-          .filter(id -> !keptIds.contains(id))
-          .forEach(id -> transport.call(id, new DeleteUpload(upload.id())));
+    }
+    return keptIds;
+  }
+
+  /** Returns the workers that should have a copy, and have no intact one. */
+  private List<String> listMissingCopies(Map<String, CopyStatus> copies, Upload upload) {
+    return selectWorkers(copies, upload).stream()
+        .filter(id -> copies.get(id) != CopyStatus.INTACT && copies.get(id) != CopyStatus.UNKNOWN)
+        .toList();
+  }
+
+  private List<String> selectWorkers(Map<String, CopyStatus> copies, Upload upload) {
+    Set<String> lostIds =
+        listWorkers(copies, CopyStatus.UNKNOWN).stream()
+            .filter(this::isLost)
+            .collect(Collectors.toSet());
+    List<String> holderIds =
+        copies.keySet().stream()
+            .filter(
+                id -> copies.get(id) == CopyStatus.INTACT || copies.get(id) == CopyStatus.UNKNOWN)
+            .toList();
+    return placement.selectWorkers(holderIds, upload.sizeBytes(), lostIds);
+  }
+
+  private static List<String> listWorkers(Map<String, CopyStatus> copies, CopyStatus status) {
+    return copies.keySet().stream().filter(id -> copies.get(id) == status).toList();
+  }
+
+  private CopyStatus checkCopy(String workerId, Upload upload, Shard shard) {
+    WorkerRegistration worker = state.findRegistration(workerId);
+    Optional<Map<String, StoredUpload>> files =
+        listings.computeIfAbsent(workerId, this::listUploads);
+    if (worker == null || files.isEmpty()) {
+      return CopyStatus.UNKNOWN;
+    }
+    StoredUpload file = files.get().get(upload.id());
+    if (file == null) {
+      return CopyStatus.MISSING;
+    }
+    try {
+      return isIntact(worker, file, upload, shard) ? CopyStatus.INTACT : CopyStatus.DAMAGED;
+    } catch (KeymineException e) {
+      LOGGER.log(
+          Level.WARNING,
+          "upload=%s: cannot verify the copy on %s: %s"
+              .formatted(upload.id(), workerId, e.getMessage()));
+      return CopyStatus.UNKNOWN;
     }
   }
 
@@ -166,25 +248,27 @@ final class UploadRepairer {
   }
 
   private boolean isLost(String workerId) {
-    long nowNanos = System.nanoTime();
+    Long startNanos = absenceStartNanos.get(workerId);
+    // Without a start of its absence, the worker answers, but cannot verify its copy.
     return state.findRegistration(workerId) == null
-        || nowNanos - absenceStartNanos.getOrDefault(workerId, nowNanos) > ABSENCE_GRACE.toNanos();
+        || startNanos == null
+        || System.nanoTime() - startNanos > ABSENCE_GRACE.toNanos();
   }
 
   private boolean isIntact(
-      WorkerRegistration worker, @Nullable StoredUpload file, Upload upload, Shard shard) {
-    return file != null
-        && file.sizeBytes() == upload.sizeBytes()
+      WorkerRegistration worker, StoredUpload file, Upload upload, Shard shard) {
+    return file.sizeBytes() == upload.sizeBytes()
         && verifications
             .computeIfAbsent(
                 new Copy(worker.incarnation(), file),
                 _ ->
                     new Verification(
-                        matchesChecksum(worker.getWorkerId(), upload, shard), System.nanoTime()))
+                        matchesChecksum(transport, worker.getWorkerId(), upload, shard),
+                        System.nanoTime()))
             .intact();
   }
 
-  private boolean matchesChecksum(String workerId, Upload upload, Shard shard) {
+  static boolean matchesChecksum(Transport transport, String workerId, Upload upload, Shard shard) {
     try {
       // A shard's checksum may have a suffix that does not depend on the file's bytes.
       return shard
@@ -207,7 +291,7 @@ final class UploadRepairer {
       transport.call(targetId, new WriteUploadChunk(upload, offset, data));
       offset += length;
     } while (offset < upload.sizeBytes());
-    if (!matchesChecksum(targetId, upload, shard)) {
+    if (!matchesChecksum(transport, targetId, upload, shard)) {
       // The source may have been damaged since its verification.
       verifications.keySet().removeIf(copy -> copy.file().id().equals(upload.id()));
       throw new KeymineException(

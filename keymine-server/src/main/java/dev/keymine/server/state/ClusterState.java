@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,7 +54,14 @@ public final class ClusterState implements ReplicatedState {
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
 
+  /** A backup in progress, with the jobs that it omits. */
+  public record OpenBackup(Backup backup, List<JobRecord> unfinishedJobs) {}
+
   private final Runnable changeListener;
+
+  /** By id. Not replicated: the leader alone decides which result files are deleted. */
+  @GuardedBy("this")
+  private final Map<String, Backup> openBackups = new TreeMap<>();
 
   @GuardedBy("this")
   private final Map<String, WorkerRecord> workers = new TreeMap<>();
@@ -143,7 +151,12 @@ public final class ClusterState implements ReplicatedState {
 
   @Override
   public Set<FileReference> getReferencedFiles() {
-    return readJobs(JobTable::listJobs).stream()
+    List<JobRecord> referringJobs;
+    synchronized (this) {
+      referringJobs = new ArrayList<>(jobs.listJobs());
+      openBackups.values().forEach(backup -> referringJobs.addAll(backup.jobs()));
+    }
+    return referringJobs.stream()
         .map(JobRecord::result)
         .filter(Objects::nonNull)
         .map(StoredResult::file)
@@ -326,8 +339,28 @@ public final class ClusterState implements ReplicatedState {
     return knownUploadIds.contains(uploadId);
   }
 
+  /**
+   * Returns the current state, whose result files stay referenced until {@link #closeBackup}.
+   * Throws {@code CONFLICT} if it is only a part of a restored state.
+   */
+  public synchronized OpenBackup openBackup(String backupId) {
+    if (restore != null && !restore.finished()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "The restore of backup %s is unfinished, so a backup would be incomplete; repeat 'backup restore' first"
+              .formatted(restore.backupId()));
+    }
+    Backup backup = createBackup(backupId);
+    openBackups.put(backupId, backup);
+    return new OpenBackup(backup, jobs.listActiveJobs());
+  }
+
+  public synchronized void closeBackup(String backupId) {
+    openBackups.remove(backupId);
+  }
+
   /** Also lists uploads as deleted snapshots, since one may expire before its jobs are restored. */
-  public synchronized Backup createBackup(String backupId) {
+  private synchronized Backup createBackup(String backupId) {
     Map<String, SnapshotAccess> accessById = new TreeMap<>(deletedSnapshots);
     listSnapshots().stream()
         .filter(view -> view.upload() != null)

@@ -72,7 +72,7 @@ public final class StateCodec {
     }
   }
 
-  static <T> T readValue(InputStream input, Class<T> type) {
+  public static <T> T readValue(InputStream input, Class<T> type) {
     try {
       int version = input.read();
       if (version == COMPRESSION_MARKER) {

@@ -10,6 +10,7 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.DeleteUpload;
 import dev.keymine.server.protocol.ListUploads;
 import dev.keymine.server.protocol.ReadUploadChunk;
+import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
 import dev.keymine.storage.file.DataRoot;
@@ -45,6 +46,7 @@ public final class UploadStore implements DataRoot {
   public void registerHandlers(RequestRouter router) {
     router.register(WriteUploadChunk.class, this::writeChunk);
     router.register(ReadUploadChunk.class, this::readChunk);
+    router.register(RestoreUploadFile.class, this::restoreFile);
     router.register(ListUploads.class, _ -> new ListUploads.Reply(listUploads()));
     router.register(
         DeleteUpload.class,
@@ -135,7 +137,7 @@ public final class UploadStore implements DataRoot {
   private Acknowledgement writeChunk(WriteUploadChunk chunk) {
     Upload upload = chunk.upload();
     Path uploadDirectory = directory.resolve(upload.id());
-    Path file = directory.resolve(upload.getPath().substring(Upload.PATH_PREFIX.length()));
+    Path file = getFile(upload);
     try {
       if (chunk.offset() == 0) {
         DurableFiles.createDirectories(uploadDirectory);
@@ -155,5 +157,22 @@ public final class UploadStore implements DataRoot {
     } catch (IOException failure) {
       throw DurableFiles.classifyFailure(directory, failure);
     }
+  }
+
+  private synchronized Acknowledgement restoreFile(RestoreUploadFile request) {
+    Upload target = request.target();
+    Path targetDirectory = directory.resolve(target.id());
+    try {
+      DurableFiles.createDirectories(targetDirectory);
+      Files.write(targetDirectory.resolve(EXPIRY_PREFIX + target.expireTimeMillis()), new byte[0]);
+      DurableFiles.publishFile(getFile(request.source()), getFile(target));
+      return Acknowledgement.INSTANCE;
+    } catch (IOException failure) {
+      throw DurableFiles.classifyFailure(directory, failure);
+    }
+  }
+
+  private Path getFile(Upload upload) {
+    return directory.resolve(upload.getPath().substring(Upload.PATH_PREFIX.length()));
   }
 }

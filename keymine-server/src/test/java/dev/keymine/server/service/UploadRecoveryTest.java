@@ -14,8 +14,11 @@ import dev.keymine.api.RuleTask;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.api.snapshot.UploadRequest;
+import dev.keymine.client.json.JobJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.TestCluster;
 import dev.keymine.storage.spi.InputOptions;
@@ -24,13 +27,17 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What happens to uploads, and to their jobs, when workers or the coordinators' state are lost. */
 class UploadRecoveryTest {
   private static final String CONTENT = "id,zip\n1,10\n2,20\n3,20\n";
-  private static final List<String> WORKER_IDS = List.of("worker-0", "worker-1", "worker-2");
+  private static final List<String> WORKER_IDS =
+      List.of("worker-0", "worker-1", "worker-2", "worker-3", "worker-4");
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -75,8 +83,8 @@ class UploadRecoveryTest {
     cluster.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(backup.toByteArray()));
 
     assertCompletes("saved");
-    assertThat(listIntactCopies(saved)).hasSize(2);
-    assertThat(listIntactCopies(later)).hasSize(2);
+    assertThat(listIntactCopies(saved)).hasSize(3);
+    assertThat(listIntactCopies(later)).hasSize(3);
     cluster.getLeader().deleteSnapshot(User.ADMIN, "saved", null);
     waitUntil(() -> listIntactCopies(saved).isEmpty());
   }
@@ -95,13 +103,13 @@ class UploadRecoveryTest {
   }
 
   @Test
-  void survivesTheLossOfBothOriginalWorkersAndDropsTheSurplusCopy() {
+  void survivesTheLossOfAllOriginalWorkersAndDropsTheSurplusCopy() {
     Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     List<String> originalIds = listLocations("orders");
 
     cluster.stopWorker(originalIds.getFirst());
-    waitUntil(() -> listLocations("orders").size() == 3);
-    cluster.stopWorker(originalIds.getLast());
+    waitUntil(() -> listLocations("orders").size() == 4);
+    originalIds.subList(1, 3).forEach(cluster::stopWorker);
     assertCompletes("orders");
 
     originalIds.forEach(cluster::startWorker);
@@ -112,7 +120,7 @@ class UploadRecoveryTest {
   void endsAnApproximateSearchWithoutADriverAsPartial() throws IOException {
     uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     listLocations("orders").forEach(cluster::stopWorker);
-    cluster.waitForLiveWorkers(1);
+    cluster.waitForLiveWorkers(2);
 
     JobView job =
         runJob(
@@ -154,6 +162,185 @@ class UploadRecoveryTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
   }
 
+  @Test
+  void refusesAnUploadThatWouldHaveOneCopy() {
+    WORKER_IDS.subList(1, 5).forEach(cluster::stopWorker);
+    cluster.waitForLiveWorkers(1);
+    assertThatThrownBy(() -> uploadFile("orders", UploadRequest.DEFAULT_LIFETIME))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("needs 2 workers");
+
+    cluster.startWorker("worker-1");
+    cluster.waitForLiveWorkers(2);
+    assertThat(listIntactCopies(uploadFile("orders", UploadRequest.DEFAULT_LIFETIME))).hasSize(2);
+  }
+
+  @Test
+  void omitsAWorkerThatCannotWriteWhileTwoCopiesRemain() throws IOException {
+    WORKER_IDS.subList(3, 5).forEach(cluster::stopWorker);
+    cluster.waitForLiveWorkers(3);
+    Files.createFile(directory.resolve("state/worker-0-uploads"));
+    uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    assertThat(listLocations("orders")).containsExactly("worker-1", "worker-2");
+
+    cluster.stopWorker("worker-1");
+    cluster.waitForLiveWorkers(2);
+    assertThatThrownBy(() -> uploadFile("single", UploadRequest.DEFAULT_LIFETIME))
+        .hasMessageContaining("worker-0-uploads failed");
+  }
+
+  @Test
+  void keepsCopiesOnDifferentHosts() {
+    cluster.stopWorker("worker-4");
+    cluster.waitForLiveWorkers(4);
+    Upload earlier = uploadFile("earlier", UploadRequest.DEFAULT_LIFETIME);
+    cluster.startWorker("worker-4", InetAddress.ofLiteral("127.0.0.2"));
+    cluster.waitForLiveWorkers(5);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(listIntactCopies(uploadFile("orders" + i, UploadRequest.DEFAULT_LIFETIME)))
+          .contains("worker-4")
+          .hasSize(3);
+    }
+    waitUntil(() -> listLocations("earlier").contains("worker-4"));
+    waitUntilReplicated("earlier", earlier);
+  }
+
+  /** The state of a restored backup names the workers that had the file when it was made. */
+  @Test
+  void findsACopyOnAWorkerThatTheSnapshotDoesNotName() throws IOException {
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> originalIds = listLocations("orders");
+    String otherId =
+        WORKER_IDS.stream().filter(id -> !originalIds.contains(id)).findAny().orElseThrow();
+    WORKER_IDS.forEach(cluster::stopWorker);
+    Files.createDirectories(getFile(otherId, upload).getParent());
+    for (String workerId : originalIds) {
+      Files.move(
+          getFile(workerId, upload), getFile(otherId, upload), StandardCopyOption.REPLACE_EXISTING);
+    }
+    WORKER_IDS.forEach(cluster::startWorker);
+
+    waitUntil("the snapshot names the other copy", () -> listLocations("orders").contains(otherId));
+    waitUntilReplicated("orders", upload);
+    assertCompletes("orders");
+  }
+
+  @Test
+  void storesARepeatedUploadWhoseCopiesAreLost() throws IOException {
+    Upload upload = uploadWithRequestId(CONTENT);
+    List<String> originalIds = listLocations("orders");
+    WORKER_IDS.forEach(cluster::stopWorker);
+    cluster.waitForLiveWorkers(0);
+    for (String workerId : originalIds) {
+      Files.writeString(getFile(workerId, upload), CONTENT.replace("3,", "2,"));
+    }
+    Files.delete(getFile(originalIds.getFirst(), upload));
+    assertThatThrownBy(() -> uploadWithRequestId(CONTENT))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    WORKER_IDS.forEach(cluster::startWorker);
+    cluster.waitForLiveWorkers(WORKER_IDS.size());
+
+    assertThatThrownBy(() -> uploadWithRequestId(CONTENT.replace("3,", "4,")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+    assertThat(uploadWithRequestId(CONTENT)).isEqualTo(upload);
+
+    assertThat(listIntactCopies(upload)).hasSize(3).isEqualTo(listLocations("orders"));
+    assertCompletes("orders");
+    cluster.getLeader().deleteSnapshot(User.ADMIN, "orders", null);
+    waitUntil(() -> findAnyCopy("orders.csv").isEmpty());
+  }
+
+  @Test
+  void deletesAnExpiredUploadWhileAJobReferencesAnother() {
+    uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    // Without a worker that is not draining, the job stays queued.
+    ClusterService service = cluster.getLeader();
+    WORKER_IDS.forEach(id -> service.setWorkerDraining(User.ADMIN, id, true));
+    uploadFile("customers", Duration.ofSeconds(10));
+    String jobId = service.submitJob(User.ADMIN, "orders", createJoin("customers"), null).id();
+    Upload unused = uploadFile("salaries", Duration.ofSeconds(10));
+
+    waitUntil("the unused upload is deleted", () -> listIntactCopies(unused).isEmpty());
+
+    assertThat(service.getJob(User.ADMIN, jobId).state().isFinal()).isFalse();
+    assertThat(listLocations("customers")).isNotEmpty();
+  }
+
+  @Test
+  void restartsADriverThatKnowsNoneOfTheRemainingCopies() throws IOException {
+    uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    String jobId = submitBlockedJob(new CountDownLatch(1));
+
+    for (String workerId : listLocations("orders")) {
+      breakUploadDirectory(workerId);
+      waitUntil(
+          () -> !listLocations("orders").contains(workerId) && listLocations("orders").size() > 1);
+    }
+
+    assertThat(cluster.getLeader().waitForJob(User.ADMIN, jobId, TIMEOUT).state())
+        .isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
+  void restartsADriverThatFailsWithoutKnowingANewCopy() throws IOException {
+    uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> originalIds = listLocations("orders");
+    CountDownLatch failureLatch = new CountDownLatch(1);
+    String jobId = submitBlockedJob(failureLatch);
+
+    breakUploadDirectory(originalIds.getFirst());
+    waitUntil(() -> !originalIds.containsAll(listLocations("orders")));
+    failureLatch.countDown();
+
+    assertThat(cluster.getLeader().waitForJob(User.ADMIN, jobId, TIMEOUT).state())
+        .isEqualTo(JobState.COMPLETE);
+  }
+
+  /** The job's first driver waits for {@code failureLatch}, and then finds no readable copy. */
+  private String submitBlockedJob(CountDownLatch failureLatch) {
+    AtomicInteger driverCount = new AtomicInteger();
+    cluster.setRunner((context, specification, listener) -> {
+      if (driverCount.incrementAndGet() == 1) {
+        assertDoesNotThrow(() -> failureLatch.await());
+        throw new KeymineException(
+            ErrorCode.INVALID_INPUT, "Shard orders.csv has no readable copy");
+      }
+      return DiscoveryJob.runJob(context, specification, listener);
+    });
+    String jobId =
+        cluster.getLeader().submitJob(User.ADMIN, "orders", JobOptions.DEFAULT, null).id();
+    waitUntil(() -> driverCount.get() == 1);
+    return jobId;
+  }
+
+  private void breakUploadDirectory(String workerId) throws IOException {
+    Path uploads = directory.resolve("state", workerId + "-uploads");
+    Files.move(uploads, directory.resolve(workerId + "-lost"));
+    Files.createFile(uploads);
+  }
+
+  private static JobOptions createJoin(String referencedName) {
+    return JobJson.decodeOptions(
+        new JsonObject()
+            .set("join", new JsonObject().set("columns", "id").set("references", referencedName)));
+  }
+
+  private Upload uploadWithRequestId(String content) {
+    UploadRequest request =
+        new UploadRequest(
+            "orders",
+            "orders.csv",
+            content.length(),
+            UploadRequest.DEFAULT_LIFETIME.toMillis(),
+            InputOptions.DEFAULT,
+            List.of(),
+            "request");
+    ByteArrayInputStream input = new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8));
+    return Objects.requireNonNull(
+        cluster.getLeader().uploadFile(User.ADMIN, request, input, () -> false).upload());
+  }
+
   private Optional<Path> findAnyCopy(String fileName) {
     return WORKER_IDS.stream()
         .flatMap(workerId ->
@@ -187,7 +374,7 @@ class UploadRecoveryTest {
 
   private void waitUntilReplicated(String name, Upload upload) {
     waitUntil(() ->
-        listLocations(name).size() == 2 && listLocations(name).equals(listIntactCopies(upload)));
+        listLocations(name).size() == 3 && listLocations(name).equals(listIntactCopies(upload)));
   }
 
   private List<String> listLocations(String name) {

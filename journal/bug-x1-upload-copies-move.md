@@ -1,0 +1,18 @@
+# X1, uploads: a job failed because the repair had moved the copies
+
+**Found by** an independent tester of histories.
+
+**Symptom.** The two workers of an upload were restarted in turn during a join. It failed with "no readable copy", while two other workers had the file.
+
+**Cause.** A driver gets the locations once. The repair deleted the copies that the driver knew, and the driver took that for a final loss.
+
+**Fix.** The repair deletes no intact copy while an unfinished job uses the upload. For copies that are really lost, `DriverUploads` remembers which locations each driver
+was given. The leader restarts a driver that fails on its input while a copy exists that it does not know, or that knows no remaining copy and would wait forever.
+Such a restart does not count as a lost driver, and it cannot loop, because each one needs a new copy.
+
+**What remains.** A new leader assumes that running drivers know the current locations. A job still fails if a copy was added before a change of leader, and all three
+that its driver knows are lost after it.
+
+**Tests.** `UploadRecoveryTest`: `restartsADriverThatFailsWithoutKnowingANewCopy` ended `FAILED`, and `restartsADriverThatKnowsNoneOfTheRemainingCopies` stayed `RUNNING`.
+
+**Cost.** Surplus copies stay until the job ends.

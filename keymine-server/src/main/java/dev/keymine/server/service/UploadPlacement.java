@@ -1,0 +1,109 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.cluster.WorkerReport;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.server.membership.WorkerDirectory;
+import dev.keymine.server.protocol.WorkerRegistration;
+import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.WorkerRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides how many copies an upload needs, and which workers store them. */
+record UploadPlacement(ClusterState state, WorkerDirectory directory) {
+  private static final int TARGET_COPY_COUNT = 3;
+  private static final int MIN_COPY_COUNT = 2;
+
+  /** Returns how many copies must be synced before an upload is acknowledged. */
+  int getRequiredCopyCount() {
+    return Math.clamp(
+        Math.max(state.listWorkers().size(), state.getDeclaredWorkerCount()), 1, MIN_COPY_COUNT);
+  }
+
+  /** Returns the workers for a new file, or throws if there are too few. */
+  List<String> selectNewWorkers(long sizeBytes) {
+    int requiredCount = getRequiredCopyCount();
+    int liveCount = listLiveWorkers().size();
+    // A new leader would otherwise use only the first workers that it hears.
+    if (liveCount < TARGET_COPY_COUNT
+        && state.listWorkers().stream()
+            .anyMatch(worker ->
+                directory.getLiveness(worker.registration().getWorkerId())
+                    == WorkerDirectory.Liveness.UNKNOWN)) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "The workers have not reached the leader yet");
+    }
+    if (liveCount < requiredCount) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Too few workers are up to store the upload: it needs %d workers, and has %d"
+              .formatted(requiredCount, liveCount));
+    }
+    List<String> selectedIds = selectWorkers(List.of(), sizeBytes);
+    if (selectedIds.size() < requiredCount) {
+      throw new KeymineException(
+          ErrorCode.DISK_FULL,
+          "The upload needs %d workers with %,d bytes of free disk space, and has %d"
+              .formatted(requiredCount, sizeBytes, selectedIds.size()));
+    }
+    return selectedIds;
+  }
+
+  /**
+   * Returns the workers that should have a file, on as many hosts as possible. Prefers {@code
+   * holderIds}, in their order, to the live workers that have {@code sizeBytes} of free space.
+   */
+  List<String> selectWorkers(List<String> holderIds, long sizeBytes) {
+    return selectWorkers(holderIds, sizeBytes, Set.of());
+  }
+
+  /** The same, without {@code excludedIds}. */
+  List<String> selectWorkers(List<String> holderIds, long sizeBytes, Set<String> excludedIds) {
+    Set<String> candidateIds = new LinkedHashSet<>(holderIds);
+    candidateIds.addAll(listTargets(sizeBytes));
+    candidateIds.removeAll(excludedIds);
+    List<String> selectedIds = new ArrayList<>();
+    List<String> hosts = new ArrayList<>();
+    while (selectedIds.size() < TARGET_COPY_COUNT && !candidateIds.isEmpty()) {
+      String workerId =
+          candidateIds.stream()
+              .filter(id -> !hosts.contains(getHost(id)))
+              .findFirst()
+              .orElseGet(candidateIds.iterator()::next);
+      candidateIds.remove(workerId);
+      selectedIds.add(workerId);
+      hosts.add(getHost(workerId));
+    }
+    return selectedIds;
+  }
+
+  /** Returns the live workers in random order, the draining ones last. */
+  List<String> listLiveWorkers() {
+    List<WorkerRecord> workers = new ArrayList<>(state.listWorkers());
+    Collections.shuffle(workers);
+    return workers.stream()
+        .sorted(Comparator.comparing(WorkerRecord::draining))
+        .map(worker -> worker.registration().getWorkerId())
+        .filter(directory::isAlive)
+        .toList();
+  }
+
+  private List<String> listTargets(long sizeBytes) {
+    return listLiveWorkers().stream()
+        .filter(workerId -> {
+          WorkerReport report = directory.findReport(workerId);
+          return report != null && report.diskFreeBytes() > sizeBytes;
+        })
+        .toList();
+  }
+
+  private String getHost(String workerId) {
+    WorkerRegistration registration = state.findRegistration(workerId);
+    return registration == null ? "" : registration.host();
+  }
+}

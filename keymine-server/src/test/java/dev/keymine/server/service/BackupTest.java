@@ -1,0 +1,192 @@
+package dev.keymine.server.service;
+
+import static dev.keymine.testsupport.Conditions.TIMEOUT;
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.ErrorLimit;
+import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobState;
+import dev.keymine.api.RuleTask;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.UploadRequest;
+import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.server.TestCluster;
+import dev.keymine.server.auth.Identifiers;
+import dev.keymine.storage.spi.InputOptions;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups and restores that overlap with other requests. */
+class BackupTest {
+  @TempDir Path directory;
+  private TestCluster source;
+  private TestCluster target;
+  private final List<String> jobIds = new ArrayList<>();
+
+  @BeforeEach
+  void startClusters() throws IOException {
+    source = new TestCluster(directory.resolve("source"), 1, 1);
+    target = new TestCluster(directory.resolve("target"), 1, 0);
+    for (String name : List.of("first", "second", "third")) {
+      jobIds.add(profileUpload(name));
+    }
+  }
+
+  @AfterEach
+  void stopClusters() {
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void refusesABackupUntilARestoreHasFinished() throws IOException {
+    byte[] backup = createBackup(source);
+    int lastResultIndex = new String(backup, StandardCharsets.ISO_8859_1).lastIndexOf("PK\3\4");
+    assertThatThrownBy(() -> restoreBackup(Arrays.copyOf(backup, lastResultIndex)))
+        .hasMessageContaining("lacks the entry");
+
+    assertThatThrownBy(() -> createBackup(target))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("restore");
+
+    restoreBackup(backup);
+    assertThat(readManifest(createBackup(target)).getLong("job_count")).isEqualTo(3);
+  }
+
+  @Test
+  void includesTheResultOfAJobThatIsDeletedDuringTheBackup() throws IOException {
+    ClusterService service = source.getLeader();
+    Path resultFile = service.getResultFile(User.ADMIN, jobIds.getLast());
+    ByteArrayOutputStream backup =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] data, int offset, int length) {
+            if (size() == 0) {
+              // The deletion of this later file shows that unreferenced files were collected.
+              String laterId = profileUpload("later");
+              Path laterFile = service.getResultFile(User.ADMIN, laterId);
+              service.deleteJob(User.ADMIN, jobIds.getLast());
+              service.deleteJob(User.ADMIN, laterId);
+              waitUntil(() -> Files.notExists(laterFile));
+            }
+            super.write(data, offset, length);
+          }
+        };
+    service.prepareBackup(User.ADMIN).writeContent(backup);
+
+    restoreBackup(backup.toByteArray());
+    assertRestored();
+    waitUntil(() -> Files.notExists(resultFile));
+  }
+
+  @Test
+  void finishesARestoreThatIsRepeatedWhileItRuns() throws IOException {
+    byte[] backup = createBackup(source);
+    List<CompletableFuture<Void>> repetitions = new ArrayList<>();
+    ByteArrayInputStream content =
+        new ByteArrayInputStream(backup) {
+          @Override
+          public synchronized int read(byte[] data, int offset, int length) {
+            if (repetitions.isEmpty() && !target.getLeader().listSnapshots(User.ADMIN).isEmpty()) {
+              repetitions.add(CompletableFuture.runAsync(() -> restoreBackup(backup)));
+              // The repetition may overtake this restore, or wait for it.
+              var _ = pollCondition(repetitions.getFirst()::isDone, Duration.ofSeconds(3));
+            }
+            return super.read(data, offset, length);
+          }
+        };
+
+    target.getLeader().restoreBackup(User.ADMIN, content);
+
+    assertThat(repetitions.getFirst()).succeedsWithin(TIMEOUT);
+    assertRestored();
+  }
+
+  @Test
+  void namesTheUploadsAndUnfinishedJobsThatABackupOmits() throws IOException {
+    source.stopWorker("worker-0");
+    String heldId =
+        source
+            .getLeader()
+            .submitJob(
+                User.ADMIN,
+                "first",
+                JobOptions.DEFAULT.withTask(RuleTask.ofMaxError(new ErrorLimit("1"))),
+                null)
+            .id();
+
+    JsonObject manifest = readManifest(createBackup(source));
+
+    assertThat(manifest.getObjects("omitted_unfinished_jobs"))
+        .containsExactly(
+            new JsonObject().set("id", heldId).set("owner", "admin").set("snapshot", "first"));
+    assertThat(manifest.getStrings("uploads")).containsExactly("first", "second", "third");
+  }
+
+  /** Returns the job's id. The random column names exceed every buffer of a backup. */
+  private String profileUpload(String name) {
+    String header =
+        Stream.generate(() ->
+                Stream.generate(Identifiers::generateToken).limit(64).collect(Collectors.joining()))
+            .limit(20)
+            .collect(Collectors.joining(","));
+    byte[] content = (header + "\n" + "1,".repeat(19) + "1\n").getBytes(StandardCharsets.UTF_8);
+    ClusterService service = source.getLeader();
+    service.uploadFile(
+        User.ADMIN,
+        new UploadRequest(
+            name,
+            name + ".csv",
+            content.length,
+            UploadRequest.DEFAULT_LIFETIME.toMillis(),
+            InputOptions.DEFAULT,
+            List.of(),
+            null),
+        new ByteArrayInputStream(content),
+        () -> false);
+    String jobId = service.submitJob(User.ADMIN, name, JobOptions.DEFAULT, null).id();
+    assertThat(service.waitForJob(User.ADMIN, jobId, TIMEOUT).state()).isEqualTo(JobState.COMPLETE);
+    return jobId;
+  }
+
+  private void restoreBackup(byte[] backup) {
+    target.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(backup));
+  }
+
+  private void assertRestored() {
+    jobIds.forEach(id -> assertThat(target.getLeader().getResultFile(User.ADMIN, id)).exists());
+  }
+
+  private static byte[] createBackup(TestCluster cluster) throws IOException {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    cluster.getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+    return backup.toByteArray();
+  }
+
+  private static JsonObject readManifest(byte[] backup) throws IOException {
+    try (ZipInputStream archive = new ZipInputStream(new ByteArrayInputStream(backup))) {
+      archive.getNextEntry();
+      return JsonObject.parse(archive.readAllBytes());
+    }
+  }
+}
