@@ -14,3 +14,6 @@ later job. A timeout after the ranking, while the baseline is saved, still gives
 **Test.** `InterruptedRankingTest` blocks or fails the first shuffle of the ranking. Its three cases got no reason, or `max_lhs`, before the fix.
 
 **Cost.** A job whose timeout falls into its last phase now exits with 3 instead of 0.
+
+**Changed test.** `EnginePropertyTest.returnsWholeLevelsAndOnlyTrueItemsWhenItStopsEarly` asserted the faulty rule, that all levels mean `complete`, and 5 of its 200 seeds time out in the ranking. It now requires
+exact column counts of a complete result. A partial result with all levels must have timed out, and must lack them.

@@ -208,14 +208,28 @@ class EnginePropertyTest {
             assertThat(subtractItems(expected, actual))
                 .as("missing items: %s", description)
                 .allMatch(line -> Item.parse(line).lhs().size() > level);
-            assertThat(outcome.formatPartialReason() == null)
-                .as(description)
-                .isEqualTo(level == table.columnCount());
+            assertStateMatchesResult(outcome, table.columnCount(), description);
             reasons.add(String.valueOf(outcome.formatPartialReason()));
           }
         });
     if (SeedRunner.usesDefaultSeeds()) {
       assertThat(reasons).contains("timeout", "result_too_large");
+    }
+  }
+
+  /** A result is complete exactly if it has all levels and the exact counts of its columns. */
+  private static void assertStateMatchesResult(
+      JobOutcome outcome, int columnCount, String description) {
+    List<LhsStatistics> columnCounts =
+        outcome.result().lhsStatistics().stream()
+            .filter(statistics -> statistics.classIndexes().length == 1)
+            .toList();
+    if (outcome.partialReason() == null) {
+      assertThat(outcome.result().checkedLevel()).as(description).isEqualTo(columnCount);
+      assertThat(columnCounts).as(description).allMatch(LhsStatistics::exact);
+    } else if (outcome.result().checkedLevel() == columnCount) {
+      assertThat(outcome.formatPartialReason()).as(description).isEqualTo("timeout");
+      assertThat(columnCounts).as(description).noneMatch(LhsStatistics::exact);
     }
   }
 
