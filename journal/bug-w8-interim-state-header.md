@@ -13,6 +13,6 @@ could label a final report `running`. It now reads the state after the file, whe
 The command line was checked too. It reads the job first, and reports an interim result as having "at least" those levels, which stays true.
 
 **Test.** `ApiServerTest.describesTheResultThatItSendsAndNotTheJobsLaterState`. The tester's script needs to see the header `running`, which is now
-`partial`; a copy with that one condition changed passed three times.
+`partial`. A copy with that condition changed, and with a 27th column so that every job has an interim result, passed three times.
 
 **Cost.** One more read of the job for `/items`, `/summary` and `/file`.

@@ -10,6 +10,7 @@ from conftest import Cluster
 
 import keymine
 from keymine import Dependency, KeymineError
+from keymine.transport import JsonObject, Request, Transport
 
 ORDERS = pandas.DataFrame(
     {
@@ -203,3 +204,35 @@ def test_refuses_a_directory_without_retries(client: keymine.Client, tmp_path: P
     (tmp_path / "table.csv").mkdir()
     with pytest.raises(IsADirectoryError):
         client.profile(tmp_path / "table.csv")
+
+
+def test_refuses_a_file_that_changes_during_its_upload(
+    client: keymine.Client, cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "ids.csv"
+    path.write_text("id\n1\n2\n")
+    os.utime(path, (0, 0))
+    fetch_json = Transport.fetch_json
+
+    def overwrite_file(transport: Transport, request: Request) -> JsonObject:
+        if request.body == path:
+            path.write_text("id\n2\n1\n")
+        return fetch_json(transport, request)
+
+    monkeypatch.setattr(Transport, "fetch_json", overwrite_file)
+    with pytest.raises(KeymineError, match="changed during the upload"):
+        client.upload(path, "overwritten")
+    assert "overwritten" not in cluster.run_admin_command("snapshot", "list")
+
+
+def test_calls_an_approximate_search_complete_only_with_all_levels(client: keymine.Client) -> None:
+    frame = pandas.DataFrame([list(f"{index:05b}") for index in range(32)], columns=list("abcde"))
+    limited = client.profile(frame, max_error=1)
+    assert (limited.complete, limited.checked_levels, limited.keys) == (False, [0, 1, 2, 3], [])
+    assert client.profile(frame, max_error=1, max_lhs=5).complete
+    assert client.profile(frame, max_error=1, columns=["a", "b"]).complete
+
+
+def test_lists_a_skipped_rule_among_the_warnings(client: keymine.Client) -> None:
+    report = client.check(ORDERS, {"row_count_change": {"max_decrease": "1%"}})
+    assert [check.verdict for check in report.warnings] == ["skipped"]

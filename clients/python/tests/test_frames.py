@@ -80,3 +80,27 @@ def test_keeps_an_index_level_that_is_named_like_a_column() -> None:
 def test_refuses_duplicate_column_names() -> None:
     with pytest.raises(ValueError, match=r"duplicate column names: \['1'\]"):
         read_columns(pandas.DataFrame({1: [1], "1": [2]}))
+
+
+def test_reads_index_levels_whose_names_are_integers() -> None:
+    frame = pandas.DataFrame([[7, "a", "x"], [8, "b", "x"]]).set_index([1, 2])
+    assert read_columns(frame) == {"1": ["a", "b"], "2": ["x", "x"], "0": [7, 8]}
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ([date(2027, 1, 1), datetime(2027, 1, 2, 10)], ["2027-01-01", "2027-01-02 10:00:00"]),
+        ([pandas.Timestamp(1)], ["1970-01-01 00:00:00.000000001"]),
+        ([1001.0, Decimal("1002.00"), 1003, "A7"], ["1001", "1002", "1003", "A7"]),
+        ([Decimal("1.50"), Decimal("0.10"), float("inf"), "A7"], ["1.5", "0.1", "inf", "A7"]),
+    ],
+    ids=repr,
+)
+def test_keeps_the_values_of_objects(values: list[Any], expected: list[str]) -> None:
+    assert read_columns(pandas.Series(values, dtype=object).to_frame("value"))["value"] == expected
+
+
+def test_stores_periods_as_text_and_not_as_ordinals() -> None:
+    frame = pandas.DataFrame({"month": pandas.PeriodIndex(["2027-01", None], freq="M")})
+    assert read_columns(frame) == {"month": ["2027-01", None]}

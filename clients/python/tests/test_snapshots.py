@@ -14,6 +14,7 @@ from conftest import S3_ACCESS_KEY, S3_SECRET_KEY, Cluster
 
 import keymine
 from keymine import KeymineError
+from keymine.transport import JsonObject, Request, Transport
 
 SHARDS = [pyarrow.table({"order": [order, order], "line": [1, 2]}) for order in (1, 2)]
 
@@ -94,3 +95,20 @@ def test_reads_s3_objects_in_place(
     profile = admin_client.profile(f"{bucket}/orders")
     assert (profile.keys, profile.row_count) == ([("order", "line")], 4)
     assert profile.status["snapshot"] not in cluster.run_admin_command("snapshot", "list")
+
+
+def test_deletes_the_snapshot_of_an_interrupted_scan(
+    admin_client: keymine.Client, cluster: Cluster, bucket: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fetch_json = Transport.fetch_json
+    names = []
+
+    def interrupt_request(transport: Transport, request: Request) -> JsonObject:
+        monkeypatch.undo()
+        names.append(fetch_json(transport, request)["name"])
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Transport, "fetch_json", interrupt_request)
+    with pytest.raises(KeyboardInterrupt):
+        admin_client.profile(f"{bucket}/orders")
+    assert names[0] not in cluster.run_admin_command("snapshot", "list")

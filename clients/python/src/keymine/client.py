@@ -248,17 +248,34 @@ class Client:
     def _upload_file(
         self, path: Path, name: str, expires: Duration | None, options: Mapping[str, object]
     ) -> Snapshot:
+        before = path.stat()
         query = {
             "snapshot": name,
             "file_name": path.name,
-            "size_bytes": path.stat().st_size,
+            "size_bytes": before.st_size,
             "expires_millis": _convert_to_millis("expires", expires),
             "options": json.dumps(options),
             "request_id": uuid.uuid4().hex,
         }
         self._transport.fetch_json(Request("POST", ("uploads",), query | {"dry_run": "true"}))
-        snapshot = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
-        return Snapshot(name, snapshot["id"])
+        response = self._transport.fetch_json(Request("POST", ("uploads",), query, path))
+        snapshot = Snapshot(name, response["id"])
+        after = path.stat()
+        if (after.st_mtime_ns, after.st_size) != (before.st_mtime_ns, before.st_size):
+            self.delete_snapshot(snapshot)
+            raise KeymineError("invalid_input", f"{path} changed during the upload")
+        return snapshot
+
+    def _create_temporary_snapshot(self, name: str, url: str) -> Snapshot:
+        try:
+            return self.create_snapshot(name, url, request_id=name)
+        except KeymineError:
+            raise
+        except BaseException:
+            # The cluster finishes an interrupted scan, and the repeated request waits for that.
+            with contextlib.suppress(KeymineError):
+                self.delete_snapshot(self.create_snapshot(name, url, request_id=name))
+            raise
 
     def _run_job(
         self,
@@ -318,7 +335,7 @@ class Client:
             return
         name = f"python-{uuid.uuid4().hex[:12]}"
         if isinstance(table, str) and table.startswith(_SOURCE_SCHEMES):
-            snapshot = self.create_snapshot(name, table)
+            snapshot = self._create_temporary_snapshot(name, table)
         else:
             with open_table_file(table, allow_repr=allow_repr) as path:
                 snapshot = self._upload_file(path, name, timedelta(days=1), {})

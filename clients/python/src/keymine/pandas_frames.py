@@ -1,8 +1,11 @@
 """Converts a pandas frame to Parquet, so that values are equal exactly if they are in pandas."""
 
+import math
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import numpy
 import pandas
 import pyarrow
 
@@ -32,12 +35,14 @@ def list_columns(frame: Any) -> dict[str, Any]:
     if len(columns) < len(frame.columns):
         check_column_names([str(name) for name in frame.columns])
     levels: dict[str, Any] = {}
+    # get_level_values takes an integer for a level's name before it takes it for a position.
+    unnamed_index = frame.index.set_names([None] * frame.index.nlevels)
     for level_index, level_name in enumerate(frame.index.names):
         # An unnamed index level only numbers the rows, and would be reported as a key.
         if level_name is None:
             continue
         name = str(level_name)
-        level = frame.index.get_level_values(level_index)
+        level = unnamed_index.get_level_values(level_index)
         values = pandas.Series(level, dtype=level.dtype)
         if name in columns and values.equals(columns[name]):
             continue
@@ -48,9 +53,9 @@ def list_columns(frame: Any) -> dict[str, Any]:
 
 
 def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
-    """Returns ``column``, as text if no Arrow type keeps its distinct values distinct."""
+    """Returns ``column``, as text if no Arrow type keeps its values."""
     # The kind "O" includes periods, and the intervals of pandas.cut.
-    if (
+    if isinstance(column.dtype, pandas.PeriodDtype) or (
         isinstance(column.dtype, pandas.CategoricalDtype)
         and column.cat.categories.dtype.kind == "O"
         and not pandas.api.types.is_string_dtype(column.cat.categories)
@@ -91,13 +96,24 @@ def convert_structs(name: str, structs: list[Any], allow_repr: bool) -> list[Any
 def has_arrow_type(distinct_values: list[Any]) -> bool:
     try:
         array = pyarrow.array(distinct_values, from_pandas=True)
-        return len(array.drop_null().unique()) == len(distinct_values)
+        return bool(array.to_pylist() == distinct_values)
     except (pyarrow.ArrowException, OverflowError, TypeError, ValueError):
         return False
 
 
+def format_value(value: Any) -> str:
+    """Returns one text for equal numbers, such as ``1001`` and ``1001.0``, so that they join."""
+    if isinstance(value, float | numpy.floating | Decimal):
+        if math.isfinite(value) and value == int(value):
+            return str(int(value))
+        if isinstance(value, Decimal) and value != float(value):
+            return f"{value:f}".rstrip("0") if math.isfinite(value) else str(value)
+        return str(float(value))
+    return str(value)
+
+
 def format_values(name: str, distinct_values: list[Any], allow_repr: bool) -> list[str]:
-    texts = [str(value) for value in distinct_values]
+    texts = [format_value(value) for value in distinct_values]
     if allow_repr and len(set(texts)) < len(texts):
         texts = [repr(value) for value in distinct_values]
     values_by_text: dict[str, Any] = {}

@@ -71,20 +71,21 @@ class ApproximateProfile(Profile):
 
     _RESOURCE = "report"
 
+    def __init__(self, transport: Transport, status: JsonObject) -> None:
+        super().__init__(transport, status)
+        self._report = transport.fetch_json(Request("GET", ("jobs", self.job_id, self._RESOURCE)))
+        # The state of such a job is complete at its max_lhs, which has a default.
+        self.complete = self._report["checked_level"] == self._report["column_count"]
+
     @cached_property
     def violation_counts(self) -> dict[tuple[str, ...] | Dependency, int]:
         counts: dict[tuple[str, ...] | Dependency, int] = {}
-        for item in self._items:
+        for item in self._report["items"]:
             lhs = tuple(item["lhs"])
             rule = lhs if item["kind"] == "key" else Dependency(lhs, item["rhs"])
             if item["violation_count"] > 0:
                 counts[rule] = item["violation_count"]
         return counts
 
-    @cached_property
-    def _items(self) -> list[JsonObject]:
-        request = Request("GET", ("jobs", self.job_id, self._RESOURCE))
-        return list(self._transport.fetch_json(request)["items"])
-
     def _fetch_items(self, kind: str) -> list[JsonObject]:
-        return [item for item in self._items if item["kind"] == kind]
+        return [item for item in self._report["items"] if item["kind"] == kind]

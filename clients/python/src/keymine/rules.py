@@ -48,7 +48,8 @@ class CheckReport:
 
     @property
     def warnings(self) -> list[RuleCheck]:
-        return [check for check in self.checks if check.verdict == "warned"]
+        """The broken rules of severity ``warn``, and the rules that were skipped."""
+        return [check for check in self.checks if check.verdict in ("warned", "skipped")]
 
     def __bool__(self) -> bool:
         return self.passed

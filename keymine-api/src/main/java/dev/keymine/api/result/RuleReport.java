@@ -46,6 +46,7 @@ public sealed interface RuleReport
   /**
    * The minimal items that hold after the removal of at most {@code maxViolationCount} rows.
    *
+   * @param columnCount the selected columns, and so the highest level
    * @param checkedLevel levels 0 to this one are fully checked; -1 for none
    * @param items by level, and then in table order
    */
@@ -53,6 +54,7 @@ public sealed interface RuleReport
       long rowCount,
       boolean nullsDistinct,
       long maxViolationCount,
+      int columnCount,
       int maxLhs,
       int checkedLevel,
       List<ApproximateItem> items)
@@ -62,13 +64,13 @@ public sealed interface RuleReport
       long rowCount = snapshot.countRows();
       ErrorLimit maxError =
           Objects.requireNonNull(Objects.requireNonNull(options.task()).maxError());
+      int columnCount = options.selectColumns(snapshot.schema()).length;
       return new Approximate(
           rowCount,
           options.nullsDistinct(),
           Math.min(maxError.resolveRowCount(rowCount), rowCount),
-          Math.min(
-              options.selectColumns(snapshot.schema()).length,
-              options.maxLhs() < 0 ? RuleTask.DEFAULT_MAX_LHS : options.maxLhs()),
+          columnCount,
+          Math.min(columnCount, options.maxLhs() < 0 ? RuleTask.DEFAULT_MAX_LHS : options.maxLhs()),
           -1,
           List.of());
     }

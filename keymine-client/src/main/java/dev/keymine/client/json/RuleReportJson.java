@@ -52,6 +52,7 @@ public final class RuleReportJson {
         .set("row_count", report.rowCount())
         .set("nulls", NullSemantics.of(report.nullsDistinct()))
         .set("max_violations", report.maxViolationCount())
+        .set("column_count", report.columnCount())
         .set("max_lhs", report.maxLhs())
         .set("checked_level", report.checkedLevel())
         .set(

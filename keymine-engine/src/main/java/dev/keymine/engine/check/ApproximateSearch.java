@@ -102,6 +102,7 @@ final class ApproximateSearch {
         session.rowCount,
         session.options.nullsDistinct(),
         limit,
+        selectedColumns.length,
         maxLhs,
         checkedLevel,
         List.copyOf(items));

@@ -1080,6 +1080,7 @@ components:
         row_count: {type: integer, format: int64}
         nulls: {enum: [equal, distinct]}
         max_violations: {type: integer, format: int64}
+        column_count: {type: integer, format: int64, description: "The selected columns; larger items may be missing unless checked_level equals it. Absent before release 0.4.0"}
         max_lhs: {type: integer, format: int64}
         checked_level: {type: integer, format: int64, description: Below max_lhs in a partial result}
         items:
