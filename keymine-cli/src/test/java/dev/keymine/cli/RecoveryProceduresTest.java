@@ -1,0 +1,116 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands of the manual's recovery procedures as they are written. */
+class RecoveryProceduresTest {
+  @TempDir Path directory;
+  private ClusterFixture fixture;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    fixture = ClusterFixture.start(directory);
+    cluster = fixture.cluster();
+    uploadFile("earlier");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void goesBackToTheUploadsOfTheUpgrade() throws Exception {
+    cluster.stopNodes();
+    runOnEachNode(readCommands("upgrades.md", "# Upgrades"));
+    cluster.startNodes();
+    fixture.runCommand("snapshot", "delete", "earlier").assertSuccess();
+    uploadFile("later");
+
+    cluster.stopNodes();
+    runOnEachNode(readCommands("upgrades.md", "## Going back"));
+    cluster.startNodes();
+
+    assertRecovered();
+  }
+
+  @Test
+  void restoresABackupWithItsUploads() throws Exception {
+    List<String> commands = readCommands("operations.md", "## Backup and restore").lines().toList();
+    runKeymine(commands.getFirst());
+    uploadFile("later");
+
+    cluster.stopNodes();
+    for (LocalCluster.Node node : cluster.listNodes()) {
+      if (!cluster.getWorkerIds().contains(node.id())) {
+        Files.move(node.stateDirectory(), directory.resolve(node.id() + "-lost"));
+        cluster.startNode(node.id());
+      }
+    }
+    runKeymine(commands.get(1));
+    assertThat(runKeymine(commands.get(2)))
+        .contains("Upload earlier of admin needs its file earlier.csv");
+    cluster.startNodes();
+
+    assertRecovered();
+  }
+
+  private void assertRecovered() throws IOException {
+    fixture.runCommand("job", "submit", "earlier", "--timeout", "60s", "--wait").assertSuccess();
+    fixture.runCommand("snapshot", "show", "later").assertFailure(2, "does not exist");
+    for (String workerId : cluster.getWorkerIds()) {
+      try (Stream<Path> files =
+          Files.walk(cluster.getStateDirectory(workerId).resolve("cache-uploads"))) {
+        assertThat(files.map(file -> file.getFileName().toString()))
+            .contains("earlier.csv", "later.csv");
+      }
+    }
+  }
+
+  private void uploadFile(String name) throws IOException {
+    Path file = Files.writeString(directory.resolve(name + ".csv"), "a,b\n1,2\n1,3\n");
+    fixture.runCommand("upload", file, "--snapshot", name).assertSuccess();
+  }
+
+  /** Returns the first shell block after {@code heading}. */
+  private static String readCommands(String page, String heading) throws IOException {
+    String text = Files.readString(Path.of("../docs", page));
+    assertThat(text).containsSubsequence(heading + "\n", "```sh\n");
+    int startIndex = text.indexOf("```sh\n", text.indexOf(heading + "\n")) + "```sh\n".length();
+    return text.substring(startIndex, text.indexOf("```", startIndex));
+  }
+
+  private void runOnEachNode(String commands) throws Exception {
+    for (LocalCluster.Node node : cluster.listNodes()) {
+      ProcessBuilder builder =
+          new ProcessBuilder("sh", "-eu", "-c", commands).redirectErrorStream(true);
+      builder.environment().put("STATE_DIRECTORY", node.stateDirectory().toString());
+      builder.environment().put("ARCHIVE", directory.resolve(node.id() + ".tar").toString());
+      Process process = builder.directory(directory.toFile()).start();
+      List<String> output = process.inputReader().lines().toList();
+      assertThat(process.waitFor()).as("%s", output).isZero();
+    }
+  }
+
+  private String runKeymine(String line) {
+    return fixture
+        .runCommand(
+            Stream.of(line.replaceAll(" *#.*", "").split(" "))
+                .skip(1)
+                .map(word -> word.endsWith(".zip") ? directory.resolve(word) : word)
+                .toArray())
+        .assertSuccess();
+  }
+}
