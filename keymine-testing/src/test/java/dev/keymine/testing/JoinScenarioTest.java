@@ -42,7 +42,7 @@ class JoinScenarioTest {
   @TempDir Path directory;
 
   @Test
-  void readsTheReplicaOfAChangedFileAndFailsWithoutOne() throws IOException {
+  void readsTheReplicaOfAChangedFileAndFailsWithoutOneUnlessItWaits() throws IOException {
     try (FaultyCluster cluster = new FaultyCluster(directory, 2, FaultyCluster.Resources.DEFAULT)) {
       cluster.writeShards(new RandomTable(2, List.of(List.of("1", "2"), List.of("2", "3"))), 2);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
@@ -54,7 +54,8 @@ class JoinScenarioTest {
       assertThat(outcome.statistics().counters()).containsKey("retries");
 
       Files.writeString(cluster.getShardFile("worker-1", 0), changed);
-      assertThatThrownBy(() -> joinColumns(cluster, "second", snapshot))
+      assertThatThrownBy(
+              () -> joinColumns(cluster, "second", snapshot, /* waitsForShards= */ false))
           .hasMessageContainingAll("Shard shard-0 has no readable copy", "has changed");
     }
   }
@@ -177,6 +178,11 @@ class JoinScenarioTest {
 
   /** Joins the first column of a table with its second one. */
   private static RuleOutcome joinColumns(FaultyCluster cluster, String jobId, Snapshot snapshot) {
+    return joinColumns(cluster, jobId, snapshot, /* waitsForShards= */ true);
+  }
+
+  private static RuleOutcome joinColumns(
+      FaultyCluster cluster, String jobId, Snapshot snapshot, boolean waitsForShards) {
     List<String> names = snapshot.schema().listNames();
     Rule join =
         new Rule(names.subList(0, 1), null)
@@ -192,6 +198,6 @@ class JoinScenarioTest {
         cluster.createListener(),
         SearchConfig.DEFAULT,
         RuleJob.RowOutput.NONE,
-        /* waitsForShards= */ true);
+        waitsForShards);
   }
 }

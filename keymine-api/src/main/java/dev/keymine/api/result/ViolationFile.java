@@ -2,6 +2,7 @@ package dev.keymine.api.result;
 
 import dev.keymine.api.JobType;
 import dev.keymine.storage.parquet.RawValues;
+import dev.keymine.storage.parquet.StoredForm;
 import dev.keymine.storage.parquet.ValueType;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  * The stored rows of a {@link JobType#VIOLATIONS} job: a magic number that includes the format
  * version, the {@link Header}, and the rows by group. Integers are big-endian. A value is its
  * length in bytes, or -1 for NULL, and then its {@link RawValues raw form}. Version 1 has only
- * text, and its header only the first three counts and the column names.
+ * text, and its header only the first three counts and the column names. Version 2 lacks the
+ * traits' {@code storedForms}.
  */
 public final class ViolationFile {
   private static final int VERSION_1_MAGIC = 0x4b4d5631;
-  private static final int MAGIC = 0x4b4d5632;
+  private static final int VERSION_2_MAGIC = 0x4b4d5632;
+  private static final int MAGIC = 0x4b4d5633;
 
   private final DataInputStream input;
   private final Header header;
@@ -55,13 +58,16 @@ public final class ViolationFile {
    *
    * @param integerWidth the bits of a signed integer that holds what the files can store, or 0
    * @param hasMalformedText whether a text value is not UTF-8
+   * @param storedForms a set of {@link StoredForm}s
    */
-  public record Traits(int integerWidth, boolean hasMalformedText) {
-    public static final Traits NONE = new Traits(0, false);
+  public record Traits(int integerWidth, boolean hasMalformedText, int storedForms) {
+    public static final Traits NONE = new Traits(0, false, 0);
 
     public Traits merge(Traits other) {
       return new Traits(
-          Math.max(integerWidth, other.integerWidth), hasMalformedText || other.hasMalformedText);
+          Math.max(integerWidth, other.integerWidth),
+          hasMalformedText || other.hasMalformedText,
+          storedForms | other.storedForms);
     }
   }
 
@@ -84,8 +90,8 @@ public final class ViolationFile {
                 .setBufferSize(1 << 16)
                 .get());
     int magic = input.readInt();
-    if (magic != MAGIC && magic != VERSION_1_MAGIC) {
-      throw new IOException("The content is not a file of violations in format version 1 or 2");
+    if (magic != MAGIC && magic != VERSION_2_MAGIC && magic != VERSION_1_MAGIC) {
+      throw new IOException("The content is not a file of violations in format version 1, 2 or 3");
     }
     long groupCount = input.readLong();
     long removalRowCount = input.readLong();
@@ -110,7 +116,7 @@ public final class ViolationFile {
                 unlistedRowCount,
                 columns,
                 readStrings(),
-                readTraits(columns.size()),
+                readTraits(columns.size(), magic == MAGIC),
                 readStrings());
     types = header.types.stream().map(ValueType::parseName).toList();
   }
@@ -154,6 +160,7 @@ public final class ViolationFile {
     for (Traits traits : header.traits) {
       output.writeByte(traits.integerWidth);
       output.writeBoolean(traits.hasMalformedText);
+      output.writeInt(traits.storedForms);
     }
     writeStrings(header.omittedColumns, output);
   }
@@ -207,10 +214,11 @@ public final class ViolationFile {
     return values;
   }
 
-  private List<Traits> readTraits(int columnCount) throws IOException {
+  private List<Traits> readTraits(int columnCount, boolean hasStoredForms) throws IOException {
     List<Traits> traits = new ArrayList<>();
     while (traits.size() < columnCount) {
-      traits.add(new Traits(input.readByte(), input.readBoolean()));
+      traits.add(
+          new Traits(input.readByte(), input.readBoolean(), hasStoredForms ? input.readInt() : 0));
     }
     return traits;
   }

@@ -61,9 +61,6 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
    */
   RuleReport runTask(List<String> patterns, JobOptions options, OutputStream rowOutput) {
     RuleTask task = Objects.requireNonNull(options.task());
-    List<String> paths = task.listSnapshotNames(getName(patterns));
-    InputFiles.checkNoStreams(patterns);
-    InputFiles.checkNoStreams(paths);
     InputOptions given = inputOptions.toInputOptions();
     // A version or a filter on partitions belongs to one table.
     TableOptions table = given.table();
@@ -76,10 +73,19 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
                 null,
                 table.s3Endpoint(),
                 null));
+    // A reference to the same path means all of that table.
+    String name =
+        getName(patterns)
+            + (!shared.equals(given) && referencesPath(task, getName(patterns))
+                ? " (selection)"
+                : "");
+    List<String> paths = task.listSnapshotNames(name);
+    InputFiles.checkNoStreams(patterns);
+    InputFiles.checkNoStreams(paths);
     JobSnapshots snapshots =
         new JobSnapshots(
             scanFiles(
-                getName(patterns),
+                name,
                 patterns,
                 paths.isEmpty() ? given : fitFormat(given, patterns),
                 task::projectSchema),
@@ -109,6 +115,11 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
             SearchConfig.DEFAULT,
             rowOutput)
         .report();
+  }
+
+  private static boolean referencesPath(RuleTask task, String path) {
+    return task.listReferencingRules().stream()
+        .anyMatch(rule -> path.equals(Objects.requireNonNull(rule.references()).snapshot()));
   }
 
   /** The CSV options of a job on several tables are meant for those that are CSV. */

@@ -2,6 +2,7 @@ package dev.keymine.client.format;
 
 import dev.keymine.api.result.ViolationFile;
 import dev.keymine.storage.parquet.RawValues;
+import dev.keymine.storage.parquet.StoredForm;
 import dev.keymine.storage.parquet.ValueType;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.JulianFields;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.apache.parquet.io.api.Binary;
@@ -33,13 +35,10 @@ record ParquetColumn(
   private static final int INT96_BYTES = 12;
 
   static ParquetColumn ofType(ValueType type, ViolationFile.Traits traits) {
-    int integerWidth = traits.integerWidth();
+    int forms = traits.storedForms();
     return switch (type.kind()) {
       case BOOLEAN -> ofNumber(PrimitiveTypeName.BOOLEAN, null, value -> value != 0);
-      case INT64 ->
-          integerWidth == 0 || integerWidth == Long.SIZE
-              ? ofLong(null)
-              : ofInteger(LogicalTypeAnnotation.intType(integerWidth, true));
+      case INT64 -> ofIntegerWidth(traits.integerWidth(), forms);
       case DURATION -> ofLong(null);
       case UINT64 -> ofLong(LogicalTypeAnnotation.intType(Long.SIZE, false));
       case FLOAT ->
@@ -57,12 +56,12 @@ record ParquetColumn(
               LogicalTypeAnnotation.timestampType(
                   type.kind() == ValueType.Kind.TIMESTAMP_UTC, getUnit(type)));
       case WIDE_TIMESTAMP, WIDE_TIMESTAMP_UTC ->
-          new ParquetColumn(Types.optional(PrimitiveTypeName.INT96), ParquetColumn::convertToInt96);
+          ofWideTimestamp(type.kind() == ValueType.Kind.WIDE_TIMESTAMP_UTC, forms);
       // Readers of Parquet refuse a string that is not UTF-8.
       case NULL, TEXT ->
           new ParquetColumn(
               Types.optional(PrimitiveTypeName.BINARY)
-                  .as(traits.hasMalformedText() ? null : LogicalTypeAnnotation.stringType()),
+                  .as(traits.hasMalformedText() ? null : getTextAnnotation(forms)),
               Binary::fromConstantByteArray);
       case BINARY ->
           new ParquetColumn(
@@ -77,6 +76,50 @@ record ParquetColumn(
               ofType(ValueType.parseName("text"), traits).type,
               value -> Binary.fromString(RawValues.formatValue(type, value)));
     };
+  }
+
+  /** {@code signedWidth} is twice the width of an unsigned integer. */
+  private static ParquetColumn ofIntegerWidth(int signedWidth, int forms) {
+    if (StoredForm.UNSIGNED_INTEGER.isIn(forms) && !StoredForm.SIGNED_INTEGER.isIn(forms)) {
+      return ofInteger(LogicalTypeAnnotation.intType(signedWidth / 2, false));
+    }
+    return signedWidth == 0 || signedWidth >= Long.SIZE
+        ? ofLong(null)
+        : ofInteger(LogicalTypeAnnotation.intType(signedWidth, true));
+  }
+
+  private static LogicalTypeAnnotation getTextAnnotation(int forms) {
+    return StoredForm.JSON.isIn(forms) && !StoredForm.PLAIN_TEXT.isIn(forms)
+        ? LogicalTypeAnnotation.jsonType()
+        : LogicalTypeAnnotation.stringType();
+  }
+
+  /**
+   * Uses INT96, which has no zone and which readers overflow, only where the table or its values
+   * need it.
+   */
+  private static ParquetColumn ofWideTimestamp(boolean isUtc, int forms) {
+    boolean needsNanos = StoredForm.NEEDS_NANOSECONDS.isIn(forms);
+    StoredForm overflow =
+        needsNanos ? StoredForm.EXCEEDS_NANOSECONDS : StoredForm.EXCEEDS_MICROSECONDS;
+    if (!StoredForm.INT64_TIMESTAMP.isIn(forms) || overflow.isIn(forms)) {
+      return new ParquetColumn(
+          Types.optional(PrimitiveTypeName.INT96), ParquetColumn::convertToInt96);
+    }
+    TimeUnit unit = needsNanos ? TimeUnit.NANOSECONDS : TimeUnit.MICROSECONDS;
+    return new ParquetColumn(
+        Types.optional(PrimitiveTypeName.INT64)
+            .as(
+                LogicalTypeAnnotation.timestampType(
+                    isUtc,
+                    needsNanos
+                        ? LogicalTypeAnnotation.TimeUnit.NANOS
+                        : LogicalTypeAnnotation.TimeUnit.MICROS)),
+        value -> {
+          ByteBuffer fields = ByteBuffer.wrap(value);
+          return unit.convert(fields.getLong(), TimeUnit.SECONDS)
+              + unit.convert(fields.getInt(), TimeUnit.NANOSECONDS);
+        });
   }
 
   private static ParquetColumn ofDecimal(ValueType type) {

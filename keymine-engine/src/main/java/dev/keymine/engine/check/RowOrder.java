@@ -2,6 +2,7 @@ package dev.keymine.engine.check;
 
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,12 +52,15 @@ final class RowOrder {
     return new FindRows.RowId(shardIndexes[rank], position - startPositions[rank]);
   }
 
-  /** An id starts with the worker's if several workers have a file at one path. */
+  /** Replicas may have different paths. A manifest may give a shard any id. */
   private static String getPath(Shard shard) {
     if (shard.file() != null) {
       return shard.file().getPath();
     }
-    String path = shard.locations().getFirst().path();
-    return shard.id().endsWith(":" + path) ? path : shard.id();
+    return shard.locations().stream()
+        .map(ShardLocation::path)
+        .filter(path -> shard.id().equals(path))
+        .findFirst()
+        .orElse(shard.locations().getFirst().path());
   }
 }

@@ -9,8 +9,10 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
+import dev.keymine.rpc.Request;
 import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableColumn;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +51,8 @@ record RowReader(ClusterSession session) {
   }
 
   /**
-   * Runs {@code read}, which calls {@link #readRows}, for each of {@code inputs} concurrently. It
-   * waits for a worker that is down, and fails for a file that has changed.
+   * Runs {@code read}, which calls {@link #readRows}, for each of {@code inputs} concurrently. The
+   * job is held while a shard has no readable copy, unless none can return.
    */
   <T> void runReads(List<T> inputs, Consumer<T> read) {
     Set<Integer> pendingIndexes =
@@ -90,7 +93,7 @@ record RowReader(ClusterSession session) {
         Arrays.stream(columnIndexes)
             .mapToObj(i -> ValueType.parseName(ReadRow.getTypeName(columns.get(i))))
             .toList();
-    List<byte[]> rows = readRows(shardIndex, columnIndexes, rowIndexes).rows();
+    List<byte[]> rows = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE).rows();
     for (int i = 0; i < rowIndexes.length; i++) {
       Map<String, @Nullable String> values = new LinkedHashMap<>();
       for (String value :
@@ -105,35 +108,42 @@ record RowReader(ClusterSession session) {
     }
   }
 
-  /**
-   * Reads the ascending {@code rowIndexes} of a shard in one pass, from the first copy that is
-   * reachable and unchanged.
-   */
-  ReadRow.Result readRows(int shardIndex, int[] columnIndexes, long[] rowIndexes) {
+  /** Reads the ascending {@code rowIndexes} of a shard in one pass; see {@link ReadRow}. */
+  ReadRow.Result readRows(int shardIndex, int[] columnIndexes, long[] rowIndexes, long maxBytes) {
     Shard shard = session.snapshot.shards().get(shardIndex);
+    return callFirstCopy(
+        shard,
+        session.table.getEncoding().shardWorkerIds().get(shardIndex),
+        file ->
+            new ReadRow(
+                session.tag,
+                file,
+                session.snapshot.schema(),
+                shard.checksum(),
+                columnIndexes,
+                rowIndexes,
+                maxBytes));
+  }
+
+  /**
+   * Returns the reply for the first copy of {@code shard} that is reachable and unchanged. Without
+   * one it throws {@code SHARD_UNAVAILABLE}, caused by a {@link ShardsUnreachableException} if the
+   * job should be held.
+   *
+   * @param holderId the worker that has the shard's codes
+   */
+  <R> R callFirstCopy(Shard shard, String holderId, Function<ShardFile, Request<R>> createRequest) {
     // Any worker can read a shared file, and the one that holds its codes is known to be alive.
     List<ShardLocation> locations =
-        shard.file() == null
-            ? shard.locations()
-            : shard
-                .withWorkers(List.of(session.table.getEncoding().shardWorkerIds().get(shardIndex)))
-                .locations();
+        shard.file() == null ? shard.locations() : shard.withWorkers(List.of(holderId)).locations();
     List<String> failures = new ArrayList<>();
-    boolean mayReturn = false;
+    boolean mayReturn = session.table.waitsForFile(shard);
     for (ShardLocation location : locations) {
       try {
         return session
             .client
             .getTransport()
-            .call(
-                location.workerId(),
-                new ReadRow(
-                    session.tag,
-                    shard.getFileAt(location.path()),
-                    session.snapshot.schema(),
-                    shard.checksum(),
-                    columnIndexes,
-                    rowIndexes));
+            .call(location.workerId(), createRequest.apply(shard.getFileAt(location.path())));
       } catch (KeymineException e) {
         if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
           throw e;

@@ -3,9 +3,13 @@ package dev.keymine.engine.check;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.scope.AddScopes;
+import dev.keymine.engine.scope.EvaluateConditions;
 import dev.keymine.engine.scope.RowScope;
 import dev.keymine.engine.validation.protocol.Candidate;
 import dev.keymine.storage.spi.Shard;
@@ -17,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -171,8 +176,7 @@ final class RulePlan {
     // A worker that finishes early must retain its masks while the others read their files.
     Thread renewal = session.leases.startRenewing(workerIds);
     try {
-      return session.client.callAll(
-          workerIds,
+      Function<String, AddScopes> createRequest =
           workerId ->
               new AddScopes(
                   session.tag,
@@ -181,10 +185,51 @@ final class RulePlan {
                   Arrays.stream(Objects.requireNonNull(shardIndexesByWorker.get(workerId)))
                       .mapToObj(shardIndex -> describeShard(shardIndex, workerId, order))
                       .toList(),
-                  scopes));
+                  scopes);
+      while (true) {
+        List<AddScopes.Reply> replies = session.client.callAll(workerIds, createRequest::apply);
+        if (replies.stream().allMatch(reply -> reply.unreadableShardIndexes().isEmpty())) {
+          return replies.stream().map(AddScopes.Reply::rowCounts).toList();
+        }
+        for (int i = 0; i < workerIds.size(); i++) {
+          String workerId = workerIds.get(i);
+          for (int shardIndex : replies.get(i).unreadableShardIndexes()) {
+            sendMasksOfReplica(encodingId, workerId, describeShard(shardIndex, workerId, order));
+          }
+        }
+      }
     } finally {
       renewal.interrupt();
     }
+  }
+
+  /** Evaluates the conditions on any intact copy, for the worker that has the shard's codes. */
+  private void sendMasksOfReplica(String encodingId, String holderId, AddScopes.Source source) {
+    EvaluateConditions.Reply evaluated;
+    try {
+      evaluated =
+          new RowReader(session)
+              .callFirstCopy(
+                  session.snapshot.shards().get(source.shardIndex()),
+                  holderId,
+                  file ->
+                      new EvaluateConditions(session.tag, schema, source.withFile(file), scopes));
+    } catch (KeymineException e) {
+      if (e.getCause() instanceof ShardsUnreachableException unreachable) {
+        throw unreachable;
+      }
+      // A driver retries SHARD_UNAVAILABLE without end.
+      throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE
+          ? new KeymineException(
+              ErrorCode.INVALID_INPUT, "Cannot evaluate 'where': " + e.getMessage(), e)
+          : e;
+    }
+    List<AddScopes.Source> sources = List.of(source.withMasks(evaluated.masks()));
+    var _ =
+        session
+            .client
+            .getTransport()
+            .call(holderId, new AddScopes(session.tag, encodingId, schema, sources, scopes));
   }
 
   private AddScopes.Source describeShard(int shardIndex, String workerId, RowOrder order) {
@@ -200,6 +245,7 @@ final class RulePlan {
         shard.getFileAt(location.path()),
         shard.checksum(),
         shard.rowCount(),
-        RowScope.INCLUDED_CODE + 1 + order.getPosition(shardIndex, 0));
+        RowScope.INCLUDED_CODE + 1 + order.getPosition(shardIndex, 0),
+        List.of());
   }
 }

@@ -16,8 +16,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Joins any number of records, each of one row, with that row's values. It sorts them into file
@@ -32,6 +35,9 @@ final class ValueJoiner implements AutoCloseable {
   /** Until a batch has been read, a row is assumed to be this many times its size in the files. */
   private static final int ASSUMED_COMPRESSION_RATIO = 4;
 
+  /** A batch may exceed its estimate by this factor. The rows beyond that wait for the next one. */
+  private static final int ESTIMATE_TOLERANCE = 2;
+
   private final ClusterSession session;
   private final int[] columnIndexes;
   private final RowOrder order;
@@ -41,7 +47,7 @@ final class ValueJoiner implements AutoCloseable {
   /** The position of a row, followed by the caller's record. */
   private final ExternalSorter entries;
 
-  /** Uses up to twice {@code memoryBytes}. */
+  /** Uses up to three times {@code memoryBytes}. */
   ValueJoiner(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
     this.columnIndexes = columnIndexes;
@@ -61,17 +67,18 @@ final class ValueJoiner implements AutoCloseable {
   /** Passes each record and its row's encoded values to {@code consumer}, in any order. */
   void joinValues(BiConsumer<byte[], byte[]> consumer) {
     long rowBytes = estimateRowBytes();
-    for (Iterator<byte[]> sorted = entries.iterator(); sorted.hasNext(); ) {
+    Iterator<byte[]> sorted = entries.iterator();
+    Queue<byte[]> deferred = new PriorityQueue<>(Arrays::compareUnsigned);
+    while (sorted.hasNext() || !deferred.isEmpty()) {
       long maxRowCount = Math.max(1, batchBytes / (rowBytes + ROW_OVERHEAD_BYTES));
       Map<Integer, List<byte[]>> entriesByShard = new HashMap<>();
-      int rowCount = 0;
-      for (; rowCount < maxRowCount && sorted.hasNext(); rowCount++) {
-        byte[] entry = sorted.next();
+      for (int i = 0; i < maxRowCount && (sorted.hasNext() || !deferred.isEmpty()); i++) {
+        byte[] entry = deferred.isEmpty() ? sorted.next() : deferred.remove();
         entriesByShard
             .computeIfAbsent(findRow(entry).shardIndex(), _ -> new ArrayList<>())
             .add(entry);
       }
-      rowBytes = joinBatch(entriesByShard, consumer) / rowCount;
+      rowBytes = joinBatch(entriesByShard, consumer, deferred::add);
     }
   }
 
@@ -81,7 +88,10 @@ final class ValueJoiner implements AutoCloseable {
         && session.rowCount > 0
         && session.snapshot.schema().format() == TableSchema.Format.PARQUET) {
       // An empty listing has the same types as any other.
-      joinBatch(Map.of(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES])), (_, _) -> {});
+      joinBatch(
+          Map.of(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES])),
+          (_, _) -> {},
+          _ -> {});
     }
     return List.of(traits);
   }
@@ -91,9 +101,14 @@ final class ValueJoiner implements AutoCloseable {
     entries.close();
   }
 
-  /** Returns the size of the values. */
+  /**
+   * Passes the entries whose values do not fit to {@code defer}. Returns the mean size of a row.
+   */
   private long joinBatch(
-      Map<Integer, List<byte[]>> entriesByShard, BiConsumer<byte[], byte[]> consumer) {
+      Map<Integer, List<byte[]>> entriesByShard,
+      BiConsumer<byte[], byte[]> consumer,
+      Consumer<byte[]> defer) {
+    long entryCount = entriesByShard.values().stream().mapToLong(List::size).sum();
     RowReader reader = new RowReader(session);
     Map<Integer, ReadRow.Result> rowsByShard = new ConcurrentHashMap<>();
     // A fault repeats reads, so nothing is passed on before all have ended.
@@ -102,21 +117,25 @@ final class ValueJoiner implements AutoCloseable {
         shard -> {
           long[] rowIndexes =
               shard.getValue().stream().mapToLong(entry -> findRow(entry).rowIndex()).toArray();
+          long maxBytes = ESTIMATE_TOLERANCE * batchBytes * rowIndexes.length / entryCount;
           rowsByShard.put(
-              shard.getKey(), reader.readRows(shard.getKey(), columnIndexes, rowIndexes));
+              shard.getKey(), reader.readRows(shard.getKey(), columnIndexes, rowIndexes, maxBytes));
         });
     long valueBytes = 0;
+    long rowCount = 0;
     for (Map.Entry<Integer, List<byte[]>> shard : entriesByShard.entrySet()) {
       ReadRow.Result result = Objects.requireNonNull(rowsByShard.get(shard.getKey()));
       Arrays.setAll(traits, i -> traits[i].merge(result.traits().get(i)));
       Iterator<byte[]> rows = result.rows().iterator();
-      for (byte[] entry : shard.getValue()) {
+      rowCount += result.rows().size();
+      shard.getValue().stream().skip(result.rows().size()).forEach(defer);
+      for (byte[] entry : shard.getValue().subList(0, result.rows().size())) {
         byte[] values = rows.next();
         valueBytes += values.length;
         consumer.accept(Arrays.copyOfRange(entry, Long.BYTES, entry.length), values);
       }
     }
-    return valueBytes;
+    return valueBytes / rowCount;
   }
 
   private FindRows.RowId findRow(byte[] entry) {

@@ -1,5 +1,6 @@
 package dev.keymine.engine.driver;
 
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -8,11 +9,13 @@ import dev.keymine.engine.encoding.run.EncodingDriver;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.rpc.Request;
+import dev.keymine.storage.spi.Shard;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -48,6 +51,9 @@ public final class EncodedTable {
   /** Whether the job is held for an absent worker, and not for a changed file. */
   private volatile boolean heldForWorkers;
 
+  /** Whether the job is held for a file that an attempt reads, although its codes are intact. */
+  private volatile boolean heldForReads;
+
   private volatile UnaryOperator<Encoding> extension = UnaryOperator.identity();
 
   EncodedTable(ClusterSession session, boolean waitsForShards, @Nullable FileLocator files) {
@@ -74,16 +80,44 @@ public final class EncodedTable {
    * @throws EncodingReplacedException if the codes have changed; see {@link #runOnOneEncoding}
    */
   public <T> T retryAttempt(Supplier<T> attempt) {
-    return retryPolicy.retryAttempt(
-        () -> {
-          Futures.runWithPermits(encodingPermit, 1, this::confirmEncoding);
-          return attempt.get();
-        },
-        this::holdJob,
-        () -> {
-          confirmed = false;
-          session.workers.pingSilentWorkers();
-        });
+    AtomicBoolean lacksFile = new AtomicBoolean();
+    try {
+      return retryPolicy.retryAttempt(
+          () -> {
+            Futures.runWithPermits(encodingPermit, 1, this::confirmEncoding);
+            try {
+              return attempt.get();
+            } catch (ShardsUnreachableException e) {
+              lacksFile.set(session.options.readsRowValues());
+              throw e;
+            }
+          },
+          failure -> {
+            holdJob(failure);
+            if (lacksFile.get()) {
+              heldForReads = !heldForWorkers;
+            }
+          },
+          () -> {
+            confirmed = false;
+            session.workers.pingSilentWorkers();
+          });
+    } finally {
+      if (lacksFile.get()) {
+        heldForReads = false;
+        session.statistics.setUnreachableShards(List.of());
+      }
+    }
+  }
+
+  /**
+   * Returns whether the job is held while live workers cannot read any copy of {@code shard}.
+   * Nobody can put back the file of an upload.
+   */
+  public boolean waitsForFile(Shard shard) {
+    return waitsForShards
+        && shard.locations().stream()
+            .noneMatch(location -> location.path().startsWith(Upload.PATH_PREFIX));
   }
 
   /** Moves the rows of lost workers to other senders, or throws; it does not retry. */
@@ -212,6 +246,8 @@ public final class EncodedTable {
       replacement = current;
     }
     confirmed = true;
-    session.statistics.setUnreachableShards(List.of());
+    if (!heldForReads) {
+      session.statistics.setUnreachableShards(List.of());
+    }
   }
 }

@@ -1,8 +1,6 @@
 package dev.keymine.engine.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -37,6 +35,10 @@ public final class FileLocator {
   @GuardedBy("this")
   private final Map<Integer, Set<String>> failedIds = new HashMap<>();
 
+  /** The indexes of the shards whose last copy has failed. */
+  @GuardedBy("this")
+  private final Set<Integer> unreadableIndexes = new HashSet<>();
+
   @GuardedBy("this")
   private final Map<Integer, String> chosenIds = new HashMap<>();
 
@@ -54,11 +56,8 @@ public final class FileLocator {
     return union;
   }
 
-  /**
-   * Stops using one copy of a shard. Throws {@code INVALID_INPUT} if it was the last one, since a
-   * changed file does not change back.
-   */
-  public synchronized void excludeCopy(int shardIndex, String workerId, String cause) {
+  /** Stops using one copy of a shard, and returns whether it was the last one. */
+  public synchronized boolean excludeCopy(int shardIndex, String workerId) {
     Set<String> ids = failedIds.computeIfAbsent(shardIndex, _ -> new HashSet<>());
     Shard shard = union.shards().get(shardIndex);
     // A worker is asked for a shared file again only if no other can read it.
@@ -66,9 +65,9 @@ public final class FileLocator {
     if (shard.file() == null
         ? shard.locations().stream().allMatch(location -> ids.contains(location.workerId()))
         : isRepeated || ids.size() == MAX_SHARED_FAILURE_COUNT) {
-      throw new KeymineException(
-          ErrorCode.INVALID_INPUT, "Shard " + shard.id() + " has no readable copy: " + cause);
+      unreadableIndexes.add(shardIndex);
     }
+    return unreadableIndexes.contains(shardIndex);
   }
 
   /** Returns an encoding without codes, whose holders are those of the files. */
@@ -79,8 +78,10 @@ public final class FileLocator {
     List<String> unreachableIds = new ArrayList<>();
     for (int index = 0; index < union.shards().size(); index++) {
       Shard shard = union.shards().get(index);
-      String workerId = chooseWorker(index, loadBytes);
+      String workerId = unreadableIndexes.remove(index) ? null : chooseWorker(index, loadBytes);
       if (workerId == null) {
+        // Any copy may return while the job is held.
+        failedIds.remove(index);
         unreachableIds.add(shard.id());
       } else {
         workerIds.add(workerId);

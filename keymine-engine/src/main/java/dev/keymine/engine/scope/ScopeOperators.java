@@ -15,11 +15,14 @@ import dev.keymine.engine.snapshot.ShardPass;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.expression.RowCondition;
 import dev.keymine.storage.spi.RowBatch;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ObjLongConsumer;
@@ -44,6 +47,7 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
 
   public void registerHandlers(RequestRouter router) {
     router.register(AddScopes.class, this::addScopes);
+    router.register(EvaluateConditions.class, this::sendMasks);
   }
 
   /**
@@ -64,10 +68,25 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
         masks.byCondition);
   }
 
-  private long[] addScopes(AddScopes request) {
+  private AddScopes.Reply addScopes(AddScopes request) {
     Compute compute = context.getCompute(request.tag());
+    Queue<Integer> unreadableIndexes = new ConcurrentLinkedQueue<>();
     Futures.runForEach(
-        request.shards(), compute.getThreadCount(), shard -> storeMasks(request, shard));
+        request.shards(),
+        compute.getThreadCount(),
+        shard -> {
+          try {
+            storeMasks(request, shard);
+          } catch (KeymineException e) {
+            if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+              throw e;
+            }
+            unreadableIndexes.add(shard.shardIndex());
+          }
+        });
+    if (!unreadableIndexes.isEmpty()) {
+      return new AddScopes.Reply(new long[0], List.copyOf(unreadableIndexes));
+    }
     List<Chunk> chunks =
         Chunk.listChunks(
             request.shards().stream().mapToInt(AddScopes.Source::shardIndex).toArray(),
@@ -76,7 +95,26 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
     AtomicLongArray rowCounts = new AtomicLongArray(request.scopes().size());
     compute.runAll(
         chunks.size(), i -> countRows(chunks.get(i), request.schema().columns().size(), rowCounts));
-    return IntStream.range(0, rowCounts.length()).mapToLong(rowCounts::get).toArray();
+    return new AddScopes.Reply(copyWords(rowCounts), List.of());
+  }
+
+  private EvaluateConditions.Reply sendMasks(EvaluateConditions request) {
+    List<String> conditions = listConditions(request.scopes());
+    try (MemoryAccount account = new MemoryAccount(context.getMemory(request.tag()))) {
+      account.reserve(2L * conditions.size() * request.shard().rowCount() / Byte.SIZE);
+      Map<String, AtomicLongArray> masks =
+          evaluateConditions(request.tag(), request.schema(), request.shard(), conditions);
+      return new EvaluateConditions.Reply(
+          masks.values().stream().map(ScopeOperators::copyWords).toList());
+    }
+  }
+
+  private static long[] copyWords(AtomicLongArray words) {
+    return IntStream.range(0, words.length()).mapToLong(words::get).toArray();
+  }
+
+  private static List<String> listConditions(List<RowScope> scopes) {
+    return scopes.stream().map(RowScope::where).filter(Objects::nonNull).distinct().toList();
   }
 
   private static void countRows(Chunk chunk, int firstColumnIndex, AtomicLongArray rowCounts) {
@@ -97,8 +135,7 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
     if (context.jobs().hasResource(request.tag(), key)) {
       return;
     }
-    List<String> conditions =
-        request.scopes().stream().map(RowScope::where).filter(Objects::nonNull).distinct().toList();
+    List<String> conditions = listConditions(request.scopes());
     MemoryAccount account = new MemoryAccount(context.getMemory(request.tag()));
     AtomicBoolean stored = new AtomicBoolean();
     try {
@@ -107,7 +144,7 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
           new Masks(
               request,
               shard.firstCode(),
-              evaluateConditions(request, shard, conditions),
+              evaluateConditions(request.tag(), request.schema(), shard, conditions),
               account::close);
       var _ =
           context
@@ -127,35 +164,32 @@ public record ScopeOperators(WorkerContext context, EncodingOperators encodings)
     }
   }
 
+  /** Returns the masks in the order of {@code conditions}. */
   private Map<String, AtomicLongArray> evaluateConditions(
-      AddScopes request, AddScopes.Source shard, List<String> conditions) {
-    Map<String, AtomicLongArray> masks = new HashMap<>();
+      JobTag tag, TableSchema schema, AddScopes.Source shard, List<String> conditions) {
+    Map<String, AtomicLongArray> masks = new LinkedHashMap<>();
+    if (conditions.isEmpty() || !shard.masks().isEmpty()) {
+      shard
+          .masks()
+          .forEach(words -> masks.put(conditions.get(masks.size()), new AtomicLongArray(words)));
+      return masks;
+    }
     List<ObjLongConsumer<RowBatch>> evaluators = new ArrayList<>();
     for (String where : conditions) {
-      RowCondition condition = new RowCondition(where, request.schema());
+      RowCondition condition = new RowCondition(where, schema);
       AtomicLongArray mask =
           new AtomicLongArray(Math.toIntExact(Math.ceilDiv(shard.rowCount(), Long.SIZE)));
       masks.put(where, mask);
       evaluators.add((batch, firstRowIndex) ->
           setBits(mask, firstRowIndex, condition.selectRows(batch).toLongArray()));
     }
-    if (!conditions.isEmpty()) {
-      try {
-        new ShardPass(shard.file(), request.schema(), shard.checksum())
-            .readBatches(
-                context.getStorage(),
-                context.getCompute(request.tag()),
-                shard.rowCount(),
-                (batch, firstRowIndex) ->
-                    evaluators.forEach(evaluator -> evaluator.accept(batch, firstRowIndex)));
-      } catch (KeymineException e) {
-        // A driver retries SHARD_UNAVAILABLE without end, and a changed file does not change back.
-        throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE
-            ? new KeymineException(
-                ErrorCode.INVALID_INPUT, "Cannot evaluate 'where': " + e.getMessage(), e)
-            : e;
-      }
-    }
+    new ShardPass(shard.file(), schema, shard.checksum())
+        .readBatches(
+            context.getStorage(),
+            context.getCompute(tag),
+            shard.rowCount(),
+            (batch, firstRowIndex) ->
+                evaluators.forEach(evaluator -> evaluator.accept(batch, firstRowIndex)));
     return masks;
   }
 

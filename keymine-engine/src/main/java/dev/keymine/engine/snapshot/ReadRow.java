@@ -14,6 +14,7 @@ import java.util.List;
  *
  * @param columnIndexes of columns without nested values
  * @param rowIndexes from 0 in file order; ascending
+ * @param maxBytes the result has only the first rows whose values fit it, and at least one
  */
 public record ReadRow(
     JobTag tag,
@@ -21,8 +22,20 @@ public record ReadRow(
     TableSchema schema,
     String checksum,
     int[] columnIndexes,
-    long[] rowIndexes)
+    long[] rowIndexes,
+    long maxBytes)
     implements Request<ReadRow.Result> {
+  /** Reads all of {@code rowIndexes}. */
+  public ReadRow(
+      JobTag tag,
+      ShardFile file,
+      TableSchema schema,
+      String checksum,
+      int[] columnIndexes,
+      long[] rowIndexes) {
+    this(tag, file, schema, checksum, columnIndexes, rowIndexes, Long.MAX_VALUE);
+  }
+
   /**
    * The values.
    *

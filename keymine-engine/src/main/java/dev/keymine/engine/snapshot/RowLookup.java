@@ -5,6 +5,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.RawValues;
+import dev.keymine.storage.parquet.StoredForm;
 import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
@@ -13,12 +14,11 @@ import dev.keymine.storage.spi.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +33,9 @@ final class RowLookup {
   /** The decoded values of a block stay in the CPU cache. */
   private static final int BLOCK_ROW_COUNT = 4096;
 
+  /** A thread reports its values to the budget whenever it has copied this many bytes. */
+  private static final int REPORT_BYTES = 64 << 10;
+
   private final ReadRow request;
   private final Storage storage;
 
@@ -42,10 +45,13 @@ final class RowLookup {
   /** By schema index; none for a column whose values in this file are nested. */
   private final Map<Integer, ValueType> storedTypes = new HashMap<>();
 
-  private final List<byte[]> rows;
+  private final RowBudget rows;
 
   /** By schema index. Threads only ever set an element. */
   private final boolean[] hasMalformedText;
+
+  /** By schema index, the {@link StoredForm}s of the values. */
+  private final AtomicIntegerArray valueForms;
 
   RowLookup(ReadRow request, Storage storage) {
     this.request = request;
@@ -61,24 +67,44 @@ final class RowLookup {
       }
     }
     hasMalformedText = new boolean[columns.size()];
-    rows = new ArrayList<>(Collections.nCopies(request.rowIndexes().length, new byte[0]));
+    valueForms = new AtomicIntegerArray(columns.size());
+    rows = new RowBudget(request.rowIndexes().length, request.maxBytes());
   }
 
   ReadRow.Result readRows(Compute compute) {
-    new ShardPass(request.file(), request.schema().withColumns(columns), request.checksum())
-        .readBatches(storage, compute, request.rowIndexes()[rows.size() - 1] + 1, this::copyRows);
-    List<TableColumn> requested =
-        Arrays.stream(request.columnIndexes()).mapToObj(columns::get).toList();
+    List<TableColumn> readColumns =
+        columns.stream()
+            .map(column ->
+                new TableColumn(
+                    column.name(),
+                    ValueType.markSignedZero(column.type()),
+                    column.unsupportedReason(),
+                    column.origin(),
+                    column.field()))
+            .toList();
+    long endRowIndex = request.rowIndexes()[request.rowIndexes().length - 1] + 1;
+    new ShardPass(request.file(), request.schema().withColumns(readColumns), request.checksum())
+        .readBatches(storage, compute, endRowIndex, this::copyRows);
+    return new ReadRow.Result(rows.listRows(), listTraits());
+  }
+
+  private List<ViolationFile.Traits> listTraits() {
+    int[] indexes = request.columnIndexes();
+    List<TableColumn> requested = Arrays.stream(indexes).mapToObj(columns::get).toList();
+    boolean isParquet = request.schema().format() == TableSchema.Format.PARQUET;
     int[] widths =
-        request.schema().format() == TableSchema.Format.PARQUET
+        isParquet
             ? ParquetSchemas.readIntegerWidths(storage.openFile(request.file()), requested)
-            : new int[requested.size()];
-    return new ReadRow.Result(
-        rows,
-        IntStream.range(0, widths.length)
-            .mapToObj(i ->
-                new ViolationFile.Traits(widths[i], hasMalformedText[request.columnIndexes()[i]]))
-            .toList());
+            : new int[indexes.length];
+    int[] forms =
+        isParquet
+            ? ParquetSchemas.readStoredForms(storage.openFile(request.file()), requested)
+            : new int[indexes.length];
+    return IntStream.range(0, indexes.length)
+        .mapToObj(i ->
+            new ViolationFile.Traits(
+                widths[i], hasMalformedText[indexes[i]], forms[i] | valueForms.get(indexes[i])))
+        .toList();
   }
 
   /**
@@ -99,8 +125,9 @@ final class RowLookup {
 
   private void copyRows(RowBatch batch, long firstRowIndex) {
     int start = countRowsBefore(firstRowIndex);
-    int rowCount = countRowsBefore(firstRowIndex + batch.getRowCount()) - start;
-    if (rowCount == 0) {
+    int rowCount =
+        Math.min(countRowsBefore(firstRowIndex + batch.getRowCount()), rows.getRowCount()) - start;
+    if (rowCount <= 0) {
       return;
     }
     List<List<byte @Nullable []>> values = new ArrayList<>(rowCount);
@@ -112,14 +139,19 @@ final class RowLookup {
         values.forEach(row -> row.add(NESTED_VALUE));
         continue;
       }
-      batch.readBlocks(
-          columnIndex,
-          BLOCK_ROW_COUNT,
-          new ColumnCopier(columnIndex, values, start, firstRowIndex));
+      ColumnCopier copier = new ColumnCopier(columnIndex, values, start, firstRowIndex);
+      batch.readBlocks(columnIndex, BLOCK_ROW_COUNT, copier);
+      copier.reportValues();
+      if (values.isEmpty()) {
+        return;
+      }
     }
-    for (int i = 0; i < rowCount; i++) {
-      rows.set(start + i, ViolationFile.encodeValues(values.get(i)));
+    List<byte[]> encodedRows = new ArrayList<>(values.size());
+    for (int i = 0; i < values.size(); i++) {
+      // Frees each row's values as it encodes them.
+      encodedRows.add(ViolationFile.encodeValues(values.set(i, List.of())));
     }
+    rows.setRows(start, encodedRows);
   }
 
   private int countRowsBefore(long rowIndex) {
@@ -132,7 +164,14 @@ final class RowLookup {
     private final int columnIndex;
     private final ValueType storedType;
     private final boolean hasReturnedType;
-    private final Iterator<List<byte @Nullable []>> pendingRows;
+    private final List<List<byte @Nullable []>> batchRows;
+    private final int firstRequestIndex;
+
+    /** The sizes of the values before {@link #requestIndex} that the budget does not know yet. */
+    private final int[] unreportedSizes = new int[BLOCK_ROW_COUNT];
+
+    private int unreportedCount;
+    private long unreportedBytes;
     private int requestIndex;
     private long blockRowIndex;
 
@@ -148,7 +187,8 @@ final class RowLookup {
               .get(columnIndex)
               .type()
               .equals(ReadRow.getTypeName(request.schema().columns().get(columnIndex)));
-      pendingRows = values.iterator();
+      batchRows = values;
+      this.firstRequestIndex = firstRequestIndex;
       requestIndex = firstRequestIndex;
       blockRowIndex = firstRowIndex;
     }
@@ -164,18 +204,43 @@ final class RowLookup {
     }
 
     private void copyValues(ColumnValues values, int @Nullable [] indexes, int rowCount) {
-      while (pendingRows.hasNext()
+      while (requestIndex - firstRequestIndex < batchRows.size()
           && request.rowIndexes()[requestIndex] < blockRowIndex + rowCount) {
-        int row = (int) (request.rowIndexes()[requestIndex++] - blockRowIndex);
-        byte[] value = RawValues.copyValue(values, indexes == null ? row : indexes[row]);
-        pendingRows.next().add(value == null ? null : convertValue(value));
+        int row = (int) (request.rowIndexes()[requestIndex] - blockRowIndex);
+        byte[] stored = RawValues.copyValue(values, indexes == null ? row : indexes[row]);
+        byte[] value = stored == null ? null : convertValue(stored);
+        batchRows.get(requestIndex++ - firstRequestIndex).add(value);
+        int sizeBytes = Integer.BYTES + (value == null ? 0 : value.length);
+        unreportedSizes[unreportedCount++] = sizeBytes;
+        unreportedBytes += sizeBytes;
+        if (unreportedBytes >= REPORT_BYTES || unreportedCount == unreportedSizes.length) {
+          reportValues();
+        }
       }
       blockRowIndex += rowCount;
+    }
+
+    /** Removes the batch's rows that the budget has dropped. */
+    void reportValues() {
+      int endIndex =
+          rows.addValues(requestIndex - unreportedCount, unreportedSizes, unreportedCount);
+      unreportedCount = 0;
+      unreportedBytes = 0;
+      batchRows
+          .subList(Math.clamp(endIndex - firstRequestIndex, 0, batchRows.size()), batchRows.size())
+          .clear();
     }
 
     private byte[] convertValue(byte[] value) {
       if (storedType.kind() == ValueType.Kind.TEXT && !RawValues.isUtf8(value)) {
         hasMalformedText[columnIndex] = true;
+      }
+      if (storedType.kind() == ValueType.Kind.WIDE_TIMESTAMP
+          || storedType.kind() == ValueType.Kind.WIDE_TIMESTAMP_UTC) {
+        int forms = StoredForm.classifyTimestamp(value);
+        if ((forms & ~valueForms.get(columnIndex)) != 0) {
+          valueForms.accumulateAndGet(columnIndex, forms, (left, right) -> left | right);
+        }
       }
       return hasReturnedType
           ? value

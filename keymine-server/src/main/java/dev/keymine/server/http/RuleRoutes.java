@@ -15,15 +15,20 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.report.rank.Summary;
 import dev.keymine.server.service.ClusterService;
+import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves the reports of jobs other than profiles, and the listings of violations. */
 record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory memory) {
@@ -138,13 +143,26 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             exchange.sendStream(
                 "text/csv; charset=utf-8", output -> ViolationCsv.writeRows(file, subset, output));
         case PARQUET -> sendParquet(exchange, file, listing.size(), subset);
-        case JSON -> {
-          List<JsonObject> rows = new ArrayList<>();
-          subset.copyRows(file, row -> rows.add(RuleReportJson.encodeRow(file.getTypes(), row)));
-          exchange.sendJson(RuleReportJson.encodeHeader(file.getHeader()).set("rows", rows));
-        }
+        case JSON ->
+            exchange.sendStream(Exchange.JSON_TYPE, output -> writeJson(file, subset, output));
       }
     }
+  }
+
+  /** Holds one row at a time, as the CSV does. */
+  private static void writeJson(ViolationFile file, RowSubset subset, OutputStream output)
+      throws IOException {
+    String empty = RuleReportJson.encodeHeader(file.getHeader()).set("rows", List.of()).format();
+    int rowsOffset = empty.lastIndexOf(']');
+    Writer text = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
+    text.write(empty, 0, rowsOffset);
+    AtomicReference<String> separator = new AtomicReference<>("");
+    subset.copyRows(
+        file,
+        row ->
+            text.append(separator.getAndSet(","))
+                .append(RuleReportJson.encodeRow(file.getTypes(), row).format()));
+    text.append(empty.substring(rowsOffset)).flush();
   }
 
   private void sendParquet(Exchange exchange, ViolationFile file, long fileBytes, RowSubset subset)

@@ -111,7 +111,8 @@ public final class RowOrdering {
               ? encodeUntypedText(column.name(), value)
               : encodeBytes(value);
       case FLOAT, DOUBLE -> {
-        long bits = Double.doubleToLongBits(ValueOrder.convertToDouble(term.type, value));
+        // The addition makes -0.0 equal to 0.0.
+        long bits = Double.doubleToLongBits(ValueOrder.convertToDouble(term.type, value) + 0.0);
         yield ByteBuffer.allocate(Long.BYTES)
             .putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE)
             .array();

@@ -68,6 +68,10 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
           "column '%s' is nested, expected %s".formatted(column.name(), column.type()));
     }
     return new ColumnBinding(
-        new ColumnConverter(field.leaf(), ValueType.parseName(column.type())), null);
+        new ColumnConverter(
+            field.leaf(),
+            ValueType.parseName(column.type()),
+            ValueType.hasSignedZero(column.type())),
+        null);
   }
 }

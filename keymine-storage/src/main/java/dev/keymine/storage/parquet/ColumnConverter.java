@@ -29,7 +29,11 @@ final class ColumnConverter {
   private final long intMask;
   private final @Nullable LegacyCalendar calendar;
 
-  ColumnConverter(ParquetFooter.Leaf leaf, ValueType target) {
+  /** Added to each floating-point value: 0.0 makes -0.0 positive, and -0.0 changes nothing. */
+  private final float zero;
+
+  ColumnConverter(ParquetFooter.Leaf leaf, ValueType target, boolean keepsSignedZero) {
+    zero = keepsSignedZero ? -0.0f : 0.0f;
     column = leaf.column();
     this.target = target;
     calendar = leaf.calendar();
@@ -154,19 +158,19 @@ final class ColumnConverter {
     }
   }
 
-  /** Makes -0.0 positive, and maps all NaNs to one. */
-  private static void normalizeDoubles(long[] bits, int from, int to) {
+  /** Adds {@link #zero}, and maps all NaNs to one. */
+  private void normalizeDoubles(long[] bits, int from, int to) {
     for (int i = from; i < to; i++) {
       if (bits[i] == Long.MIN_VALUE || (bits[i] & Long.MAX_VALUE) > INFINITY_BITS) {
-        bits[i] = Double.doubleToLongBits(Double.longBitsToDouble(bits[i]) + 0.0);
+        bits[i] = Double.doubleToLongBits(Double.longBitsToDouble(bits[i]) + zero);
       }
     }
   }
 
   private long convertFloat(float value) {
     return target.kind() == Kind.FLOAT
-        ? Float.floatToIntBits(value + 0.0f)
-        : Double.doubleToLongBits(value + 0.0);
+        ? Float.floatToIntBits(value + zero)
+        : Double.doubleToLongBits(value + zero);
   }
 
   private static long convertToDouble(long value) {

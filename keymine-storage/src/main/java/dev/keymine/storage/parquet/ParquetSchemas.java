@@ -9,6 +9,7 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Reads and merges the schemas of Parquet files. */
 public final class ParquetSchemas {
@@ -36,22 +37,49 @@ public final class ParquetSchemas {
    * narrowest signed type that holds it, and otherwise 0.
    */
   public static int[] readIntegerWidths(DataFile data, List<TableColumn> columns) {
+    return describeColumns(data, columns, ParquetSchemas::getIntegerWidth);
+  }
+
+  /** Returns the {@link StoredForm} of each column, or 0. */
+  public static int[] readStoredForms(DataFile data, List<TableColumn> columns) {
+    return describeColumns(data, columns, ParquetSchemas::getStoredForm);
+  }
+
+  /** Returns 0 for a column that the file lacks. */
+  private static int[] describeColumns(
+      DataFile data, List<TableColumn> columns, ToIntFunction<ColumnSchema> describe) {
     try (VerifiedFile file = new VerifiedFile(data)) {
       ParquetFooter footer = file.decodePart("footer", () -> ParquetFooter.readFooter(file));
       List<String> names = TableColumn.makeNamesUnique(ParquetFooter.listNames(footer.fields()));
-      int[] widths = new int[columns.size()];
-      for (int i = 0; i < widths.length; i++) {
+      int[] descriptions = new int[columns.size()];
+      for (int i = 0; i < descriptions.length; i++) {
         TableColumn column = columns.get(i);
         int fieldIndex = names.indexOf(column.name());
         ParquetFooter.Field field =
             column.field() != null
                 ? footer.findField(column.field())
                 : fieldIndex < 0 ? null : footer.fields().get(fieldIndex);
-        widths[i] =
-            field == null || field.leaf() == null ? 0 : getIntegerWidth(field.leaf().column());
+        descriptions[i] =
+            field == null || field.leaf() == null ? 0 : describe.applyAsInt(field.leaf().column());
       }
-      return widths;
+      return descriptions;
     }
+  }
+
+  private static int getStoredForm(ColumnSchema column) {
+    return switch (column.logicalType()) {
+      case LogicalType.IntType type when !type.isSigned() && type.bitWidth() < Long.SIZE ->
+          StoredForm.UNSIGNED_INTEGER.getMask();
+      case LogicalType.JsonType _ -> StoredForm.JSON.getMask();
+      case LogicalType.TimestampType _ -> StoredForm.INT64_TIMESTAMP.getMask();
+      case LogicalType.NullType _ -> 0;
+      case null, default ->
+          switch (column.type()) {
+            case INT32, INT64 -> StoredForm.SIGNED_INTEGER.getMask();
+            case BYTE_ARRAY -> StoredForm.PLAIN_TEXT.getMask();
+            default -> 0;
+          };
+    };
   }
 
   private static int getIntegerWidth(ColumnSchema column) {

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /** Formats the representations that {@link ColumnConverter} produces. */
 final class ValueFormatter {
@@ -64,6 +65,10 @@ final class ValueFormatter {
     boolean time = kind == Kind.TIME || kind == Kind.TIME_UTC;
     boolean utc =
         kind == Kind.TIME_UTC || kind == Kind.TIMESTAMP_UTC || kind == Kind.WIDE_TIMESTAMP_UTC;
+    // DuckDB and PostgreSQL have the end of the day as a time of its own.
+    if (time && seconds == TimeUnit.DAYS.toSeconds(1) && nanos == 0) {
+      return utc ? "24:00:00Z" : "24:00:00";
+    }
     return LocalDateTime.ofEpochSecond(seconds, nanos, ZoneOffset.UTC)
             .format(time ? DateTimeFormatter.ISO_LOCAL_TIME : DateTimeFormatter.ISO_LOCAL_DATE_TIME)
         + (utc ? "Z" : "");

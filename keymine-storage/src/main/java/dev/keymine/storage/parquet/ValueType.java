@@ -20,6 +20,7 @@ public record ValueType(Kind kind, int precision, int scale) {
   static final int NANOSECOND_SCALE = 9;
   private static final int MAX_LONG_PRECISION = 18;
   static final int MAX_PRECISION = 1000;
+  private static final String SIGNED_ZERO_SUFFIX = " with signed zero";
 
   /** The families of types. */
   public enum Kind {
@@ -96,8 +97,20 @@ public record ValueType(Kind kind, int precision, int scale) {
     };
   }
 
+  /**
+   * Returns the name under which a reader returns the values of the type {@code name} for display:
+   * it keeps -0.0, which is otherwise read as 0.0 so that the two are equal.
+   */
+  public static String markSignedZero(String name) {
+    return name.equals("float") || name.equals("double") ? name + SIGNED_ZERO_SUFFIX : name;
+  }
+
+  static boolean hasSignedZero(String name) {
+    return name.endsWith(SIGNED_ZERO_SUFFIX);
+  }
+
   public static ValueType parseName(String name) {
-    String[] parts = name.split("[(,)]", -1);
+    String[] parts = name.replace(SIGNED_ZERO_SUFFIX, "").split("[(,)]", -1);
     Kind kind = Kind.valueOf(parts[0].toUpperCase(Locale.ROOT));
     if (parts.length == 1) {
       return of(kind);

@@ -4,6 +4,8 @@ import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.ForeignKeyReport;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.join.protocol.CountOverlaps;
@@ -24,6 +26,13 @@ import java.util.stream.Stream;
 public final class ForeignKeyFinder {
   /** The most tuples of one pass over the files, whose records share the workers' disks. */
   private static final int BATCH_CANDIDATE_COUNT = 64;
+
+  /** The heap that an inclusion takes until its report is written as JSON. */
+  private static final int INCLUSION_BYTES = 1500;
+
+  /** The inclusions may take a quarter of the heap. */
+  private static final long MAX_INCLUSION_COUNT =
+      Runtime.getRuntime().maxMemory() / 4 / INCLUSION_BYTES;
 
   private final ClusterSession session;
   private final ForeignKeySearch search;
@@ -68,6 +77,7 @@ public final class ForeignKeyFinder {
         overlaps.listOverlaps(table, referenced).stream()
             .filter(this::isInclusion)
             .forEach(inclusions::add);
+        checkInclusionCount(inclusions.size());
       }
     }
     List<ForeignKeyReport.Key> keys = new ArrayList<>();
@@ -81,6 +91,7 @@ public final class ForeignKeyFinder {
     for (List<TuplePair> batch :
         candidates.stream().gather(Gatherers.windowFixed(BATCH_CANDIDATE_COUNT)).toList()) {
       countTuples(batch).stream().filter(this::isInclusion).forEach(inclusions::add);
+      checkInclusionCount(inclusions.size());
     }
     return new ForeignKeyReport(
         maxError.text(),
@@ -89,6 +100,15 @@ public final class ForeignKeyFinder {
             .toList(),
         keys,
         new InclusionRanker(tableNames, overlaps).rankInclusions(inclusions));
+  }
+
+  private static void checkInclusionCount(int count) {
+    if (count > MAX_INCLUSION_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The tables have more than the %d inclusions that fit a heap of %d MiB, as columns of flags or small codes all include each other; search fewer tables together, or use a larger heap"
+              .formatted(MAX_INCLUSION_COUNT, Runtime.getRuntime().maxMemory() >> 20));
+    }
   }
 
   private boolean isInclusion(Overlap overlap) {

@@ -17,6 +17,7 @@ import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.expression.RowCondition;
+import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
@@ -180,9 +181,7 @@ final class ValueShuffle {
                   .client
                   .getTransport()
                   .call(workerId, createRequest.apply(createScan(shardIndexes)));
-          reply
-              .failures()
-              .forEach((shardIndex, cause) -> files.excludeCopy(shardIndex, workerId, cause));
+          reply.failures().forEach((shardIndex, cause) -> excludeCopy(shardIndex, workerId, cause));
           if (!reply.failures().isEmpty()) {
             throw new KeymineException(
                 ErrorCode.SHARD_UNAVAILABLE,
@@ -192,6 +191,14 @@ final class ValueShuffle {
         },
         replies::add);
     return List.copyOf(replies);
+  }
+
+  private void excludeCopy(int shardIndex, String workerId, String cause) {
+    Shard shard = sources.get(shardIndex).shard();
+    if (files.excludeCopy(shardIndex, workerId) && !session.table.waitsForFile(shard)) {
+      throw new KeymineException(
+          ErrorCode.INVALID_INPUT, "Shard " + shard.id() + " has no readable copy: " + cause);
+    }
   }
 
   private ValueScan createScan(int[] shardIndexes) {

@@ -206,7 +206,10 @@ record JobChecker(
           case "partial max_lhs" -> job.getOptions().hasValue("max_lhs");
           case "partial timeout" -> expired && hasLevels;
           case "failed limit_exceeded" -> expired && !hasLevels;
-          case "failed invalid_input" -> job.isJoinJob() && overlapsChangedFiles(job, status);
+          case "failed invalid_input" ->
+              job.isJoinJob()
+                  && job.listSnapshots().stream().anyMatch(SnapshotName::isUploaded)
+                  && overlapsChangedFiles(job, status);
           case "failed shard_unavailable" -> !hasLevels && mayHaveLostUpload(job, status);
           case "partial result_too_large" ->
               job.getSnapshot().tableIndex() == catalog.getFlagTableIndex();
