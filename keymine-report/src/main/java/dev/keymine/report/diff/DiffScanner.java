@@ -4,6 +4,7 @@ import dev.keymine.lattice.ItemBlock;
 import dev.keymine.report.model.Blocks;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ItemSet;
+import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.query.Expansion;
 import dev.keymine.report.rank.RealItems;
@@ -11,9 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges every item of one result by another. A class is expanded only into the parts whose columns
@@ -23,7 +24,9 @@ final class DiffScanner {
   private final ItemSet items;
   private final ResultOracle oracle;
   private final int limit;
-  private final Predicate<Expansion> isReported;
+
+  /** Null if every change is reported. */
+  private final @Nullable RealItems realItems;
 
   /** For each table column, its class in the oracle. */
   private final int[] oracleClasses;
@@ -38,7 +41,7 @@ final class DiffScanner {
       int maxLevel,
       int limit,
       boolean includesAccidental) {
-    isReported = includesAccidental ? _ -> true : RealItems.createFilter(reader);
+    realItems = includesAccidental ? null : RealItems.create(reader);
     oracle = new ResultOracle(other, maxLevel);
     this.limit = limit;
     items = reader.selectItems(ItemFilter.limitLevel(null, maxLevel));
@@ -117,9 +120,18 @@ final class DiffScanner {
         Verdict verdict = query.classifyItem(part.oracleClass());
         Expansion expansion = new Expansion(chosenColumns, part.columns());
         boolean changed = verdict == Verdict.IMPLIED || verdict == Verdict.VIOLATED;
-        tally.addItems(
-            changed && !isReported.test(expansion) ? Verdict.ACCIDENTAL_CHANGE : verdict,
-            expansion);
+        if (!changed || realItems == null) {
+          tally.addItems(verdict, expansion);
+        } else {
+          // The key bit is the lowest, so its part is the first.
+          boolean hasKeyLhs = rhsParts.getFirst().columns()[0] == ResultItem.NO_RHS;
+          Expansion real = realItems.selectItems(expansion, hasKeyLhs);
+          long realCount = real.countItems();
+          if (realCount > 0) {
+            tally.addItems(verdict, real);
+          }
+          tally.addAccidentalChanges(expansion.countItems() - realCount);
+        }
       }
     }
   }

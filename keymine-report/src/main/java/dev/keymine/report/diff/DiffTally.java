@@ -45,6 +45,12 @@ final class DiffTally {
     }
   }
 
+  /** Counts items of which the report has only the total. */
+  void addAccidentalChanges(long itemCount) {
+    Category category = getCategory(Verdict.ACCIDENTAL_CHANGE);
+    category.counts = category.counts.add(new ItemCounts(0, itemCount));
+  }
+
   synchronized void addAll(DiffTally other) {
     other.categories.forEach((verdict, source) -> {
       Category target = getCategory(verdict);

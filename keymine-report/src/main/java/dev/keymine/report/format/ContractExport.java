@@ -27,6 +27,20 @@ final class ContractExport {
                     .formatted(Names.formatNames(group.lhs()), Names.formatNames(group.rhs())));
       }
     }
+    RealDependencies.Cover cover = new RealDependencies(reader).findCover();
+    for (RealDependencies.Dependency dependency : cover.inverted()) {
+      keys.notes()
+          .add(
+              "Real, but not enforced, because it may invert a formula or start from a measure: %s -> %s"
+                  .formatted(
+                      Names.formatNames(dependency.lhs()), Names.formatNames(dependency.rhs())));
+    }
+    if (cover.truncated()) {
+      keys.notes()
+          .add(
+              "INCOMPLETE: the result has too many real dependencies, so those with the largest LHS"
+                  + " or the least evidence are missing. Profile fewer columns at a time.");
+    }
     // A result without a checked level has no counts of NULLs either.
     List<String> notNull =
         Arrays.stream(header.selectedColumns())
@@ -41,7 +55,7 @@ final class ContractExport {
     keys.realKeys()
         .forEach(key -> yaml.append(ContractLines.formatRule(key.columns(), List.of(), 0)));
     yaml.append("dependencies:\n");
-    for (RealDependencies.Dependency dependency : new RealDependencies(reader).findCover()) {
+    for (RealDependencies.Dependency dependency : cover.enforced()) {
       yaml.append(ContractLines.formatRule(dependency.lhs(), dependency.rhs(), 0));
     }
     return yaml.toString();

@@ -16,7 +16,7 @@ import java.util.List;
  */
 record ExportedKeys(List<Summary.Key> realKeys, List<String> notes) {
   static ExportedKeys select(ResultReader reader, int count) {
-    List<Summary.Key> keys = new KeyRanker(reader, _ -> true).findTopKeys(count);
+    List<Summary.Key> keys = new KeyRanker(reader).findTopKeys(count);
     ExportedKeys exported = new ExportedKeys(new ArrayList<>(), new ArrayList<>());
     exported.notes.add(Phrases.describeExportedKeys(reader, keys));
     for (Summary.Key key : keys) {

@@ -2,8 +2,11 @@ package dev.keymine.report.format;
 
 import dev.keymine.report.model.Names;
 import dev.keymine.report.model.ResultReader;
+import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.report.rank.Summary;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,37 +37,43 @@ enum RelyExport {
     ExportedKeys keys = ExportedKeys.select(reader, options.getExportCount());
     String alterTable = "ALTER TABLE " + options.getTable().quoteParts(this::quoteName);
     StringBuilder sql = new StringBuilder();
+    Optional<List<String>> primaryKey =
+        KeyRanker.findPrimaryKey(
+            reader, column -> findOmission(reader, List.of(column.name()), true) == null);
+    primaryKey.ifPresent(key -> {
+      key.forEach(
+          name -> sql.append(alterTable + " ALTER COLUMN " + quoteName(name) + " SET NOT NULL;\n"));
+      sql.append(alterTable + " ADD PRIMARY KEY " + quoteColumns(key) + " RELY;\n");
+    });
     for (Summary.Key key : keys.realKeys()) {
-      String columns =
-          key.columns().stream().map(this::quoteName).collect(Collectors.joining(", ", "(", ")"));
-      String omission = findOmission(reader, key, sql.isEmpty());
+      boolean primary = key.columns().equals(primaryKey.orElse(null));
+      String omission = findOmission(reader, key.columns(), primary);
       if (omission != null) {
         keys.notes().add("Omitted, because " + omission + ": " + Names.formatNames(key.columns()));
-      } else if (sql.isEmpty()) {
-        key.columns()
-            .forEach(name ->
-                sql.append(alterTable + " ALTER COLUMN " + quoteName(name) + " SET NOT NULL;\n"));
-        sql.append(alterTable + " ADD PRIMARY KEY " + columns + " RELY;\n");
-      } else {
-        sql.append(alterTable + " ADD UNIQUE " + columns + " RELY;\n");
+      } else if (!primary) {
+        sql.append(alterTable + " ADD UNIQUE " + quoteColumns(key.columns()) + " RELY;\n");
       }
     }
     return Phrases.formatExportHeader(reader, "--", keys.notes()) + sql;
   }
 
-  private @Nullable String findOmission(ResultReader reader, Summary.Key key, boolean primary) {
+  private String quoteColumns(List<String> names) {
+    return names.stream().map(this::quoteName).collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private @Nullable String findOmission(ResultReader reader, List<String> key, boolean primary) {
     if (reader.getHeader().classStatistics().isEmpty()) {
       return "it may be accidental";
-    } else if (!key.nullableColumns().isEmpty()) {
+    } else if (key.stream()
+        .anyMatch(name -> ExportedKeys.findColumn(reader, name).nullCount() > 0)) {
       return "it has NULLs";
-    } else if (ExportedKeys.hasStructField(reader, key.columns())) {
+    } else if (ExportedKeys.hasStructField(reader, key)) {
       return "a constraint cannot name a struct field";
     } else if (this == DATABRICKS && !primary) {
       return "a table has one primary key";
     }
     // Both systems substitute variables in a script before they parse it.
-    return key.columns().stream()
-            .anyMatch(name -> name.matches("(?s)|.*(\\$\\{|&[\\w{]|<%|\\p{Cc}).*"))
+    return key.stream().anyMatch(name -> name.matches("(?s)|.*(\\$\\{|&[\\w{]|<%|\\p{Cc}).*"))
         ? "a client would expand or refuse a column name"
         : null;
   }

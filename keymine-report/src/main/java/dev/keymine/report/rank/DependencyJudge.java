@@ -2,6 +2,7 @@ package dev.keymine.report.rank;
 
 import dev.keymine.lattice.ChanceModel;
 import dev.keymine.lattice.ItemBlock;
+import dev.keymine.report.model.BlockSource;
 import dev.keymine.report.model.Blocks;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.model.ResultReader;
@@ -9,6 +10,8 @@ import dev.keymine.report.query.TopK;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Decides which dependencies of a result are real. All columns are indexes of classes. */
 final class DependencyJudge {
@@ -17,6 +20,9 @@ final class DependencyJudge {
 
   private static final int MAX_COMPARED_COUNT = 4096;
 
+  /** Only this many of the best real keys bound the violations that chance predicts. */
+  private static final int MAX_BOUNDING_KEY_COUNT = 12;
+
   private static final Comparator<Judged> ORDER =
       Comparator.<Judged>comparingInt(item -> item.lhs.length)
           .thenComparingDouble(item -> -item.expectedCount)
@@ -24,32 +30,27 @@ final class DependencyJudge {
           .thenComparingInt(Judged::rhs);
 
   final ChanceModel model;
-  private final List<int[]> realKeys;
+
+  /** Best first; empty without statistics. */
+  final List<int[]> realKeys;
+
+  private final ResultReader reader;
   private final Siblings siblings;
-  private final List<Judged> unexplained;
 
   /** A dependency, and the violations that chance predicts for it. */
   record Judged(int[] lhs, int rhs, double expectedCount) {}
 
   DependencyJudge(ResultReader reader) {
+    this.reader = reader;
     model = new ChanceModel(reader.getHeader().rowCount(), reader.getHeader().classStatistics());
-    realKeys =
-        model.hasStatistics()
-            ? new KeyRanker(reader, _ -> true).findRealKeys(Summary.DEFAULT_GROUP_COUNT)
-            : List.of();
-    TopK<Judged> top = new TopK<>(MAX_COMPARED_COUNT, ORDER);
-    reader
-        .selectItems(ItemFilter.limitLevel(null, MAX_REAL_LEVEL))
-        .mapBlocks(this::judgeBlock)
-        .forEach(top::offerAll);
-    unexplained = top.toSortedList();
+    realKeys = model.hasStatistics() ? new KeyRanker(reader).findRealKeys() : List.of();
     siblings = new Siblings(model);
-    unexplained.forEach(item -> siblings.addItem(item.lhs, item.rhs));
+    listItems(MAX_COMPARED_COUNT, _ -> true).forEach(item -> siblings.addItem(item.lhs, item.rhs));
   }
 
-  /** Returns the best real dependencies, smallest LHS first. */
+  /** Returns the best real dependencies whose LHS is no key, smallest LHS first. */
   List<Judged> listRealItems(int limit) {
-    return unexplained.stream().filter(item -> isReal(item.lhs, item.rhs)).limit(limit).toList();
+    return listItems(limit, item -> isReal(item.lhs, item.rhs));
   }
 
   boolean isReal(int[] lhs, int rhs) {
@@ -62,21 +63,38 @@ final class DependencyJudge {
   /** Two rows that violate a dependency also differ on every real key. */
   double estimateViolations(int[] lhs, int rhs) {
     double count = model.estimateViolations(lhs, rhs);
-    for (int i = 0; i < realKeys.size() && lhs.length > 1; i++) {
+    for (int i = 0; i < Math.min(realKeys.size(), MAX_BOUNDING_KEY_COUNT) && lhs.length > 1; i++) {
       count = Math.min(count, model.estimateCollisionsBeyond(lhs, realKeys.get(i)));
     }
     return count;
   }
 
-  private TopK<Judged> judgeBlock(ItemBlock block) {
-    TopK<Judged> top = new TopK<>(MAX_COMPARED_COUNT, ORDER);
+  /**
+   * Returns the best dependencies that {@code filter} accepts, and chance alone does not explain.
+   */
+  private List<Judged> listItems(int limit, Predicate<Judged> filter) {
+    BlockSource blocks = reader.selectItems(ItemFilter.limitLevel(null, MAX_REAL_LEVEL)).blocks();
+    TopK<Judged> top = new TopK<>(limit, ORDER);
+    IntStream.range(0, blocks.getBlockCount())
+        .parallel()
+        .forEach(blockIndex -> {
+          TopK<Judged> blockTop = judgeBlock(blocks.readBlock(blockIndex), limit, filter);
+          synchronized (top) {
+            top.offerAll(blockTop);
+          }
+        });
+    return top.toSortedList();
+  }
+
+  private TopK<Judged> judgeBlock(ItemBlock block, int limit, Predicate<Judged> filter) {
+    TopK<Judged> top = new TopK<>(limit, ORDER);
     for (int i = 0; i < block.size(); i++) {
       if (!Blocks.isKey(block, i) && Blocks.countBits(block.lhs(), i) <= MAX_REAL_LEVEL) {
         int[] lhs = Blocks.listBits(block.lhs(), i);
         for (int rhs : Blocks.listBits(block.rhs(), i)) {
-          double expectedCount = estimateViolations(lhs, rhs);
-          if (!model.isAccidental(expectedCount, lhs.length)) {
-            top.offer(new Judged(lhs, rhs, expectedCount));
+          Judged item = new Judged(lhs, rhs, estimateViolations(lhs, rhs));
+          if (!model.isAccidental(item.expectedCount, lhs.length) && filter.test(item)) {
+            top.offer(item);
           }
         }
       }

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Groups dependencies by LHS, for the left-hand sides that have {@link LhsStatistics}. */
@@ -27,13 +29,13 @@ public final class DependencyRanker {
   private DependencyRanker() {}
 
   /**
-   * The minimal dependencies of one LHS.
+   * The minimal dependencies of one LHS that are real, or those that are accidental.
    *
    * @param rhsClasses empty for a class whose columns determine only each other
    * @param directClasses those of {@code rhsClasses} for which this LHS is the best determinant:
    *     the smallest real one, and among those the most redundant
-   * @param realClasses those of {@code rhsClasses} for which chance does not explain the
-   *     dependency, and a single LHS's own class if that has further columns
+   * @param realClasses in a real group, {@code rhsClasses} and a single LHS's own class if the
+   *     dependencies among its columns are real; otherwise empty
    * @param expectedViolationCount the most violations that chance predicts for any RHS
    */
   record Group(
@@ -75,8 +77,8 @@ public final class DependencyRanker {
     for (int i = 0; i < statistics.size(); i++) {
       if (!Blocks.isKey(items, i) && statistics.get(i).classIndexes().length > 0) {
         int[] rhsClasses = Blocks.listBits(items.rhs(), i);
-        candidates.add(
-            judgeGroup(
+        candidates.addAll(
+            judgeGroups(
                 header,
                 judge,
                 boundEstimate(statistics.get(i), rhsClasses, exactCounts),
@@ -92,12 +94,7 @@ public final class DependencyRanker {
     List<Group> groups = new ArrayList<>();
     for (Group candidate : candidates) {
       int[] direct =
-          Arrays.stream(candidate.rhsClasses())
-              .filter(i ->
-                  !determinedClasses.get(i)
-                      && (candidate.isAccidental()
-                          || Arrays.binarySearch(candidate.realClasses(), i) >= 0))
-              .toArray();
+          Arrays.stream(candidate.rhsClasses()).filter(i -> !determinedClasses.get(i)).toArray();
       Arrays.stream(direct).forEach(determinedClasses::set);
       groups.add(
           new Group(
@@ -110,24 +107,31 @@ public final class DependencyRanker {
     return groups;
   }
 
-  private static Group judgeGroup(
+  private static List<Group> judgeGroups(
       ProfileResult header, DependencyJudge judge, LhsStatistics statistics, int[] rhsClasses) {
     int[] lhs = statistics.classIndexes();
     // In a composite LHS, a column's equivalents depend on that column and not on the whole LHS.
     boolean hasEquivalents = lhs.length == 1 && header.columnClasses().get(lhs[0]).length > 1;
-    int[] judged =
+    Map<Boolean, List<Integer>> classesByJudgment =
         IntStream.concat(Arrays.stream(rhsClasses), Arrays.stream(lhs).filter(_ -> hasEquivalents))
             .sorted()
-            .toArray();
-    return new Group(
-        statistics,
-        rhsClasses,
-        new int[0],
-        Arrays.stream(judged).filter(rhs -> judge.isReal(lhs, rhs)).toArray(),
-        Arrays.stream(judged)
-            .mapToDouble(rhs -> judge.estimateViolations(lhs, rhs))
-            .max()
-            .orElse(0));
+            .boxed()
+            .collect(Collectors.groupingBy(rhs -> judge.isReal(lhs, rhs)));
+    List<Group> groups = new ArrayList<>();
+    classesByJudgment.forEach((isReal, classes) -> {
+      int[] judged = classes.stream().mapToInt(i -> i).toArray();
+      groups.add(
+          new Group(
+              statistics,
+              Arrays.stream(judged).filter(rhs -> Arrays.binarySearch(lhs, rhs) < 0).toArray(),
+              new int[0],
+              isReal ? judged : new int[0],
+              Arrays.stream(judged)
+                  .mapToDouble(rhs -> judge.estimateViolations(lhs, rhs))
+                  .max()
+                  .orElseThrow()));
+    });
+    return groups;
   }
 
   /**

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Chooses the tables of a default {@link Decomposition}, and the columns that each one receives.
@@ -49,11 +51,13 @@ final class EntitySelector {
 
   private EntitySelector(ResultReader reader, BitSet keptColumns) {
     header = reader.getHeader();
-    classes = KeyRanker.sortClasses(header);
+    classes = new ClassMembers(header).classes;
     this.keptColumns = keptColumns;
+    // The real group of an LHS precedes its accidental one.
+    Set<BitSet> seenKeys = new HashSet<>();
     DependencyRanker.findGroups(reader).stream()
         .map(this::createEntity)
-        .filter(this::hasSuitableKey)
+        .filter(entity -> seenKeys.add(entity.keyColumns) && hasSuitableKey(entity))
         .forEach(entities::add);
   }
 

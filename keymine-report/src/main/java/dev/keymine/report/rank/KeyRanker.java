@@ -4,7 +4,6 @@ import dev.keymine.lattice.ChanceModel;
 import dev.keymine.lattice.ClassStatistics;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
-import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.model.BlockHeader;
 import dev.keymine.report.model.BlockSource;
 import dev.keymine.report.model.Blocks;
@@ -22,9 +21,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -55,20 +54,14 @@ public final class KeyRanker {
   private final ResultReader reader;
   private final List<ColumnStatistics> columns;
   private final List<Role> roles;
+  private final ClassMembers members;
 
-  /** The allowed columns of each class, the preferred one first. */
-  private final List<int[]> classes;
-
-  /** Considers only keys whose columns {@code allowed} all accepts. */
-  public KeyRanker(ResultReader reader, IntPredicate allowed) {
+  public KeyRanker(ResultReader reader) {
     this.reader = reader;
     model = new ChanceModel(reader.getHeader().rowCount(), reader.getHeader().classStatistics());
     columns = reader.getHeader().columns();
     roles = columns.stream().map(Identifiers::classifyColumn).toList();
-    classes =
-        sortClasses(reader.getHeader()).stream()
-            .map(columnClass -> Arrays.stream(columnClass).filter(allowed).toArray())
-            .toList();
+    members = new ClassMembers(reader.getHeader());
   }
 
   /** {@code collisionCount} is 0 for a single column, of which it cannot be predicted. */
@@ -81,30 +74,30 @@ public final class KeyRanker {
       double collisionCount,
       boolean accidental) {}
 
-  /** Returns the classes with the best identifier of each first: by NULLs, role and width. */
-  static List<int[]> sortClasses(ProfileResult header) {
-    Comparator<Integer> preference =
-        Comparator.<Integer, Boolean>comparing(
-                column -> header.columns().get(column).nullCount() > 0)
-            .thenComparing(column -> Identifiers.classifyColumn(header.columns().get(column)))
-            .thenComparingDouble(column -> header.columns().get(column).averageValueBytes());
-    return header.columnClasses().stream()
-        .map(columnClass ->
-            Arrays.stream(columnClass).boxed().sorted(preference).mapToInt(i -> i).toArray())
-        .toList();
-  }
-
   /** Returns the best real key without NULLs whose columns {@code allowed} all accepts. */
   public static Optional<List<String>> findPrimaryKey(
       ResultReader reader, Predicate<ColumnStatistics> allowed) {
-    List<ColumnStatistics> columns = reader.getHeader().columns();
-    return new KeyRanker(
-            reader, i -> columns.get(i).nullCount() == 0 && allowed.test(columns.get(i)))
-        .findTopKeys(1).stream()
-            .filter(key -> !key.accidental())
-            .map(Summary.Key::columns)
-            .filter(key -> !key.isEmpty())
-            .findFirst();
+    return new KeyRanker(reader)
+        .findBestRealKey(column -> column.nullCount() == 0 && allowed.test(column))
+        .filter(key -> key.columns().length > 0)
+        .map(key -> Names.getNames(reader.getColumnNames(), key.columns()));
+  }
+
+  /** Filters after the judgment, since a key with other columns can explain an allowed one. */
+  private Optional<RankedKey> findBestRealKey(Predicate<ColumnStatistics> allowed) {
+    List<int[]> allowedClasses =
+        members.classes.stream()
+            .map(columnClass ->
+                Arrays.stream(members.selectIdentifying(columnClass))
+                    .filter(column -> allowed.test(columns.get(column)))
+                    .toArray())
+            .toList();
+    Predicate<int[]> hasVariant = key -> expandKey(key, allowedClasses).countItems() > 0;
+    // Without statistics every key is real, and only the smallest candidate is returned.
+    return judgeKeys(1, key -> model.hasStatistics() || hasVariant.test(key)).stream()
+        .filter(key -> !key.accidental() && hasVariant.test(key.classIndexes()))
+        .flatMap(key -> rankVariants(key, allowedClasses, 1).stream())
+        .min(ORDER);
   }
 
   /**
@@ -114,13 +107,12 @@ public final class KeyRanker {
   public List<Summary.Key> findTopKeys(int count) {
     List<RankedKey> keys = new ArrayList<>();
     List<RankedKey> compositeVariants = new ArrayList<>();
-    for (RankedKey key : findTopItems(count)) {
-      keys.add(key);
-      long variantCount = Math.min(count, expandKey(key.classIndexes()).countItems());
-      List<RankedKey> target = key.columns().length == 1 ? keys : compositeVariants;
-      for (long index = 1; index < variantCount && target.size() < 2 * count; index++) {
-        target.add(rankKey(key.classIndexes(), index, key.collisionCount()));
-      }
+    for (RankedKey key : judgeKeys(count, _ -> true).stream().limit(count).toList()) {
+      List<RankedKey> variants =
+          rankVariants(key, members.classes, compositeVariants.size() < count ? count : 1);
+      keys.add(variants.getFirst());
+      (key.columns().length == 1 ? keys : compositeVariants)
+          .addAll(variants.subList(1, variants.size()));
     }
     return Stream.concat(keys.stream().sorted(ORDER), compositeVariants.stream())
         .limit(count)
@@ -131,24 +123,27 @@ public final class KeyRanker {
 
   /** Returns the columns of the best keys that chance does not explain. */
   public static List<List<String>> listRealKeys(ResultReader reader, int count) {
-    return new KeyRanker(reader, _ -> true)
+    return new KeyRanker(reader)
         .findTopKeys(count).stream()
             .filter(key -> !key.accidental())
             .map(Summary.Key::columns)
             .toList();
   }
 
-  /** Returns the classes of the best real keys. */
-  List<int[]> findRealKeys(int count) {
-    return findTopItems(count).stream()
+  /** Returns the classes of all real keys, best first. The result must have statistics. */
+  List<int[]> findRealKeys() {
+    return judgeKeys(1, _ -> true).stream()
         .filter(key -> !key.accidental())
         .map(RankedKey::classIndexes)
         .toList();
   }
 
-  /** Returns the first variant of each of the best merged keys. */
-  private List<RankedKey> findTopItems(int count) {
-    Selection selection = selectKeys(count);
+  /**
+   * Returns the first variant of the {@code count} smallest merged keys and of all that may be
+   * real, best first. That variant is real if any is.
+   */
+  private List<RankedKey> judgeKeys(int count, Predicate<int[]> isCandidate) {
+    Selection selection = selectKeys(count, isCandidate);
     SortedSet<RankedKey> candidates = new TreeSet<>(SIZE_ORDER);
     candidates.addAll(selection.smallest.toSortedList());
     candidates.addAll(selection.unexplained.toSortedList());
@@ -170,12 +165,12 @@ public final class KeyRanker {
         collisionCount =
             Math.min(collisionCount, model.estimateCollisionsBeyond(key.classIndexes(), realKey));
       }
-      judged.add(rankKey(key.classIndexes(), 0, collisionCount));
+      judged.add(rankKey(key.classIndexes(), key.columns(), collisionCount));
       if (model.hasStatistics() && !judged.getLast().accidental()) {
         realKeys.add(key.classIndexes());
       }
     }
-    return judged.stream().sorted(ORDER).limit(count).toList();
+    return judged.stream().sorted(ORDER).toList();
   }
 
   /** Any column in which a few duplicate rows differ completes the key that they break. */
@@ -198,7 +193,7 @@ public final class KeyRanker {
   }
 
   /** Reads the blocks in batches, and skips those that cannot change the selection. */
-  private Selection selectKeys(int count) {
+  private Selection selectKeys(int count, Predicate<int[]> isCandidate) {
     Selection selection = new Selection(count);
     BlockSource blocks =
         reader.selectItems(ItemFilter.limitLevel(ItemKind.KEY, Integer.MAX_VALUE)).blocks();
@@ -214,7 +209,7 @@ public final class KeyRanker {
           order.subList(start, end).stream()
               .parallel()
               .filter(i -> admitsBlock(selection, blocks.getHeaders().get(i)))
-              .map(i -> rankBlock(blocks.readBlock(i), count, selection))
+              .map(i -> rankBlock(blocks.readBlock(i), count, isCandidate, selection))
               .toList();
       for (Selection part : parts) {
         selection.smallest.offerAll(part.smallest);
@@ -224,7 +219,8 @@ public final class KeyRanker {
     return selection;
   }
 
-  private Selection rankBlock(ItemBlock block, int count, Selection earlier) {
+  private Selection rankBlock(
+      ItemBlock block, int count, Predicate<int[]> isCandidate, Selection earlier) {
     Selection selection = new Selection(count);
     int maxSmallSize = getMaxSize(earlier.smallest);
     int maxSize = getMaxSize(earlier);
@@ -238,8 +234,12 @@ public final class KeyRanker {
         int[] classIndexes = Blocks.listBits(block.lhs(), i);
         double collisionCount = size == 1 ? 0 : model.estimateCollisions(classIndexes);
         if ((size <= maxSmallSize || size == 1 || !model.isAccidental(collisionCount, size))
-            && expandKey(classIndexes).countItems() > 0) {
-          RankedKey key = rankKey(classIndexes, 0, collisionCount);
+            && isCandidate.test(classIndexes)) {
+          RankedKey key =
+              rankKey(
+                  classIndexes,
+                  expandKey(classIndexes, members.classes).getLhsColumns(0),
+                  collisionCount);
           selection.smallest.offer(key);
           if (model.hasStatistics() && !key.accidental()) {
             selection.unexplained.offer(key);
@@ -286,13 +286,22 @@ public final class KeyRanker {
     return threshold == null ? Integer.MAX_VALUE : threshold.columns().length;
   }
 
-  private Expansion expandKey(int[] classIndexes) {
+  private static Expansion expandKey(int[] classIndexes, List<int[]> classes) {
     return new Expansion(
         Arrays.stream(classIndexes).mapToObj(classes::get).toList(), Expansion.createKeyRhs());
   }
 
-  private RankedKey rankKey(int[] classIndexes, long variantIndex, double collisionCount) {
-    int[] keyColumns = expandKey(classIndexes).getLhsColumns(variantIndex);
+  /** Returns up to {@code maxCompositeCount} variants of a composite key, and all of any other. */
+  private List<RankedKey> rankVariants(RankedKey key, List<int[]> classes, int maxCompositeCount) {
+    Expansion variants = expandKey(key.classIndexes(), classes);
+    return LongStream.range(0, variants.countItems())
+        .limit(key.columns().length == 1 ? Long.MAX_VALUE : maxCompositeCount)
+        .mapToObj(index ->
+            rankKey(key.classIndexes(), variants.getLhsColumns(index), key.collisionCount()))
+        .toList();
+  }
+
+  private RankedKey rankKey(int[] classIndexes, int[] keyColumns, double collisionCount) {
     int nullableCount = 0;
     double averageBytes = 0;
     Role weakestRole = Role.ID;
@@ -302,7 +311,8 @@ public final class KeyRanker {
       averageBytes += columns.get(column).averageValueBytes();
     }
     boolean accidental =
-        model.hasStatistics() && isAccidental(classIndexes, keyColumns, collisionCount);
+        !Arrays.stream(keyColumns).allMatch(members::isIdentifying)
+            || (keyColumns.length != 1 && model.isAccidental(collisionCount, keyColumns.length));
     return new RankedKey(
         classIndexes,
         keyColumns,
@@ -311,27 +321,6 @@ public final class KeyRanker {
         averageBytes,
         collisionCount,
         accidental);
-  }
-
-  private boolean isAccidental(int[] classIndexes, int[] keyColumns, double collisionCount) {
-    ProfileResult header = reader.getHeader();
-    if (keyColumns.length == 1) {
-      ColumnStatistics column = columns.get(keyColumns[0]);
-      return !Identifiers.isIdentifier(column, header.rowCount() - column.nullCount());
-    }
-    // The equivalence that lets another column stand for a class can itself be accidental.
-    for (int classIndex : classIndexes) {
-      int[] members = classes.get(classIndex);
-      for (int i = 1; i < members.length; i++) {
-        if (Arrays.binarySearch(keyColumns, members[i]) >= 0
-            && !Identifiers.isAlternateIdentifier(
-                columns.get(members[i]),
-                header.classStatistics().get(classIndex).distinctCount())) {
-          return true;
-        }
-      }
-    }
-    return model.isAccidental(collisionCount, keyColumns.length);
   }
 
   private Summary.Key describeKey(RankedKey key) {

@@ -6,60 +6,58 @@ import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.query.Expansion;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Accepts those minimal items of a result that chance does not explain. Thread-safe. */
-public final class RealItems implements Predicate<Expansion> {
+/**
+ * Applies the judgments of {@link KeyRanker}, {@link DependencyJudge} and {@link ClassMembers},
+ * which the summary and the exports show, to any minimal item of a result. Thread-safe.
+ */
+public final class RealItems {
   /** On fewer rows, chance also explains many rules that are real. */
   private static final long MIN_JUDGED_ROW_COUNT = 1000;
 
   private final DependencyJudge judge;
+  private final ClassMembers members;
   private final int[] classIndexes;
   private final Set<int[]> realKeys = new TreeSet<>(Arrays::compare);
 
-  /** The columns that determine the others of their class by more than chance. */
-  private final BitSet identifyingColumns = new BitSet();
-
   private RealItems(ResultReader reader) {
-    ProfileResult header = reader.getHeader();
     judge = new DependencyJudge(reader);
+    members = new ClassMembers(reader.getHeader());
     classIndexes = reader.selectItems(ItemFilter.ALL).indexClassesByColumn();
-    realKeys.addAll(new KeyRanker(reader, _ -> true).findRealKeys(Summary.MAX_TOP));
-    List<int[]> classes = KeyRanker.sortClasses(header);
-    for (int index = 1; index < classes.size(); index++) {
-      long distinctCount = header.classStatistics().get(index).distinctCount();
-      identifyingColumns.set(classes.get(index)[0]);
-      Arrays.stream(classes.get(index))
-          .filter(column ->
-              Identifiers.isAlternateIdentifier(header.columns().get(column), distinctCount))
-          .forEach(identifyingColumns::set);
-    }
+    realKeys.addAll(judge.realKeys);
   }
 
-  /** Returns a filter, which accepts every item of a result that is too small to judge. */
-  public static Predicate<Expansion> createFilter(ResultReader reader) {
+  /** Returns null for a result that has no statistics, or is too small to judge. */
+  public static @Nullable RealItems create(ResultReader reader) {
     ProfileResult header = reader.getHeader();
     return header.classStatistics().isEmpty() || header.rowCount() < MIN_JUDGED_ROW_COUNT
-        ? _ -> true
+        ? null
         : new RealItems(reader);
   }
 
-  /** Each array of {@code items} has columns of one class, or constant ones. */
-  @Override
-  public boolean test(Expansion items) {
+  /**
+   * Returns the real part of {@code items}, which may have no item.
+   *
+   * @param items each array has columns of one class, or constant ones
+   * @param hasKeyLhs whether the LHS is a key, which explains every dependency on it
+   */
+  public Expansion selectItems(Expansion items, boolean hasKeyLhs) {
     int[] lhs = new int[items.lhsClasses().size()];
     Arrays.setAll(lhs, i -> classIndexes[items.lhsClasses().get(i)[0]]);
     Arrays.sort(lhs);
     int rhsColumn = items.rhsColumns()[0];
-    return lhs.length == 0
-        || ((rhsColumn == ResultItem.NO_RHS
+    boolean isReal =
+        lhs.length == 0
+            || (rhsColumn == ResultItem.NO_RHS
                 ? realKeys.contains(lhs)
-                : judge.isReal(lhs, classIndexes[rhsColumn]))
-            && items.lhsClasses().stream()
-                .allMatch(columns -> Arrays.stream(columns).anyMatch(identifyingColumns::get)));
+                : !hasKeyLhs && judge.isReal(lhs, classIndexes[rhsColumn]));
+    return isReal
+        ? new Expansion(
+            items.lhsClasses().stream().map(members::selectIdentifying).toList(),
+            items.rhsColumns())
+        : new Expansion(items.lhsClasses(), new int[0]);
   }
 }

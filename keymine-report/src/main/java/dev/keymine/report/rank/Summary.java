@@ -80,7 +80,8 @@ public record Summary(
   public record BrokenDependency(String kind, List<String> lhs, String rhs, long removalRowCount) {}
 
   /**
-   * The columns that one LHS determines minimally.
+   * The columns that one LHS determines minimally. An LHS with both real and accidental
+   * dependencies has two groups.
    *
    * @param rhs the columns that have no better determinant, or all if there is none such
    * @param otherRhs the remaining columns
@@ -89,7 +90,7 @@ public record Summary(
    *     only rank the group
    * @param expectedViolations the violations that chance predicts; null in a result without
    *     statistics
-   * @param accidental whether chance explains every dependency of the group
+   * @param accidental whether chance explains the dependencies of the group
    */
   public record DependencyGroup(
       List<String> lhs,
@@ -106,7 +107,7 @@ public record Summary(
     checkTop(top);
     ProfileResult header = reader.getHeader();
     List<String> names = reader.getColumnNames();
-    List<int[]> classes = KeyRanker.sortClasses(header);
+    List<int[]> classes = new ClassMembers(header).classes;
     List<DependencyRanker.Group> groups = DependencyRanker.findGroups(reader);
     return new Summary(
         header.rowCount(),
@@ -117,7 +118,7 @@ public record Summary(
         header.nullsDistinct(),
         reader.getCounts().keyCount(),
         reader.getCounts().dependencyCount(),
-        new KeyRanker(reader, _ -> true).findTopKeys(top == 0 ? DEFAULT_KEY_COUNT : top),
+        new KeyRanker(reader).findTopKeys(top == 0 ? DEFAULT_KEY_COUNT : top),
         Names.getNames(names, header.constantColumns()),
         classes.stream()
             .filter(columnClass -> columnClass.length > 1)
