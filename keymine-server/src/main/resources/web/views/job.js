@@ -64,6 +64,7 @@ function createStatus(job, user) {
     createHint([`Job ${job.id}`, `submitted by ${job.owner}`, formatTime(job.submitted_at), ...describeOptions(job)].join(' · ')),
     isActive(job) && job.state !== 'held' && createCard(null, createProgress(job), createStepList(job)),
     createStateNotice(job),
+    job.result_warning && createNotice('warning', job.result_warning),
     job.interim_levels.length > 0 && createInterimCard(job),
     (isActive(job) || hasResult(job)) && createFigures([
       ['Rows', formatCount(job.stats.row_count)],

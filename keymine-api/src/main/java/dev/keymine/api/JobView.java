@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reusedJobId the job whose stored result answered this one
  * @param resultVersion of the build that computed the result; null if there is none, and before
  *     release 0.3.0
+ * @param resultWarning null unless a known fault of that build may have affected the result
  */
 public record JobView(
     String id,
@@ -44,6 +45,7 @@ public record JobView(
     @Nullable String driverWorkerId,
     @Nullable String reusedJobId,
     @Nullable String resultVersion,
+    @Nullable String resultWarning,
     long submitTimeMillis,
     long startTimeMillis,
     long finishTimeMillis,
@@ -76,6 +78,7 @@ public record JobView(
     private @Nullable String driverWorkerId;
     private @Nullable String reusedJobId;
     private @Nullable String resultVersion;
+    private @Nullable String resultWarning;
     private long submitTimeMillis;
     private long startTimeMillis;
     private long finishTimeMillis;
@@ -189,6 +192,11 @@ public record JobView(
       return this;
     }
 
+    public Builder setResultWarning(@Nullable String resultWarning) {
+      this.resultWarning = resultWarning;
+      return this;
+    }
+
     public Builder setResultVersion(@Nullable String resultVersion) {
       this.resultVersion = resultVersion;
       return this;
@@ -238,6 +246,7 @@ public record JobView(
           driverWorkerId,
           reusedJobId,
           resultVersion,
+          resultWarning,
           submitTimeMillis,
           startTimeMillis,
           finishTimeMillis,

@@ -23,6 +23,10 @@ public final class Version {
         : getSourceDigest(first).equals(getSourceDigest(second));
   }
 
+  public static String getRelease(String version) {
+    return version.split("\\+", 2)[0];
+  }
+
   public static String getSourceDigest(String version) {
     return version.substring(Math.max(version.indexOf('+'), version.lastIndexOf('.')) + 1);
   }

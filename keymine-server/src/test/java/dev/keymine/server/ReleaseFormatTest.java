@@ -126,6 +126,7 @@ class ReleaseFormatTest {
       JsonNode job = api.awaitCompletion(path);
       assertThat(job.get("reused_job").isNull()).as(body).isTrue();
       assertThat(job.get("result_version").asText()).isEqualTo(Version.CURRENT);
+      assertThat(job.get("result_warning").isNull()).isTrue();
       if (job.hasNonNull("previous")) {
         assertThat(
                 api.getJson("/jobs/" + job.at("/previous/job").asText())
@@ -208,6 +209,7 @@ class ReleaseFormatTest {
         assertThat(job.get("result_version").asText()).startsWith(release.resultVersionPrefix);
       }
       if (!expected.get("state").asText().equals("failed")) {
+        assertThat(job.get("result_warning").asText()).contains("computed this result");
         assertStoredResult(path, expected);
       }
     }

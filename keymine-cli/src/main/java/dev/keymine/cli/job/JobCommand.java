@@ -234,11 +234,12 @@ public final class JobCommand {
               .withParameter("limit", options.getLimit())
               .withParameter("all", options.includesAccidental());
       JsonObject diff = client.send(request);
-      RemoteJobs jobs = new RemoteJobs(client);
+      List<JsonObject> jobs =
+          Stream.of(beforeId, afterId).distinct().map(new RemoteJobs(client)::getJob).toList();
+      jobs.forEach(new JobReporter(getEnvironment())::reportResultWarning);
       boolean truncated =
           diff.hasValue("level_limit")
-              && Stream.of(beforeId, afterId)
-                  .map(jobs::getJob)
+              && jobs.stream()
                   .anyMatch(
                       job -> job.hasValue("reason") && !job.getString("reason").equals("max_lhs"));
       return options.printDiff(diff, truncated, getEnvironment());

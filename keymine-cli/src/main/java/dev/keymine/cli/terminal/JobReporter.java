@@ -87,6 +87,7 @@ public final class JobReporter implements AutoCloseable {
     if (job.hasValue("reused_job")) {
       environment.printMessage(subject + ": " + job.getString("message"));
     }
+    reportResultWarning(job);
     return switch (job.getString("state")) {
       case "complete" -> ExitStatus.SUCCESS;
       case "partial" -> {
@@ -127,8 +128,16 @@ public final class JobReporter implements AutoCloseable {
     };
   }
 
+  /** Says so if a known fault of an earlier release may have affected the job's result. */
+  public synchronized void reportResultWarning(JsonObject job) {
+    if (job.hasValue("result_warning")) {
+      printMessage("Job " + job.getString("id") + ": " + job.getString("result_warning"));
+    }
+  }
+
   /** Says that the printed result was an interim one, and returns the exit status for it. */
   public synchronized int reportInterimResult(JsonObject job) {
+    reportResultWarning(job);
     printMessage(
         "Interim result of a %s job; levels fully checked: at least %s"
             .formatted(

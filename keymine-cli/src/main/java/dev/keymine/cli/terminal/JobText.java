@@ -33,6 +33,7 @@ public final class JobText {
             "dependency_count",
             "result_checksum",
             "result_version",
+            "result_warning",
             "reused_job",
             "submitted_at")) {
       String value = TextTable.formatValue(job.get(name));

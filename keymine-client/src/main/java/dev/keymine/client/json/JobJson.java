@@ -43,6 +43,7 @@ public final class JobJson {
         .set("progress", progress == null ? null : encodeProgress(progress))
         .set("driver_worker", job.driverWorkerId())
         .set("result_version", job.resultVersion())
+        .set("result_warning", job.resultWarning())
         .set("reused_job", job.reusedJobId())
         .set("previous", encodeReuse(job.statistics().reuse()))
         .set("no_previous_reason", job.statistics().noReuseReason())

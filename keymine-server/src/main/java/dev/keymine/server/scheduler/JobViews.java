@@ -74,6 +74,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setDriverWorkerId(placement == null ? null : placement.workerId())
         .setReusedJobId(reusedJobId)
         .setResultVersion(job.result() == null ? null : job.result().version())
+        .setResultWarning(job.result() == null ? null : job.result().findFaultWarning())
         .setSubmitTimeMillis(submission.submitTimeMillis())
         .setStartTimeMillis(job.execution().firstStartTimeMillis())
         .setFinishTimeMillis(job.finishTimeMillis())

@@ -1,10 +1,12 @@
 package dev.keymine.server.state;
 
 import dev.keymine.api.PartialReason;
+import dev.keymine.common.Version;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.ResultSummary;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,22 @@ public record StoredResult(
   private static final Comparator<ResultSummary> PROGRESS_ORDER =
       Comparator.comparingInt(ResultSummary::checkedLevel)
           .thenComparingLong(summary -> summary.keyCount() + summary.dependencyCount());
+
+  /** The releases with known wrong answers, of those that record their version. */
+  private static final Set<String> FAULTY_RELEASES = Set.of("0.3.0");
+
+  /** Returns a warning if the release that computed this result had faults that made some wrong. */
+  public @Nullable String findFaultWarning() {
+    String release = version == null ? null : Version.getRelease(version);
+    if (Version.haveSameSources(version, Version.CURRENT)
+        || (release != null && !FAULTY_RELEASES.contains(release))) {
+      return null;
+    }
+    return (release == null ? "A release before 0.3.0" : "Release " + release)
+        + " computed this result, and had faults that could make it wrong."
+        + " 'Results to compute again' in the changelog lists the cases."
+        + " If one may apply, create the snapshot and submit the job again.";
+  }
 
   /** Returns whether the result depends only on the snapshot and the options. */
   boolean allowsReuse() {

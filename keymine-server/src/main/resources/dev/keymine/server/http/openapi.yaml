@@ -1156,6 +1156,7 @@ components:
         queue_position: {type: [integer, "null"], format: int64, minimum: 1}
         driver_worker: {type: [string, "null"]}
         result_version: {type: [string, "null"], description: The version that computed the result. Null if there is none or it is older than 0.3.0.}
+        result_warning: {type: [string, "null"], description: "Text that names the release that computed the result, if known faults of that release may have made it wrong"}
         reused_job: {type: [string, "null"], description: The job whose stored result answered this one}
         previous:
           type: [object, "null"]
