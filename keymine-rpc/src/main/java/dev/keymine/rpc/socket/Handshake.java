@@ -7,6 +7,7 @@ import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
@@ -17,6 +18,8 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,10 @@ final class Handshake {
   /** In place of a role: the server sends this byte back, and closes the connection. */
   private static final byte PROBE = 2;
 
+  /** All connections of four other coordinators, should they share one address. */
+  private static final int MAX_COORDINATOR_HANDSHAKES_PER_ADDRESS =
+      4 * ConnectionPool.MAX_CONNECTIONS_PER_PEER;
+
   private final SecureRandom random = new SecureRandom();
   private final TransportConfig config;
   private final NodeCredentials credentials;
@@ -57,6 +64,9 @@ final class Handshake {
   private final Semaphore workerPermits;
   private final Semaphore coordinatorPermits = createCpuPermits();
   private final Semaphore outboundPermits = createCpuPermits();
+
+  /** The handshakes in progress whose clients claim the coordinator role. */
+  private final Map<InetAddress, Integer> claimCountsByAddress = new ConcurrentHashMap<>();
 
   /** An authenticated client. {@code session} is null without TLS. */
   record Peer(@Nullable TlsSession session, boolean isCoordinator) {}
@@ -151,13 +161,33 @@ final class Handshake {
       return new Peer(null, isCoordinator);
     }
     TlsSession session =
-        startTls(socket, input, false, isCoordinator ? coordinatorPermits : workerPermits);
+        isCoordinator
+            ? startTlsWithCoordinator(socket, input)
+            : startTls(socket, input, false, workerPermits);
     NodeIdentity client = session.getPeerIdentity();
     if (client.isCoordinator() != isCoordinator) {
       throw new ProtocolException(
           "The certificate of " + client.id() + " has the role " + client.getRole());
     }
     return new Peer(session, isCoordinator);
+  }
+
+  /** The role is not verified yet, so one address gets only a small share of that queue. */
+  private TlsSession startTlsWithCoordinator(Socket socket, DataInputStream input)
+      throws IOException {
+    InetAddress address = socket.getInetAddress();
+    int claimCount = claimCountsByAddress.merge(address, 1, Integer::sum);
+    try {
+      return startTls(
+          socket,
+          input,
+          false,
+          claimCount <= MAX_COORDINATOR_HANDSHAKES_PER_ADDRESS
+              ? coordinatorPermits
+              : workerPermits);
+    } finally {
+      claimCountsByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   /** Proves the loopback key, and returns the id of the server once it has proved the key too. */

@@ -8,7 +8,9 @@ import dev.keymine.rpc.security.CertificateAuthority;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -61,6 +63,45 @@ class HandshakeTest {
     }
     assertThat(peers).map(Future::get).allMatch(peer -> peer.session() != null);
     assertThat(workerPermits.availablePermits()).isEqualTo(2);
+  }
+
+  @Test
+  void limitsTheShareOfOneAddressInTheQueueOfCoordinators() throws Exception {
+    CertificateAuthority authority = CertificateAuthority.create(directory);
+    NodeCredentials credentials = issueCredentials(authority, new NodeIdentity("server", true));
+    Semaphore workerPermits = new Semaphore(0, true);
+    Handshake server = new Handshake(CONFIG, credentials, workerPermits);
+    List<SocketChannel> channels = new ArrayList<>();
+    try (ServerSocketChannel listener = ServerSocketChannel.open().bind(ANY_PORT);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int i = 0; i < 50; i++) {
+          SocketChannel client = SocketChannel.open().bind(new InetSocketAddress("127.0.0.2", 0));
+          client.connect(listener.getLocalAddress());
+          SocketChannel accepted = listener.accept();
+          channels.addAll(List.of(client, accepted));
+          var _ = executor.submit(() -> server.acceptChannel(accepted, server.createGreeting()));
+          // The client claims the coordinator role, and sends only its first TLS message.
+          client.socket().getOutputStream().write(1);
+          TlsSession session = new TlsSession(credentials.getSslContext(), true);
+          DataInputStream noInput = new DataInputStream(InputStream.nullInputStream());
+          assertThatThrownBy(() ->
+                  session.runHandshake(
+                      noInput, client.socket().getOutputStream(), new Semaphore(1)))
+              .isInstanceOf(EOFException.class);
+        }
+        waitUntil(
+            "all but 16 are in the queue of workers", () -> workerPermits.getQueueLength() == 34);
+        Handshake coordinator = new Handshake(CONFIG, credentials);
+        for (int i = 0; i < 20; i++) {
+          assertThat(startHandshake(coordinator, server, listener, executor).get().isCoordinator())
+              .isTrue();
+        }
+      } finally {
+        channels.forEach(EventLoop::closeChannel);
+        workerPermits.release(2);
+      }
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.keymine.rpc.security.CoordinatorOnly;
 import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -248,6 +249,18 @@ final class SocketTransportTest {
     waitUntil(() -> proxy.upstream.byteCount.get() > 10_000);
     assertThat(client.call("server", new Echo(LARGE_JOB, new long[] {1}))).containsExactly(1);
     assertThat(proxy.upstream.byteCount.get()).isLessThan(1 << 19);
+  }
+
+  /** The server is gone, and a node of another cluster answers new connections to its address. */
+  @Test
+  @ExpectedFailure(bug = "K38", message = "the probe is answered")
+  void ignoresProbeAnswerOfAnotherCluster() {
+    InetSocketAddress address = startNode("server", foreignCredentials, true).getLocalAddress();
+    Handshake client =
+        new Handshake(
+            new TransportConfig("client", ANY_PORT),
+            loadCredentials(new NodeIdentity("client", false), credentials, true));
+    assertThat(client.probeNode(address)).as("the probe is answered").isFalse();
   }
 
   @Test
