@@ -98,7 +98,7 @@ public final class ReplicatedFiles {
    * @throws KeymineException {@code UNAVAILABLE} if no reachable member has an intact copy or the
    *     state no longer references the file, or {@code STATE_LOST} if no member has one
    */
-  public Path getVerifiedPath(FileReference file) {
+  Path getVerifiedPath(FileReference file) {
     if (!localFiles.isIntact(file)) {
       try {
         downloader.ensureIntact(file, null);

@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.disk.LocalFiles;
 import dev.keymine.raft.disk.StateDirectory;
+import dev.keymine.raft.model.ClusterIdentity;
 import dev.keymine.raft.model.Leadership;
 import dev.keymine.raft.model.RejoinWait;
 import dev.keymine.raft.model.ReplicatedState;
@@ -50,6 +51,7 @@ public final class ReplicatedStore implements AutoCloseable {
   private static final Duration LEADERSHIP_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final StoreConfig config;
+  private final StateDirectory directory;
   private final RejoinGuard guard;
   private final RaftReceiver receiver;
   private final ForcedRejoin forcedRejoin;
@@ -69,7 +71,7 @@ public final class ReplicatedStore implements AutoCloseable {
       Consumer<Leadership> listener)
       throws IOException {
     this.config = config;
-    StateDirectory directory = new StateDirectory(config);
+    directory = new StateDirectory(config);
     // This and Ratis lock the directory, so a second process fails before it changes any file.
     new StorageRecovery(config, directory).recoverStorage();
     IncarnationLog incarnations = new IncarnationLog(config.memberId());
@@ -184,6 +186,18 @@ public final class ReplicatedStore implements AutoCloseable {
 
   public Leadership getLeadership() {
     return member.getLeadership();
+  }
+
+  /**
+   * Returns the id that is new after each restore. Only a member that takes part in Raft has it.
+   */
+  public String getClusterId() {
+    ClusterIdentity cluster = directory.getIdentity().cluster();
+    if (cluster == null) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Coordinator " + config.memberId() + " has no cluster id yet");
+    }
+    return cluster.id();
   }
 
   /** See {@link RaftMember#isLeaderSilent}. */

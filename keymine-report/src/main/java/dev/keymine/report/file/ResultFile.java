@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.AbstractList;
@@ -102,26 +103,34 @@ public final class ResultFile {
   /** Reads the footer of {@code file}. Blocks are read on demand until the reader is closed. */
   public static ResultReader open(Path file) {
     try {
-      FileChannel channel = FileChannel.open(file);
+      return open(file.toString(), FileChannel.open(file));
+    } catch (NoSuchFileException e) {
+      throw new KeymineException(ErrorCode.NOT_FOUND, "Result file " + file + " does not exist", e);
+    } catch (IOException e) {
+      throw createReadFailure(file.toString(), e);
+    }
+  }
+
+  /** The same for {@code channel}, which it closes. Error messages call the file {@code name}. */
+  public static ResultReader open(String name, SeekableByteChannel channel) {
+    try {
       try {
         int version = readVersion(channel);
         ResultFooter footer = readFooter(channel, version);
         List<BlockHeader> headers = footer.blocks().stream().map(BlockEntry::header).toList();
-        FileBlocks blocks = new FileBlocks(file, channel, version, footer, headers);
+        FileBlocks blocks = new FileBlocks(name, channel, version, footer, headers);
         return new ResultReader(
             footer.header(), blocks, footer.counts(), _ -> footer.checksum(), blocks::close);
       } catch (IOException | RuntimeException e) {
         channel.close();
         throw e;
       }
-    } catch (NoSuchFileException e) {
-      throw new KeymineException(ErrorCode.NOT_FOUND, "Result file " + file + " does not exist", e);
     } catch (IOException e) {
-      throw createReadFailure(file, e);
+      throw createReadFailure(name, e);
     }
   }
 
-  private static int readVersion(FileChannel channel) throws IOException {
+  private static int readVersion(SeekableByteChannel channel) throws IOException {
     ByteBuffer preamble = readRange(channel, 0, PREAMBLE_BYTES);
     if (preamble.getInt() != MAGIC) {
       throw new IOException("it is not a Keymine result file");
@@ -133,7 +142,8 @@ public final class ResultFile {
     return version;
   }
 
-  private static ResultFooter readFooter(FileChannel channel, int version) throws IOException {
+  private static ResultFooter readFooter(SeekableByteChannel channel, int version)
+      throws IOException {
     long footerEnd = Math.max(PREAMBLE_BYTES, channel.size() - TRAILER_BYTES);
     ByteBuffer trailer = readRange(channel, footerEnd, TRAILER_BYTES);
     long offset = trailer.getLong();
@@ -144,8 +154,8 @@ public final class ResultFile {
         readVerified(channel, offset, (int) (footerEnd - offset), trailer.getInt()), version);
   }
 
-  private static byte[] readVerified(FileChannel channel, long offset, int length, int expectedCrc)
-      throws IOException {
+  private static byte[] readVerified(
+      SeekableByteChannel channel, long offset, int length, int expectedCrc) throws IOException {
     byte[] bytes = readRange(channel, offset, length).array();
     if (computeCrc(bytes) != expectedCrc) {
       throw new IOException("it is corrupt (checksum mismatch at offset " + offset + ")");
@@ -153,18 +163,22 @@ public final class ResultFile {
     return bytes;
   }
 
-  private static ByteBuffer readRange(FileChannel channel, long offset, int length)
+  private static ByteBuffer readRange(SeekableByteChannel channel, long offset, int length)
       throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(length);
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("it is truncated before offset " + (offset + length));
+    // Several threads may read blocks at once.
+    synchronized (channel) {
+      channel.position(offset);
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer) < 0) {
+          throw new EOFException("it is truncated before offset " + (offset + length));
+        }
       }
     }
     return buffer.flip();
   }
 
-  private static KeymineException createReadFailure(Path file, Exception cause) {
+  private static KeymineException createReadFailure(String file, Exception cause) {
     // An interrupt closes the channel, which says nothing about the file.
     if (cause instanceof ClosedChannelException) {
       return new KeymineException(
@@ -195,7 +209,11 @@ public final class ResultFile {
   }
 
   private record FileBlocks(
-      Path file, FileChannel channel, int version, ResultFooter footer, List<BlockHeader> headers)
+      String file,
+      SeekableByteChannel channel,
+      int version,
+      ResultFooter footer,
+      List<BlockHeader> headers)
       implements BlockSource {
     @Override
     public List<BlockHeader> getHeaders() {

@@ -6,8 +6,8 @@ import dev.keymine.api.JobView;
 import dev.keymine.client.format.ColumnLists;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.ReportJson;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.report.diff.ResultDiff;
-import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.format.FormatOptions;
 import dev.keymine.report.format.ResultFormat;
 import dev.keymine.report.format.TableName;
@@ -18,9 +18,8 @@ import dev.keymine.report.query.ResultPage;
 import dev.keymine.report.rank.Decomposition;
 import dev.keymine.report.rank.Summary;
 import dev.keymine.server.service.ClusterService;
+import dev.keymine.server.service.StoredResults;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +61,7 @@ final class ResultRoutes {
 
   private ResultReader openResult(Exchange exchange, String jobId) {
     RuleRoutes.requireType(service, exchange, jobId, JobType.PROFILE);
-    return ResultFile.open(getRequestedFile(exchange, jobId));
+    return StoredResults.openProfile(jobId, getRequestedFile(exchange, jobId));
   }
 
   private List<Route> listProfileRoutes() {
@@ -112,10 +111,10 @@ final class ResultRoutes {
         .put("Keymine-Checked-Level", reader.getCheckedLevel());
   }
 
-  private Path getRequestedFile(Exchange exchange, String jobId) {
+  private FileContent getRequestedFile(Exchange exchange, String jobId) {
     return exchange.query().getBoolean("interim")
-        ? service.getLatestResultFile(exchange.getCaller(), jobId)
-        : service.getResultFile(exchange.getCaller(), jobId);
+        ? service.getLatestResultContent(exchange.getCaller(), jobId)
+        : service.getResultContent(exchange.getCaller(), jobId);
   }
 
   private void sendFormat(Exchange exchange, ResultReader reader) throws IOException {
@@ -147,14 +146,14 @@ final class ResultRoutes {
   }
 
   private void sendFile(Exchange exchange) throws IOException {
-    Path file = getRequestedFile(exchange, exchange.pathVariable());
+    FileContent file = getRequestedFile(exchange, exchange.pathVariable());
     if (service.getJob(exchange.getCaller(), exchange.pathVariable()).options().getType()
         == JobType.PROFILE) {
-      try (ResultReader reader = ResultFile.open(file)) {
+      try (ResultReader reader = StoredResults.openProfile(exchange.pathVariable(), file)) {
         describeResult(exchange, reader);
       }
     }
-    exchange.sendStream("application/octet-stream", output -> Files.copy(file, output));
+    exchange.sendStream("application/octet-stream", file::copyTo);
   }
 
   private static void sendPage(Exchange exchange, ResultReader reader) throws IOException {

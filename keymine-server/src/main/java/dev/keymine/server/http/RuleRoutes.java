@@ -13,6 +13,7 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.client.json.RuleReportJson;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.report.rank.Summary;
 import dev.keymine.server.service.ClusterService;
 import java.io.BufferedWriter;
@@ -24,8 +25,6 @@ import java.io.Writer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -98,15 +97,15 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             Objects.requireNonNullElse(exchange.query().findString("format"), "json"),
             job.options().getType());
     int top = (int) exchange.query().getLong("top", 0, Summary.MAX_TOP, 0);
-    Path file = service.getResultFile(exchange.getCaller(), job.id());
+    FileContent file = service.getResultContent(exchange.getCaller(), job.id());
     // The job is final now, but may not have been when it was first read.
     JobState state = service.getJob(exchange.getCaller(), job.id()).state();
     exchange.response().getHeaders().put(ResultRoutes.STATE_HEADER, JsonObject.formatEnum(state));
     if (format == ReportFormat.JSON) {
-      exchange.sendStream(Exchange.JSON_TYPE, output -> Files.copy(file, output));
+      exchange.sendStream(Exchange.JSON_TYPE, file::copyTo);
       return;
     }
-    long heapBytes = Files.size(file) * HEAP_BYTES_PER_BYTE;
+    long heapBytes = file.readSize() * HEAP_BYTES_PER_BYTE;
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try (ResultMemory.Reservation reservation =
         memory.reserveForComparison(exchange.getCaller().name(), heapBytes)) {
@@ -115,7 +114,7 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
             ErrorCode.LIMIT_EXCEEDED,
             "The report is too large to format here; use format=json or 'keymine job result'");
       }
-      format.writeReport(JsonObject.parse(Files.readAllBytes(file)), top, text);
+      format.writeReport(JsonObject.parse(file.readAllBytes()), top, text);
     }
     exchange.sendStream(format.getMediaType(), text::writeTo);
   }
@@ -136,7 +135,7 @@ record RuleRoutes(ClusterService service, RequestLimiter limiter, ResultMemory m
                 ? null
                 : exchange.query().getBoolean("keep"));
     try (SeekableByteChannel listing =
-        Files.newByteChannel(service.getResultFile(exchange.getCaller(), job.id()))) {
+        service.getResultContent(exchange.getCaller(), job.id()).openChannel()) {
       ViolationFile file = new ViolationFile(Channels.newInputStream(listing));
       switch (format) {
         case CSV ->

@@ -11,6 +11,7 @@ import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.MembershipDelta;
 import dev.keymine.server.protocol.MembershipVersion;
+import dev.keymine.server.protocol.StateVersion;
 import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
@@ -93,7 +94,7 @@ public final class WorkerDirectory {
   private Set<String> drainingIds = Set.of();
 
   @GuardedBy("this")
-  private long stateVersion;
+  private StateVersion stateVersion;
 
   @GuardedBy("this")
   private long sequence;
@@ -107,10 +108,16 @@ public final class WorkerDirectory {
   /**
    * Creates a directory in which the {@code registered} workers are unknown.
    *
+   * @param clusterId and {@code term} identify this leadership to the workers
    * @param probe blocks, and returns whether that very process answers
    */
   public WorkerDirectory(
-      List<WorkerRecord> registered, Predicate<WorkerRegistration> probe, Runnable changeListener) {
+      String clusterId,
+      long term,
+      List<WorkerRecord> registered,
+      Predicate<WorkerRegistration> probe,
+      Runnable changeListener) {
+    stateVersion = new StateVersion(clusterId, term, 0);
     this.probe = probe;
     this.changeListener = changeListener;
     for (WorkerRecord worker : registered) {
@@ -160,7 +167,8 @@ public final class WorkerDirectory {
   /** Sets the drivers that each process must run, and wakes those whose set has changed. */
   public synchronized void publishAssignments(ClusterState.ActiveJobs active) {
     Map<String, List<DriverId>> previous = assignmentsByIncarnation;
-    stateVersion = active.version();
+    stateVersion =
+        new StateVersion(stateVersion.clusterId(), stateVersion.term(), active.version());
     activeJobIds = active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     assignmentsByIncarnation =
         active.jobs().stream()

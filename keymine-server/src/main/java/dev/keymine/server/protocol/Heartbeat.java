@@ -37,7 +37,7 @@ public record Heartbeat(
    * @param finishedJobIds those of {@code checkpointJobIds} that are final or deleted
    */
   public record Reply(
-      long stateVersion,
+      StateVersion stateVersion,
       List<DriverId> assignments,
       @Nullable MembershipDelta membership,
       List<String> finishedJobIds) {}

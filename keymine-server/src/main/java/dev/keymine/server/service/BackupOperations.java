@@ -7,6 +7,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
 import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.state.Backup;
@@ -23,8 +24,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,13 +64,13 @@ final class BackupOperations {
 
   private ContentWriter prepareBackup(ClusterState.OpenBackup opened) {
     Backup all = opened.backup();
-    Map<FileReference, Path> files = new LinkedHashMap<>();
+    Map<FileReference, FileContent> files = new LinkedHashMap<>();
     List<JobRecord> jobs = new ArrayList<>();
     List<String> lostJobIds = new ArrayList<>();
     for (JobRecord job : all.jobs()) {
       try {
         if (job.result() != null) {
-          files.computeIfAbsent(job.result().file(), log.store().getFiles()::getVerifiedPath);
+          files.computeIfAbsent(job.result().file(), log.store().getFiles()::getVerifiedContent);
         }
         jobs.add(job);
       } catch (KeymineException failure) {
@@ -123,9 +122,9 @@ final class BackupOperations {
       archive.write(manifest.format().getBytes(StandardCharsets.UTF_8));
       archive.putNextEntry(new ZipEntry(BackupEntries.STATE));
       StateCodec.writeValue(backup, archive);
-      for (Map.Entry<FileReference, Path> file : files.entrySet()) {
+      for (Map.Entry<FileReference, FileContent> file : files.entrySet()) {
         archive.putNextEntry(new ZipEntry(BackupEntries.RESULT_PREFIX + file.getKey().id()));
-        Files.copy(file.getValue(), archive);
+        file.getValue().copyTo(archive);
       }
       archive.finish();
       archive.flush();

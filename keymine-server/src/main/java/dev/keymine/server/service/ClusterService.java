@@ -12,8 +12,8 @@ import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileContent;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -125,10 +125,10 @@ public interface ClusterService {
    * Returns the local result file of a complete or partial job, verified against its checksum.
    * Throws {@code CONFLICT} for a job in any other state.
    */
-  Path getResultFile(User caller, String jobId);
+  FileContent getResultContent(User caller, String jobId);
 
   /** The same, but for a job in any other state its latest interim result, if it has one. */
-  Path getLatestResultFile(User caller, String jobId);
+  FileContent getLatestResultContent(User caller, String jobId);
 
   /**
    * Checks a key ({@code rhs} is null) or a dependency on all rows.

@@ -26,6 +26,8 @@ record LeaderTerm(
     log.awaitReadBarrier();
     WorkerDirectory directory =
         new WorkerDirectory(
+            log.store().getClusterId(),
+            log.term(),
             state.listWorkers(),
             worker -> WorkerRequests.probeWorker(transport, worker),
             changeListener);

@@ -15,7 +15,6 @@ import dev.keymine.server.state.TermLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -92,8 +91,10 @@ record OlderChecks(ClusterState state, TermLog log) {
   private JsonObject readReport(JobRecord job) {
     try {
       return JsonObject.parse(
-          Files.readAllBytes(
-              log.store().getFiles().getVerifiedPath(Objects.requireNonNull(job.result()).file())));
+          log.store()
+              .getFiles()
+              .getVerifiedContent(Objects.requireNonNull(job.result()).file())
+              .readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

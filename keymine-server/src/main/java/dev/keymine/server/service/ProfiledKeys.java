@@ -7,7 +7,6 @@ import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.raft.ReplicatedStore;
-import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.KeyRanker;
 import dev.keymine.server.state.ClusterState;
@@ -49,7 +48,9 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
       return List.of();
     }
     try (ResultReader reader =
-        ResultFile.open(store.getFiles().getVerifiedPath(result.get().file()))) {
+        StoredResults.openProfile(
+            result.get().producerJobId(),
+            store.getFiles().getVerifiedContent(result.get().file()))) {
       return KeyRanker.listRealKeys(reader, ForeignKeySearch.PROFILED_KEY_COUNT);
     }
   }

@@ -21,6 +21,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.ContentWriter;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.server.auth.PathGrants;
@@ -42,7 +43,6 @@ import dev.keymine.server.state.WorkerRecord;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -300,16 +300,18 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
-  public Path getResultFile(User caller, String jobId) {
-    return selectResultFile(caller, jobId, JobRecord::findFinalResult);
+  public FileContent getResultContent(User caller, String jobId) {
+    return store
+        .getFiles()
+        .getVerifiedContent(selectResultFile(caller, jobId, JobRecord::findFinalResult));
   }
 
   @Override
-  public Path getLatestResultFile(User caller, String jobId) {
-    return selectResultFile(caller, jobId, JobRecord::result);
+  public FileContent getLatestResultContent(User caller, String jobId) {
+    return store.getFiles().getVerifiedContent(selectResultFile(caller, jobId, JobRecord::result));
   }
 
-  private Path selectResultFile(
+  private FileReference selectResultFile(
       User caller, String jobId, Function<JobRecord, @Nullable StoredResult> selectResult) {
     JobViews views = awaitCurrentState().jobViews();
     JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
@@ -334,7 +336,7 @@ public final class ReplicatedClusterService implements ClusterService {
         recordRowAccess(caller, snapshot.name(), snapshot.id(), JsonObject.formatEnum(type));
       }
     }
-    return store.getFiles().getVerifiedPath(result.file());
+    return result.file();
   }
 
   @Override
@@ -484,7 +486,7 @@ public final class ReplicatedClusterService implements ClusterService {
     List<String> fileIds = new ArrayList<>();
     for (FileReference file : results.stream().map(StoredResult::file).distinct().toList()) {
       try {
-        var _ = store.getFiles().getVerifiedPath(file);
+        var _ = store.getFiles().getVerifiedContent(file);
       } catch (KeymineException e) {
         LOGGER.log(
             Level.WARNING, "job=%s: no reuse: %s".formatted(submission.id(), e.getMessage()));

@@ -16,6 +16,7 @@ import dev.keymine.server.protocol.FetchSpecification;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.ReadResultChunk;
 import dev.keymine.server.protocol.ReportFailure;
+import dev.keymine.server.protocol.StateVersion;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -60,12 +61,12 @@ public final class DriverHost implements AutoCloseable {
   }
 
   /** Stops the drivers that {@code assignments} lacks, and starts those that are new. */
-  synchronized void applyAssignments(List<DriverId> assignments, long stateVersion) {
+  synchronized void applyAssignments(List<DriverId> assignments, StateVersion stateVersion) {
     List<Thread> stopping = new ArrayList<>(stoppingThreads);
     stopping.removeIf(thread -> !thread.isAlive());
     for (Driver driver : List.copyOf(drivers.values())) {
       // A deposed leader does not know the drivers that its successor has assigned.
-      if (!assignments.contains(driver.id) && stateVersion >= driver.stateVersion) {
+      if (!assignments.contains(driver.id) && !stateVersion.precedes(driver.stateVersion)) {
         drivers.remove(driver.id);
         driver.withdrawn = true;
         driver.thread.interrupt();
@@ -102,7 +103,7 @@ public final class DriverHost implements AutoCloseable {
 
   @Override
   public void close() {
-    applyAssignments(List.of(), Long.MAX_VALUE);
+    applyAssignments(List.of(), new StateVersion("", Long.MAX_VALUE, Long.MAX_VALUE));
   }
 
   /** A result file that the leader may be fetching. */
@@ -112,7 +113,7 @@ public final class DriverHost implements AutoCloseable {
 
   private final class Driver implements JobListener {
     final DriverId id;
-    final long stateVersion;
+    final StateVersion stateVersion;
     final Thread thread;
     volatile boolean withdrawn;
     volatile @Nullable JobProgress progress;
@@ -123,7 +124,7 @@ public final class DriverHost implements AutoCloseable {
     /** At most the latest one. */
     private final BlockingQueue<JobOutcome> interimOutcomes = new LinkedBlockingQueue<>();
 
-    Driver(DriverId id, long stateVersion, List<Thread> predecessors) {
+    Driver(DriverId id, StateVersion stateVersion, List<Thread> predecessors) {
       this.id = id;
       this.stateVersion = stateVersion;
       this.thread =

@@ -17,6 +17,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ProfileResult;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.service.NodeStatus;
@@ -99,7 +100,7 @@ class ApiServerTest {
                 (_, method, _) ->
                     switch (method.getName()) {
                       case "authenticate" -> User.ADMIN;
-                      case "getResultFile", "getLatestResultFile" -> getResultFile();
+                      case "getResultContent", "getLatestResultContent" -> getResultContent();
                       case "getJob" -> job;
                       case "submitJob" -> {
                         var _ = getResultFile();
@@ -278,6 +279,11 @@ class ApiServerTest {
         + " public="
         + isPublic
         + new TreeSet<>(parameters);
+  }
+
+  private FileContent getResultContent() {
+    Path file = getResultFile();
+    return () -> Files.newByteChannel(file);
   }
 
   private Path getResultFile() {

@@ -26,7 +26,7 @@ class WorkerDirectoryTest {
 
   @Test
   void sendsOnlyTheChangesAndOnlyToWorkersThatNeedThem() {
-    WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
+    WorkerDirectory directory = new WorkerDirectory("cluster", 1, List.of(), _ -> true, () -> {});
     assertThat(sendHeartbeat(directory, 0, null).membership()).isNull();
     MembershipDelta first = sendHeartbeat(directory, 1, MembershipVersion.NONE).membership();
     assertThat(first.entries()).hasSize(2);
@@ -44,6 +44,8 @@ class WorkerDirectoryTest {
     AtomicInteger slowProbeCount = new AtomicInteger();
     WorkerDirectory directory =
         new WorkerDirectory(
+            "cluster",
+            1,
             registered,
             worker -> worker.equals(createWorker(1)) && slowProbeCount.incrementAndGet() > 0,
             () -> {});

@@ -45,7 +45,8 @@ class SchedulerTest {
   @TempDir Path stateDirectory;
 
   private final ClusterState state = new ClusterState(() -> {});
-  private final WorkerDirectory directory = new WorkerDirectory(List.of(), _ -> true, () -> {});
+  private final WorkerDirectory directory =
+      new WorkerDirectory("cluster", 1, List.of(), _ -> true, () -> {});
   private ReplicatedStore store;
   private TermLog log;
   private Scheduler scheduler;

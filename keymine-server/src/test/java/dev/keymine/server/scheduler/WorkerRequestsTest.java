@@ -20,7 +20,8 @@ class WorkerRequestsTest {
     ClusterState state = new ClusterState(() -> {});
     state.applyCommand(
         StateCodec.encodeValue(new Command.RegisterWorker(Fixtures.createWorker(0))));
-    WorkerDirectory directory = new WorkerDirectory(state.listWorkers(), _ -> true, () -> {});
+    WorkerDirectory directory =
+        new WorkerDirectory("cluster", 1, state.listWorkers(), _ -> true, () -> {});
     WorkerRequests requests = new WorkerRequests(state, null, null, directory);
 
     String otherSources = Version.CURRENT + "0";

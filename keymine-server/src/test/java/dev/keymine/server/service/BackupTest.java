@@ -14,14 +14,16 @@ import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.raft.model.FileContent;
 import dev.keymine.server.TestCluster;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.storage.spi.InputOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +78,7 @@ class BackupTest {
   @Test
   void includesTheResultOfAJobThatIsDeletedDuringTheBackup() throws IOException {
     ClusterService service = source.getLeader();
-    Path resultFile = service.getResultFile(User.ADMIN, jobIds.getLast());
+    FileContent resultFile = service.getResultContent(User.ADMIN, jobIds.getLast());
     ByteArrayOutputStream backup =
         new ByteArrayOutputStream() {
           @Override
@@ -84,10 +86,10 @@ class BackupTest {
             if (size() == 0) {
               // The deletion of this later file shows that unreferenced files were collected.
               String laterId = profileUpload("later");
-              Path laterFile = service.getResultFile(User.ADMIN, laterId);
+              FileContent laterFile = service.getResultContent(User.ADMIN, laterId);
               service.deleteJob(User.ADMIN, jobIds.getLast());
               service.deleteJob(User.ADMIN, laterId);
-              waitUntil(() -> Files.notExists(laterFile));
+              waitUntil(() -> isDeleted(laterFile));
             }
             super.write(data, offset, length);
           }
@@ -96,7 +98,7 @@ class BackupTest {
 
     restoreBackup(backup.toByteArray());
     assertRestored();
-    waitUntil(() -> Files.notExists(resultFile));
+    waitUntil(() -> isDeleted(resultFile));
   }
 
   @Test
@@ -174,7 +176,19 @@ class BackupTest {
   }
 
   private void assertRestored() {
-    jobIds.forEach(id -> assertThat(target.getLeader().getResultFile(User.ADMIN, id)).exists());
+    jobIds.forEach(
+        id -> assertThat(isDeleted(target.getLeader().getResultContent(User.ADMIN, id))).isFalse());
+  }
+
+  private static boolean isDeleted(FileContent file) {
+    try {
+      file.openChannel().close();
+      return false;
+    } catch (NoSuchFileException _) {
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static byte[] createBackup(TestCluster cluster) throws IOException {

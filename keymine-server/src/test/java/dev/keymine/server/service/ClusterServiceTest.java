@@ -234,7 +234,7 @@ class ClusterServiceTest {
     assertThat(readResult(expired.id())).isEmpty();
     assertThat(service.getJob(ADMIN, heldId).state()).isEqualTo(JobState.HELD);
     assertThat(service.getJob(ADMIN, heldId).unreachableShards()).containsExactly(shardId);
-    assertCode(() -> service.getResultFile(ADMIN, heldId), ErrorCode.CONFLICT);
+    assertCode(() -> service.getResultContent(ADMIN, heldId), ErrorCode.CONFLICT);
 
     cluster.startWorker("worker-1");
     assertCompletes(heldId);
@@ -301,7 +301,7 @@ class ClusterServiceTest {
     ByteArrayOutputStream expected = new ByteArrayOutputStream();
     ResultFile.write(result, expected).close();
     assertThat(expected.size()).isGreaterThan(2 << 20);
-    assertThat(Files.readAllBytes(service.getResultFile(ADMIN, job.id())))
+    assertThat(service.getResultContent(ADMIN, job.id()).readAllBytes())
         .isEqualTo(expected.toByteArray());
   }
 
@@ -585,7 +585,8 @@ class ClusterServiceTest {
 
   private String readResult(String jobId) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (ResultReader reader = ResultFile.open(cluster.getLeader().getResultFile(ADMIN, jobId))) {
+    try (ResultReader reader =
+        StoredResults.openProfile(jobId, cluster.getLeader().getResultContent(ADMIN, jobId))) {
       ResultFormat.parse("canonical")
           .write(reader, new FormatOptions("t", ItemFilter.ALL, 0), output);
     }

@@ -133,8 +133,7 @@ class UploadRecoveryTest {
     assertThat(job.checkedLevel()).isEqualTo(-1);
     assertThat(job.unreachableShards()).containsExactly("orders.csv");
     JsonObject report =
-        JsonObject.parse(
-            Files.readAllBytes(cluster.getLeader().getResultFile(User.ADMIN, job.id())));
+        JsonObject.parse(cluster.getLeader().getResultContent(User.ADMIN, job.id()).readAllBytes());
     assertThat(report.getLong("row_count")).isEqualTo(3);
     assertThat(report.getObjects("items")).isEmpty();
   }
