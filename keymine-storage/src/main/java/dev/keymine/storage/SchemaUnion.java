@@ -68,10 +68,14 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
   private static Optional<SchemaUnion> readFile(
       @Nullable SchemaUnion known, Storage storage, ShardFile shard, InputOptions options) {
     DataFile file = storage.openFile(shard);
-    TableSchema schema =
-        known != null && known.schema.format() == TableSchema.Format.CSV
-            ? readCsvSchema(file, known.schema, options)
-            : ShardReaders.inferSchema(file, options);
+    TableSchema schema;
+    if (known != null && known.schema.format() == TableSchema.Format.CSV) {
+      try (var _ = ReaderMemory.reserveForDecoder(file)) {
+        schema = readCsvSchema(file, known.schema, options);
+      }
+    } else {
+      schema = ShardReaders.inferSchema(file, options);
+    }
     return schema == null
         ? Optional.empty()
         : Optional.of(new SchemaUnion(schema, shard.getPath()));

@@ -11,6 +11,7 @@ import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.parquet.ParquetShardReader;
 import dev.keymine.storage.parquet.RowGroups;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.DeleteFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardFile;
@@ -35,12 +36,26 @@ public final class ShardReaders {
   public static ShardReader openShard(
       Storage storage, ShardFile shard, TableSchema schema, SplitSizing sizing) {
     if (!shard.deletes().isEmpty()) {
-      return DeletingShardReader.open(
-          storage.withS3Endpoint(shard.s3Endpoint()), shard, schema.columns(), sizing);
+      // The size of the keys is known only once they are loaded.
+      boolean hasKeys =
+          shard.deletes().stream().anyMatch(delete -> delete.kind() == DeleteFile.Kind.EQUALITY);
+      ReaderMemory memory = new ReaderMemory(hasKeys ? DeletingShardReader.MAX_KEY_BYTES : 0);
+      return memory.openReader(() ->
+          DeletingShardReader.open(
+              storage.withS3Endpoint(shard.s3Endpoint()),
+              shard,
+              schema.columns(),
+              sizing,
+              memory::shrinkTo));
     }
     DataFile file = storage.openFile(shard);
-    boolean isCsvRange = schema.format() == TableSchema.Format.CSV && !shard.coversWholeFile();
-    return openFile(isCsvRange ? CsvRanges.openRange(file, shard) : file, shard, schema, sizing);
+    if (schema.format() != TableSchema.Format.CSV) {
+      return openFile(file, shard, schema, sizing);
+    }
+    return shard.coversWholeFile()
+        ? ReaderMemory.reserveForDecoder(file)
+            .openReader(() -> openFile(file, shard, schema, sizing))
+        : openFile(CsvRanges.openRange(file, shard), shard, schema, sizing);
   }
 
   /**

@@ -52,7 +52,7 @@ final class DeleteLoader {
   /** A string in a hash set, without its characters. */
   private static final int KEY_OVERHEAD_BYTES = 80;
 
-  private static final long MAX_KEY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  static final long MAX_KEY_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** The keys of one file of equality deletes. */
   record DeletedKeys(Set<String> keys, long memoryBytes) {}
@@ -150,6 +150,11 @@ final class DeleteLoader {
     keyBytes += keys.memoryBytes();
     checkKeyBytes(keyBytes);
     return keys.keys();
+  }
+
+  /** Returns the memory of all keys that {@link #loadKeys} has returned. */
+  long getKeyBytes() {
+    return keyBytes;
   }
 
   private DeletedKeys readKeys(DeleteFile delete) {

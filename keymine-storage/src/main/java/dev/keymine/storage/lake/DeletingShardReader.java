@@ -19,12 +19,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Reads a Parquet shard without the rows that its table has deleted. */
 public final class DeletingShardReader implements ShardReader {
+  /** The limit on the equality deletes of one data file. */
+  public static final long MAX_KEY_BYTES = DeleteLoader.MAX_KEY_BYTES;
+
   private final ParquetShardReader fileReader;
   private final Roaring64NavigableMap deletedRowIndexes = new Roaring64NavigableMap();
 
@@ -36,14 +40,25 @@ public final class DeletingShardReader implements ShardReader {
 
   private record KeyFilter(int firstColumnIndex, int columnCount, List<Set<String>> keySets) {}
 
-  /** Loads the deletes of {@code shard}, and opens its file. */
+  /**
+   * Loads the deletes of {@code shard}, passes the size of their keys to {@code keyBytesConsumer},
+   * and opens its file.
+   */
   public static ShardReader open(
-      FileStore store, ShardFile shard, List<TableColumn> columns, SplitSizing sizing) {
-    return new DeletingShardReader(store, shard, columns, sizing);
+      FileStore store,
+      ShardFile shard,
+      List<TableColumn> columns,
+      SplitSizing sizing,
+      LongConsumer keyBytesConsumer) {
+    return new DeletingShardReader(store, shard, columns, sizing, keyBytesConsumer);
   }
 
   private DeletingShardReader(
-      FileStore store, ShardFile shard, List<TableColumn> tableColumns, SplitSizing sizing) {
+      FileStore store,
+      ShardFile shard,
+      List<TableColumn> tableColumns,
+      SplitSizing sizing,
+      LongConsumer keyBytesConsumer) {
     List<TableColumn> columns = new ArrayList<>(tableColumns);
     DeleteLoader loader = new DeleteLoader(store, shard);
     // Stored snapshots have this sum, which omits the key columns. The qualifier covers them.
@@ -64,6 +79,7 @@ public final class DeletingShardReader implements ShardReader {
         hashSum += Hashing.xxh3_64().hashCharsToLong(key);
       }
     }
+    keyBytesConsumer.accept(loader.getKeyBytes());
     HashStream128 rowIndexHash = Hashing.xxh3_128().hashStream();
     for (LongIterator rowIndexes = deletedRowIndexes.getLongIterator(); rowIndexes.hasNext(); ) {
       long rowIndex = rowIndexes.next();
