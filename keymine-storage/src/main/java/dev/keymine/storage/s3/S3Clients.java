@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -32,6 +33,8 @@ final class S3Clients {
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
+  static final BackoffStrategy BACKOFF =
+      BackoffStrategy.exponentialDelayHalfJitter(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
   private static final int PRECONDITION_FAILED = 412;
 
   /** By endpoint; the empty string is the default. */
@@ -69,19 +72,22 @@ final class S3Clients {
   }
 
   private static S3Client createClient(String endpoint) {
-    BackoffStrategy backoff =
-        BackoffStrategy.exponentialDelayHalfJitter(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClient(UrlConnectionHttpClient.create())
             .overrideConfiguration(configuration ->
-                configuration.retryStrategy(
-                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                        .maxAttempts(MAX_ATTEMPT_COUNT)
-                        .backoffStrategy(backoff)
-                        .throttlingBackoffStrategy(backoff)
-                        .circuitBreakerEnabled(false)
-                        .build()));
+                configuration
+                    .addExecutionInterceptor(new ResponseBuffering())
+                    .retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(MAX_ATTEMPT_COUNT)
+                            .backoffStrategy(BACKOFF)
+                            .throttlingBackoffStrategy(BACKOFF)
+                            // A body without a length that is cut shows only as malformed XML.
+                            .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                            .circuitBreakerEnabled(false)
+                            .build()));
     if (!endpoint.isEmpty()) {
       builder.endpointOverride(URI.create(endpoint));
     }

@@ -1,10 +1,12 @@
 package dev.keymine.storage.s3;
 
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -15,8 +17,9 @@ import software.amazon.awssdk.utils.IoUtils;
 
 /** A range of one version of an object. A response that breaks off is resumed where it ended. */
 final class S3InputStream extends InputStream {
-  /** Each attempt has the client's own retries. A byte that arrives resets the count. */
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  // A read fails after both limits. Each attempt has the client's own retries, and may time out.
+  private static final int MIN_ATTEMPT_COUNT = 4;
+  private static final Duration RETRY_PERIOD = Duration.ofSeconds(25);
 
   private final @Nullable String endpoint;
   private final FileReference file;
@@ -51,14 +54,23 @@ final class S3InputStream extends InputStream {
     if (length == 0 || offset >= endOffset) {
       return length == 0 ? 0 : -1;
     }
+    long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return readResponse(buffer, bufferOffset, length);
       } catch (IOException | SdkException e) {
         close();
-        if (attemptCount == MAX_ATTEMPT_COUNT || Thread.currentThread().isInterrupted()) {
+        if ((attemptCount >= MIN_ATTEMPT_COUNT
+                && System.nanoTime() - startNanos > RETRY_PERIOD.toNanos())
+            || Thread.currentThread().isInterrupted()) {
           throw InputErrors.createUnavailable(file.path(), new IOException(e.getMessage(), e));
         }
+      }
+      try {
+        Thread.sleep(S3Clients.BACKOFF.computeDelay(attemptCount));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw KeymineException.from(e);
       }
     }
   }
@@ -69,7 +81,9 @@ final class S3InputStream extends InputStream {
       nextRequestBytes = Long.MAX_VALUE;
       response = requestRange();
       if (!Objects.equals(response.response().contentLength(), responseEndOffset - offset)) {
-        throw new IOException("the store did not return the requested range");
+        close();
+        throw InputErrors.createUnavailable(
+            file.path(), new IOException("the store did not return the requested range"));
       }
     }
     int count = response.read(buffer, bufferOffset, length);

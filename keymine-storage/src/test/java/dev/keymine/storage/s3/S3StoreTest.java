@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The responses that a real server gives only under load, from a mock. */
@@ -152,6 +153,40 @@ class S3StoreTest {
                 .planTable(new TableOptions(null, false, null, null, store.endpoint(), null)))
         .hasMessageContaining("s3://bucket/t/_delta_log")
         .hasMessageContaining("may not list it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "40,true", "0,false", "40,false"})
+  void retriesAListingThatIsCut(int sentBytes, boolean hasContentLength) throws IOException {
+    byte[] page =
+        ("<ListBucketResult>" + formatObject("t/a.csv") + "</ListBucketResult>")
+            .getBytes(StandardCharsets.UTF_8);
+    S3Store store =
+        startStore(exchange -> {
+          exchange.sendResponseHeaders(200, hasContentLength ? page.length : 0);
+          exchange
+              .getResponseBody()
+              .write(page, 0, requestCount.incrementAndGet() == 1 ? sentBytes : page.length);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+    assertThat(store.listDirectory("s3://bucket/t", ""))
+        .extracting(S3Store.Entry::name)
+        .containsExactly("a.csv");
+  }
+
+  @Test
+  void retriesADownloadThatIsCutRepeatedlyBeforeItsFirstByte() throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          exchange.sendResponseHeaders(206, 10);
+          exchange
+              .getResponseBody()
+              .write(CONTENT, 0, requestCount.incrementAndGet() <= 5 ? 0 : 10);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+    assertThat(file.readRange(0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
   }
 
   private static String formatTruncation(String token) {
