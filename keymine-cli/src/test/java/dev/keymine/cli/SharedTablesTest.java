@@ -14,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -202,6 +203,54 @@ class SharedTablesTest {
       assertThat(countShardsByWorker(snapshot)).hasSize(text.equals(padding) ? 2 : 1);
       assertThat(runJob(name, "canonical")).isEqualTo("FD 0->1\nUCC 0\n");
       minio.deleteObject(name + ".csv");
+    }
+  }
+
+  @Test
+  void readsAWholeObjectIfARangeWouldStartBeforeAClosingQuote() {
+    // The second range would start at the last line of the address, and find no other quote.
+    String row = "0," + "x".repeat(4093) + "\n";
+    int rowCount = (112 << 20) / row.length();
+    minio.putObject(
+        "address.csv",
+        "id,text\n"
+            + row.repeat(rowCount)
+            + "1,\"Gate 4\nOulu,FI\n\"\n"
+            + row.repeat(rowCount * 6 / 10));
+    assertThat(
+            createSnapshot("address", "address.csv", "--quote", "double")
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(rowCount + 1 + rowCount * 6 / 10);
+    minio.deleteObject("address.csv");
+  }
+
+  @Test
+  void repeatsARequestForEqualObjectsUntilOneChanges() {
+    minio.putObject("repeated/a.csv", "id\n1\n");
+    minio.putObject("repeated/b.csv", "id\n1\n");
+    Supplier<CommandResult> create =
+        () ->
+            createSnapshot(
+                "repeated", "repeated", "--equal-files", "replicas", "--request-id", "r");
+    assertThat(create.get().parseOutput().getString("id"))
+        .isEqualTo(create.get().parseOutput().getString("id"));
+    minio.putObject("repeated/b.csv", "id\n2\n");
+    create.get().assertFailure(2, "s3://lake/repeated/b.csv");
+  }
+
+  @Test
+  void refusesObjectsWhoseNamesOrTableShowThatTheyAreNotTheWholeTable() throws IOException {
+    minio.putObject("set/part-0-of-2.csv", "id\n1\n");
+    createSnapshot("set", "set").assertFailure(2, "part-1-of-2.csv");
+    try (Stream<Path> files = Files.list(LAKE.resolve("iceberg_vectors/data/region=north"))) {
+      assertThat(
+              files.map(file ->
+                  createSnapshot(
+                          "plain" + file.getFileName().hashCode(),
+                          "tables/" + LAKE.relativize(file))
+                      .error()))
+          .anyMatch(error -> error.contains("deleted rows"));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keymine.storage.file.GlobExpander;
 import dev.keymine.storage.file.SegmentGlob;
 import dev.keymine.storage.s3.S3Store;
 import dev.keymine.storage.spi.FileReference;
+import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
@@ -18,8 +19,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** The CSV or Parquet objects that {@code s3://} patterns match, by the rules of local patterns. */
-record ObjectListing(S3Store store, List<String> patterns) implements TableSource {
+/**
+ * The CSV or Parquet objects that {@code s3://} patterns match, by the rules of local patterns.
+ *
+ * @param grantedStore {@code store}, limited to the user's grants
+ */
+record ObjectListing(S3Store store, FileStore grantedStore, List<String> patterns)
+    implements TableSource {
   @Override
   public Plan planTable(TableOptions options) {
     Map<String, FileReference> files = new TreeMap<>();
@@ -32,8 +38,10 @@ record ObjectListing(S3Store store, List<String> patterns) implements TableSourc
       InputErrors.checkFileCount(files.size());
     }
     List<String> paths = List.copyOf(files.keySet());
-    if (!TableDirectories.namesOneFile(patterns, paths)) {
-      TableDirectories.checkPlainFiles(store, listTableCandidates());
+    if (TableDirectories.namesOneFile(patterns, paths)) {
+      new NamedFiles(store, grantedStore).checkFile(paths.getFirst(), paths.getFirst());
+    } else {
+      TableDirectories.checkPlainFiles(store, paths, listTableCandidates());
       TableDirectories.checkNotIcebergData(store, paths.getFirst());
     }
     return new Plan(
@@ -97,7 +105,8 @@ record ObjectListing(S3Store store, List<String> patterns) implements TableSourc
         throw InputErrors.createInvalidInput(
             metadataDirectory, "this table metadata exists, but the credentials may not list it");
       }
-      TableDirectories.checkPlainFiles(store, paths);
+      TableDirectories.checkPlainFiles(
+          store, paths, paths.isEmpty() ? paths : List.of(tableDirectory + "*"));
     });
     FileReference named = matches.isEmpty() ? store.findFile(pattern) : null;
     return named == null ? matches : List.of(named);

@@ -58,6 +58,11 @@ public record Storage(
   }
 
   @Override
+  public List<String> listSubdirectories(String directory) {
+    return selectGrantedStore(directory).listSubdirectories(directory);
+  }
+
+  @Override
   public boolean isDirectory(String path) {
     return selectGrantedStore(path).isDirectory(path);
   }

@@ -40,26 +40,35 @@ public final class TableDirectories {
    */
   public static @Nullable TableSource findSource(Storage storage, List<String> patterns) {
     String first = patterns.getFirst();
-    if (patterns.size() == 1) {
-      String path = storage.normalizePath(first);
-      String directory = path.isEmpty() ? "." : path;
-      if (TablePaths.isIcebergMetadata(path) && storage.findFile(path) != null) {
-        return Sources.createIceberg(storage, path);
-      }
-      if (("/" + path).endsWith(DELTA_LOG) && storage.isDirectory(path)) {
-        int end = path.length() - DELTA_LOG.length();
-        return Sources.createDelta(
-            storage, end < 0 ? "." : path.substring(0, end), /* besideIceberg= */ false);
-      }
-      boolean hasIceberg = hasIcebergMetadata(storage, directory);
-      if (storage.isDirectory(directory + DELTA_LOG)) {
-        return Sources.createDelta(storage, directory, hasIceberg);
-      }
-      if (hasIceberg) {
-        return Sources.createIceberg(storage, directory);
-      }
+    TableSource table = patterns.size() == 1 ? findTable(storage, first) : null;
+    return table == null && FileReference.isS3Path(first)
+        ? Sources.createListing(storage, patterns)
+        : table;
+  }
+
+  /** Returns the Delta or Iceberg table that {@code pattern} names, if any. */
+  static @Nullable TableSource findTable(FileStore store, String pattern) {
+    String path = store.normalizePath(pattern);
+    String directory = path.isEmpty() ? "." : path;
+    if (TablePaths.isIcebergMetadata(path) && store.findFile(path) != null) {
+      return Sources.createIceberg(store, path);
     }
-    return FileReference.isS3Path(first) ? Sources.createListing(storage, patterns) : null;
+    if (("/" + path).endsWith(DELTA_LOG) && store.isDirectory(path)) {
+      int end = path.length() - DELTA_LOG.length();
+      return Sources.createDelta(
+          store, end < 0 ? "." : path.substring(0, end), /* besideIceberg= */ false);
+    }
+    boolean hasIceberg = hasIcebergMetadata(store, directory);
+    if (store.isDirectory(directory + DELTA_LOG)) {
+      return Sources.createDelta(store, directory, hasIceberg);
+    }
+    return hasIceberg ? Sources.createIceberg(store, directory) : null;
+  }
+
+  static boolean isTableDirectory(FileStore store, String directory) {
+    return store.isDirectory(directory + DELTA_LOG)
+        || hasIcebergMetadata(store, directory)
+        || store.isDirectory(directory + HUDI_TIMELINE);
   }
 
   /** Returns whether {@code patterns} name a Delta or Iceberg table under {@code root}. */
@@ -75,35 +84,46 @@ public final class TableDirectories {
 
   /** A separate class, so that verifying the other does not load the sources. */
   private static final class Sources {
-    static TableSource createDelta(Storage storage, String directory, boolean besideIceberg) {
-      return new DeltaTable(storage, directory, besideIceberg);
+    static TableSource createDelta(FileStore store, String directory, boolean besideIceberg) {
+      return new DeltaTable(store, directory, besideIceberg);
     }
 
-    static TableSource createIceberg(Storage storage, String path) {
-      return new IcebergTable(storage, path);
+    static TableSource createIceberg(FileStore store, String path) {
+      return new IcebergTable(store, path);
     }
 
     static TableSource createListing(Storage storage, List<String> patterns) {
-      return new ObjectListing(storage.createS3Store(), patterns);
+      return new ObjectListing(storage.createS3Store(), storage, patterns);
     }
   }
 
-  /** One file that the user names is read as a plain file, wherever it lies. */
+  /** One file that the user names is read as a plain file, if {@link NamedFiles} accepts it. */
   public static boolean namesOneFile(List<String> patterns, List<String> paths) {
     return patterns.size() == 1 && patterns.equals(paths);
   }
 
   /**
-   * Throws {@code INVALID_INPUT} if any of the absolute {@code paths} lies in a table's directory.
+   * Throws {@code INVALID_INPUT} if any of the absolute {@code paths} lies in a table's directory,
+   * or is an uncommitted file of a {@link StreamingSink}.
    */
   public static void checkPlainFiles(FileStore store, Collection<String> paths) {
+    checkPlainFiles(store, paths, paths);
+  }
+
+  /** The same, but searches for tables and sinks only above {@code searchedPaths}. */
+  static void checkPlainFiles(
+      FileStore store, Collection<String> paths, Collection<String> searchedPaths) {
     Set<String> checkedDirectories = new HashSet<>();
-    for (String path : paths) {
+    for (String path : searchedPaths) {
       int rootLength = FileReference.isS3Path(path) ? FileReference.S3_PREFIX.length() : 0;
       for (int end = path.lastIndexOf('/');
           end > rootLength && checkedDirectories.add(path.substring(0, end));
           end = path.lastIndexOf('/', end - 1)) {
-        checkPlainDirectory(store, path.substring(0, end));
+        String directory = path.substring(0, end);
+        checkPlainDirectory(store, directory);
+        if (store.isDirectory(directory + StreamingSink.LOG)) {
+          new StreamingSink(store, directory).checkCommitted(paths);
+        }
       }
     }
   }
@@ -126,6 +146,7 @@ public final class TableDirectories {
   /** Returns the table's directory if the file at {@code path} is part of a table's metadata. */
   static @Nullable String findMarkedDirectory(String path) {
     int index = Math.max(path.indexOf(DELTA_LOG + "/"), path.indexOf(HUDI_TIMELINE + "/"));
+    index = Math.max(index, path.indexOf(StreamingSink.LOG + "/"));
     if (index < 0 && TablePaths.isIcebergMetadata(path)) {
       index = path.lastIndexOf(ICEBERG_METADATA + "/");
     }

@@ -5,6 +5,7 @@ import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.cli.option.OptionChecks;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.snapshot.FileNameEvidence;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
@@ -52,6 +53,7 @@ final class InputFiles {
     List<String> files = PartitionDirectories.filterPaths(listFiles(patterns), table);
     OptionChecks.require(
         !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
+    FileNameEvidence.checkNames(SnapshotDefinition.ofPatterns("profile", patterns, options), files);
     if (table.partitionColumns() == null) {
       // The manifest has absolute paths, and does not say which directories the user named.
       table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));

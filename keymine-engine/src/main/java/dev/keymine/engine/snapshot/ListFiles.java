@@ -1,6 +1,7 @@
 package dev.keymine.engine.snapshot;
 
 import dev.keymine.rpc.Request;
+import dev.keymine.storage.NamedFiles;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
@@ -41,7 +42,9 @@ public record ListFiles(List<String> patterns) implements Request<ListFiles.Resu
       }
       InputErrors.checkFileCount(paths.size());
     }
-    if (!TableDirectories.namesOneFile(patterns, List.copyOf(paths.values()))) {
+    if (TableDirectories.namesOneFile(patterns, List.copyOf(paths.values()))) {
+      NamedFiles.checkLocalFiles(dataRoot, paths);
+    } else {
       // A data root may itself lie in a table.
       FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
       List<String> realPaths = paths.keySet().stream().map(Path::toString).toList();

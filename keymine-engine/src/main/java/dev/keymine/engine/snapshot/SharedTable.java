@@ -16,17 +16,20 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.SnapshotSource;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,9 +183,9 @@ public final class SharedTable {
     try {
       return scan.scanFiles(parts);
     } catch (KeymineException e) {
-      // A range of a CSV file can end inside a quoted field. Whole files also give true line
-      // numbers.
-      if (e.getCode() != ErrorCode.INVALID_INPUT
+      // A range of a CSV file can end inside a quoted field, and the next one then has a row
+      // without an end. Whole files also give true line numbers.
+      if ((e.getCode() != ErrorCode.INVALID_INPUT && e.getCode() != ErrorCode.LIMIT_EXCEEDED)
           || schema.format() != TableSchema.Format.CSV
           || parts.size() == plan.files().size()) {
         throw e;
@@ -211,6 +214,8 @@ public final class SharedTable {
     String table = String.join(", ", definition.patterns());
     if (plan.kind() == TableSource.Kind.FILES) {
       SnapshotFiles.checkNoVersion(definition);
+      FileNameEvidence.checkNames(
+          definition, plan.files().stream().map(ShardFile::getPath).toList());
     } else if (definition.inputOptions().hasCsvOptions() || options.partitionColumns() != null) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -263,17 +268,56 @@ public final class SharedTable {
    * Throws {@code CONFLICT} unless this is the version, with the files, that {@code snapshot} has.
    */
   public void verifySnapshot(Snapshot snapshot) {
-    Set<ShardFile> storedFiles = new HashSet<>();
+    Set<ShardFile> storedFiles = new LinkedHashSet<>();
     for (Shard shard : snapshot.shards()) {
       if (shard.file() != null) {
         storedFiles.add(shard.file().withRange(0, Long.MAX_VALUE));
       }
     }
     if (!Objects.equals(plan.version(), snapshot.source().version())
-        || !storedFiles.equals(new HashSet<>(plan.files()))
         || (plan.schema() != null && !plan.schema().equals(snapshot.schema()))) {
       throw SnapshotVerifier.createConflict(
           snapshot, String.join(", ", definition.patterns()) + " has changed");
     }
+    Set<ShardFile> addedFiles = new LinkedHashSet<>(plan.files());
+    for (ShardFile file : storedFiles) {
+      if (!addedFiles.remove(file)) {
+        boolean exists =
+            plan.files().stream().anyMatch(other -> other.getPath().equals(file.getPath()));
+        throw SnapshotVerifier.createConflict(
+            snapshot, file.getPath() + (exists ? " has changed" : " was removed"));
+      }
+    }
+    Map<ShardFile, ComputeChecksum.Result> checksums = new HashMap<>();
+    for (ShardFile file : addedFiles) {
+      if (plan.kind() != TableSource.Kind.FILES
+          || definition.equalFiles() != SnapshotDefinition.EqualFiles.REPLICAS
+          || storedFiles.stream()
+              .noneMatch(stored -> isCopy(file, stored, snapshot.schema(), checksums))) {
+        throw SnapshotVerifier.createConflict(
+            snapshot, file.getPath() + " was added or has changed");
+      }
+    }
+  }
+
+  /**
+   * Returns whether a snapshot with {@code stored} omits {@code file}. Equal objects may have
+   * different ETags.
+   */
+  private boolean isCopy(
+      ShardFile file,
+      ShardFile stored,
+      TableSchema schema,
+      Map<ShardFile, ComputeChecksum.Result> checksums) {
+    Function<ShardFile, ComputeChecksum.Result> computeChecksum =
+        object -> workers.callAny(0, new ComputeChecksum(object));
+    return file.file().sizeBytes() == stored.file().sizeBytes()
+        && (schema.columns().stream()
+                .noneMatch(column -> column.origin() == TableColumn.Origin.DIRECTORY)
+            || TableCoverage.listPartitionDirectories(file.getPath())
+                .equals(TableCoverage.listPartitionDirectories(stored.getPath())))
+        && checksums
+            .computeIfAbsent(file, computeChecksum)
+            .equals(checksums.computeIfAbsent(stored, computeChecksum));
   }
 }

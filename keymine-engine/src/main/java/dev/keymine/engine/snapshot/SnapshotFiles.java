@@ -79,6 +79,8 @@ final class SnapshotFiles {
       fileCount += paths.size();
     }
     InputErrors.checkFileCount(fileCount);
+    FileNameEvidence.checkNames(
+        definition, pathsByWorker.values().stream().flatMap(List::stream).toList());
     // Merging replicas can only lower the count, so some mismatches are known before the scan.
     if (fileCount < definition.expectedShardCount()
         || definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT) {

@@ -6,18 +6,18 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
+import dev.keymine.storage.NamedFiles;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
-import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.iceberg.IcebergCatalogs;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -52,7 +52,7 @@ public final class SnapshotOperators {
   }
 
   private Acknowledgement checkFiles(VerifyFiles request) {
-    Map<Path, String> paths = new HashMap<>();
+    Map<Path, String> paths = new LinkedHashMap<>();
     for (String path : request.paths()) {
       String previousPath = paths.put(context.dataRoot().resolveFile(path), path);
       if (previousPath != null) {
@@ -61,13 +61,13 @@ public final class SnapshotOperators {
             "The manifest lists one file twice, as " + previousPath + " and as " + path);
       }
     }
+    NamedFiles.checkLocalFiles(context.dataRoot(), paths);
     return Acknowledgement.INSTANCE;
   }
 
   private ComputeChecksum.Result computeChecksum(ComputeChecksum request) {
     return new ComputeChecksum.Result(
-        ShardChecksums.computeFileChecksum(
-            new LocalFile(context.dataRoot().resolveFile(request.path()), request.path())));
+        ShardChecksums.computeFileChecksum(context.getStorage().openFile(request.file())));
   }
 
   private static ResolveTable.Result resolveTable(ResolveTable request) {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
+import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
 import dev.keymine.common.ComputePool;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +126,39 @@ class SharedTableTest {
         commit, Files.readString(commit).replace("numRecords\\\":1,", "numRecords\\\":2,"));
     assertThatThrownBy(() -> createSnapshot("a", -1))
         .hasMessageContaining("1 rows, but the table's metadata records 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delta_history", "iceberg_history", "iceberg_vectors"})
+  void readsADataFileAsAPlainFileOnlyIfItHasNoDeletedRows(String table) throws IOException {
+    copyTable(table, "w0");
+    List<String> intactPaths =
+        createSnapshot("a", -1).shards().stream()
+            .filter(shard -> shard.file().deletes().isEmpty())
+            .map(Shard::id)
+            .toList();
+    int refusalCount = 0;
+    for (File file :
+        FileUtils.listFiles(directory.resolve("w0/t").toFile(), new String[] {"parquet"}, true)) {
+      String path = directory.resolve("w0").relativize(file.toPath()).toString();
+      for (SnapshotDefinition definition :
+          List.of(
+              SnapshotDefinition.ofPatterns("a", List.of(path), InputOptions.DEFAULT),
+              SnapshotDefinition.ofManifest(
+                  "a",
+                  List.of(new ManifestShard("0", List.of(new ShardLocation("w0", path)))),
+                  InputOptions.DEFAULT))) {
+        if (intactPaths.contains(path)) {
+          assertThat(SnapshotBuilder.build(transport, List.of("w0"), TAG, definition).countRows())
+              .isPositive();
+        } else {
+          assertThatThrownBy(() -> SnapshotBuilder.build(transport, List.of("w0"), TAG, definition))
+              .hasMessageContainingAll(file.getName(), "deleted rows");
+          refusalCount++;
+        }
+      }
+    }
+    assertThat(refusalCount).isPositive();
   }
 
   private void copyTable(String table, String... workerIds) throws IOException {

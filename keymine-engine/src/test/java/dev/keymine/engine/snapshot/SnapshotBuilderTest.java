@@ -21,6 +21,7 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotBuilderTest {
@@ -370,6 +372,112 @@ class SnapshotBuilderTest {
     Files.writeString(directory.resolve("w0/a.csv"), text + "7,Oslo\n");
     assertRefused(
         () -> transport.call("w0", request.apply(0)), ErrorCode.SHARD_UNAVAILABLE, "has changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void refusesANumberedSetThatLacksAFile(int missingIndex) throws IOException {
+    for (int index = 0; index < 4; index++) {
+      if (index != missingIndex) {
+        addWorker("t/part-%05d-of-00004.csv".formatted(index), HEADER + index + ",Oslo\n");
+      }
+    }
+    for (String pattern : List.of("t", "t/*.csv", "*/part-*")) {
+      assertRefused(
+          () -> buildOnCluster(3, -1, EqualFiles.REFUSE, pattern),
+          ErrorCode.INVALID_INPUT,
+          "-of-00004.csv",
+          "is missing");
+    }
+    assertThat(buildOnCluster(3, 3, EqualFiles.REFUSE, "t").countRows()).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsCompleteNumberedSetsAndSubsetsThatAPatternSelects() throws IOException {
+    addWorker(
+        "a/x-1-of-2.csv",
+        HEADER + "1,Oslo\n",
+        "a/x-2-of-2.csv",
+        HEADER + "2,Oslo\n",
+        "b/x-1-of-2.csv",
+        HEADER + "3,Oslo\n");
+    assertThat(buildPatterns("a").countRows()).isEqualTo(2);
+    assertThat(buildPatterns("*/x-1-*").countRows()).isEqualTo(2);
+    assertThat(buildPatterns("b/x-1-of-2.csv").countRows()).isEqualTo(1);
+    assertRefused(() -> buildPatterns("."), ErrorCode.INVALID_INPUT, "x-2-of-2.csv", "is missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a.csv.bak",
+        "a.csv~",
+        "a.csv.~1~",
+        "a.csv.orig",
+        "a.csv.gz",
+        "a - Copy.csv",
+        "a copy 2.csv",
+        "a_old.csv",
+        "a.bak.csv"
+      })
+  void refusesAFileThatIsNamedAsACopyOfAnother(String name) throws IOException {
+    addWorker("t/a.csv", HEADER + "1,Oslo\n", "t/" + name, HEADER + "1,Bern\n");
+    // With a count, the copy could stand in for a missing shard.
+    for (int shardCount : new int[] {-1, 2}) {
+      assertRefused(
+          () -> buildOnCluster(1, shardCount, EqualFiles.REFUSE, "t"),
+          ErrorCode.INVALID_INPUT,
+          name,
+          "copy of t/a.csv");
+    }
+    assertThat(buildOnCluster(1, 2, EqualFiles.DISTINCT, "t").countRows()).isEqualTo(2);
+    assertThat(buildPatterns("t/a.csv", "t/" + name).countRows()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.csv,a.csv.1",
+    "a.csv,a.csv-20270101",
+    "part-1,part-1-a",
+    "a.csv,a_gold.csv",
+    "a.csv,b_old.csv"
+  })
+  void acceptsSimilarNamesOfDistinctFiles(String first, String second) throws IOException {
+    addWorker(first, HEADER + "1,Oslo\n", second, HEADER + "2,Bern\n");
+    assertThat(buildSnapshot(-1, EqualFiles.REFUSE).countRows()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K3", message = "Expecting code to raise a throwable")
+  void refusesADirectoryThatHasLostAFileWithoutACountInItsName() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n", "b.csv", HEADER + "1,Bern\n");
+    Files.delete(directory.resolve("w0/b.csv"));
+    assertRefused(() -> buildSnapshot(-1, EqualFiles.REFUSE), ErrorCode.INVALID_INPUT, "missing");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K4", message = "Expecting code to raise a throwable")
+  void refusesADivergedReplicaWithAnUnrelatedName() throws IOException {
+    addWorker("a.csv", HEADER + "1,Oslo\n2,Bern\n");
+    addWorker("b.csv", HEADER + "1,Oslo\n2,Rome\n");
+    assertRefused(() -> buildSnapshot(-1, EqualFiles.REFUSE), ErrorCode.INVALID_INPUT, "replica");
+  }
+
+  @Test
+  void refusesAFileThatAStreamingSinkHasNotCommitted() throws IOException {
+    addWorker(
+        "t/a b.csv",
+        HEADER + "1,Oslo\n",
+        "t/day=1/b.csv",
+        HEADER + "2,Bern\n",
+        "t/_spark_metadata/9.compact",
+        "v1\n{\"path\":\"file:///old/t/a%20b.csv\",\"action\":\"add\"}",
+        "t/_spark_metadata/10",
+        "v1\n{\"path\":\"file:///old/t/day=1/b.csv\",\"action\":\"add\"}");
+    assertThat(buildPatterns("t").countRows()).isEqualTo(2);
+    Files.writeString(directory.resolve("w0/t/day=1/retried.csv"), HEADER + "2,Bern\n3,Rome\n");
+    assertRefused(
+        () -> buildPatterns("t"), ErrorCode.INVALID_INPUT, "retried.csv", "_spark_metadata");
   }
 
   private static void assertRefused(

@@ -60,13 +60,27 @@ public record LocalStore(DataRoot root) implements FileStore {
     if (!isDirectory(directory)) {
       return List.of();
     }
+    return listNames(directory).stream()
+        .filter(name -> name.compareTo(firstName) >= 0)
+        .flatMap(name -> Stream.ofNullable(findEntry(directory + "/" + name)))
+        .toList();
+  }
+
+  @Override
+  public List<String> listSubdirectories(String directory) {
+    Path realPath = root.resolvePath(directory);
+    return listNames(directory).stream()
+        .filter(name -> {
+          BasicFileAttributes attributes =
+              FileStatus.findEntryAttributes(realPath.resolve(name), directory + "/" + name);
+          return attributes != null && attributes.isDirectory();
+        })
+        .toList();
+  }
+
+  private List<String> listNames(String directory) {
     try (Stream<Path> files = Files.list(root.resolvePath(directory))) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.compareTo(firstName) >= 0)
-          .sorted()
-          .flatMap(name -> Stream.ofNullable(findEntry(directory + "/" + name)))
-          .toList();
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(directory, e);
     } catch (UncheckedIOException e) {

@@ -17,6 +17,7 @@ import java.util.Properties;
 import java.util.logging.Level;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -134,6 +135,12 @@ public record IcebergCatalogs(Path configurationFile) {
     try (JdbcCatalog catalog =
         new JdbcCatalog(_ -> recorder, null, /* initializeCatalogTables= */ false)) {
       catalog.initialize(catalogName, properties);
+      // The catalog would load the table that a metadata table describes.
+      if (MetadataTableType.from(identifier.name()) != null
+          && !(catalog.namespaceExists(identifier.namespace())
+              && catalog.listTables(identifier.namespace()).contains(identifier))) {
+        throw new IOException("it does not exist, or is a metadata table, which has no data files");
+      }
       var _ = catalog.loadTable(identifier);
       throw new IOException("the catalog names no metadata file for it");
     } catch (NotFoundException e) {

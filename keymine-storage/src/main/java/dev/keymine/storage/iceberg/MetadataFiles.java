@@ -43,6 +43,9 @@ record MetadataFiles(FileStore store, String tableDirectory) {
     List<FileStore.Entry> entries = listNewestFirst(tableDirectory + "/metadata");
     FileReference hinted = findHintedFile(entries);
     if (hinted != null) {
+      if (snapshotId == null) {
+        checkNotRelocated(hinted);
+      }
       return hinted;
     }
     for (FileStore.Entry entry : entries) {
@@ -58,6 +61,32 @@ record MetadataFiles(FileStore store, String tableDirectory) {
                     ? "only the catalog of this Iceberg table knows its current version"
                     : "no file in metadata/ has the snapshot " + snapshotId,
                 findLastUpdated(entries).path()));
+  }
+
+  /**
+   * A catalog in which a Hadoop table was registered commits to its {@code write.metadata.path}.
+   */
+  private void checkNotRelocated(FileReference hinted) {
+    for (String name : store.listSubdirectories(tableDirectory)) {
+      // Excludes partition directories, of which an imported table may have thousands.
+      if (name.equals("data") || name.equals("metadata") || !name.matches("[\\w-]+")) {
+        continue;
+      }
+      List<FileStore.Entry> entries = listNewestFirst(tableDirectory + "/" + name);
+      if (entries.isEmpty()) {
+        continue;
+      }
+      FileReference file = findLastUpdated(entries);
+      TableMetadata other = readMetadata(store, file);
+      TableMetadata current = readMetadata(store, hinted);
+      if (Objects.equals(other.uuid(), current.uuid())
+          && other.lastUpdatedMillis() > current.lastUpdatedMillis()) {
+        throw InputErrors.createInvalidInput(
+            tableDirectory,
+            "its version hint is stale, because a catalog has written %s; pass iceberg://CATALOG/NAMESPACE/TABLE, or the path of the metadata file that the catalog names"
+                .formatted(file.path()));
+      }
+    }
   }
 
   private List<FileStore.Entry> listNewestFirst(String directory) {

@@ -83,8 +83,25 @@ public record S3Store(@Nullable String endpoint, Path scratchDirectory) implemen
     return entries;
   }
 
+  @Override
+  public List<String> listSubdirectories(String directory) {
+    S3Path parent = S3Path.parse(directory);
+    ListObjectsV2Request request = describeListing(parent).delimiter("/").build();
+    return S3Clients.call(
+        endpoint,
+        directory,
+        client ->
+            streamPages(client, request)
+                .flatMap(page -> page.commonPrefixes().stream())
+                .map(child ->
+                    child
+                        .prefix()
+                        .substring(parent.getPrefix().length(), child.prefix().length() - 1))
+                .toList());
+  }
+
   /**
-   * Passes each object at any depth below {@code directory} to {@code visitor}, named by its path
+   * * Passes each object at any depth below {@code directory} to {@code visitor}, named by its path
    * from there.
    */
   public void visitTree(String directory, Consumer<Entry> visitor) {

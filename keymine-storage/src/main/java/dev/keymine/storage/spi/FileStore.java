@@ -22,6 +22,9 @@ public interface FileStore {
    */
   List<Entry> listDirectory(String directory, String firstName);
 
+  /** Returns the names of the directories directly in {@code directory}, which exists. */
+  List<String> listSubdirectories(String directory);
+
   /** Returns whether {@code path} is a directory, or the prefix of an object. */
   boolean isDirectory(String path);
 

@@ -8,6 +8,7 @@ import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -92,6 +93,15 @@ class DeltaTableTest {
         .hasMessageContainingAll("'v'", "--partition-time-zone");
     assertThat(readLines(null, "Europe/Berlin"))
         .containsExactly("1,2026-03-01T09:00:00Z", "2,2026-03-01T09:00:00Z");
+  }
+
+  /** A writer in Europe/Berlin records this value for 09:00Z, and a writer in UTC for 10:00Z. */
+  @Test
+  @ExpectedFailure(bug = "K11", message = "1,2026-03-01T10:00:00Z")
+  void readsATimestampPartitionInItsWritersZone() throws Exception {
+    createTable("timestamp", "'v'");
+    addRow(1, "'v':'2026-03-01 10:00:00'");
+    assertThat(readLines(null, null)).containsExactly("1,2026-03-01T09:00:00Z");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.LocalStore;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,6 +31,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -214,6 +216,52 @@ class IcebergTableTest {
     appendRows("'b' w, 2 id");
     assertThatThrownBy(() -> readLines(resolveTable()))
         .hasMessageContaining("schema.name-mapping.default");
+  }
+
+  @Test
+  void refusesTheNameOfAMetadataTable() {
+    IcebergCatalogs catalogs = new IcebergCatalogs(directory.resolve("catalogs"));
+    assertThatThrownBy(() -> catalogs.resolveTable("iceberg://lake/db/t/files"))
+        .hasMessageContaining("metadata table");
+    catalog.createTable(TableIdentifier.of("db", "files"), SCHEMA);
+    assertThat(catalogs.resolveTable("iceberg://lake/db/files")).contains("db/files/metadata");
+  }
+
+  @Test
+  void refusesAVersionHintAfterACatalogCommitsToAnotherSubdirectory() throws Exception {
+    registerHadoopTable("db/t/relocated");
+    appendRows("2 id, 'b' v");
+    assertThatThrownBy(() -> readLines("db/t")).hasMessageContaining("db/t/relocated/");
+  }
+
+  /** The commit changes no byte under the table's directory. */
+  @Test
+  @ExpectedFailure(bug = "K12", message = "Expecting code to raise a throwable")
+  void refusesAVersionHintAfterACatalogCommitsOutsideTheTable() throws Exception {
+    registerHadoopTable("elsewhere");
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    assertThatThrownBy(() -> readLines("db/t")).hasMessageContaining("catalog");
+  }
+
+  /**
+   * Gives the table a Hadoop table's layout, and registers that with {@code write.metadata.path}.
+   */
+  private void registerHadoopTable(String metadataDirectory) throws IOException {
+    Path metadata = directory.resolve("db/t/metadata");
+    Path first = Files.copy(Path.of(resolveTable()), metadata.resolve("v1.metadata.json"));
+    catalog.dropTable(IDENTIFIER, false);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(metadata, "0*.metadata.json")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    Files.writeString(metadata.resolve("version-hint.text"), "1\n");
+    assertThat(readLines("db/t")).containsExactly("1,a");
+    table = catalog.registerTable(IDENTIFIER, first.toString());
+    table
+        .updateProperties()
+        .set("write.metadata.path", directory.resolve(metadataDirectory).toString())
+        .commit();
   }
 
   private void configureCatalog(String type, String uri, String otherLine) throws IOException {
