@@ -3,6 +3,7 @@ package dev.keymine.report.model;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.lattice.ColumnStatistics;
+import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.ItemCounter;
 import dev.keymine.lattice.ItemCounts;
 import dev.keymine.lattice.ProfileResult;
@@ -95,8 +96,17 @@ public final class ResultReader implements AutoCloseable {
    */
   public int findLevelWithin(long maxItemCount) {
     long[] counts = new long[header.columnClasses().size() + 1];
-    for (BlockHeader block : blocks.getHeaders()) {
-      counts[block.minLevel()] += block.itemCount();
+    for (int blockIndex = 0; blockIndex < blocks.getBlockCount(); blockIndex++) {
+      BlockHeader blockHeader = blocks.getHeaders().get(blockIndex);
+      if (blockHeader.minLevel() == blockHeader.maxLevel()) {
+        counts[blockHeader.minLevel()] += blockHeader.itemCount();
+      } else {
+        // A block of a version 1 file mixes levels.
+        ItemBlock block = blocks.readBlock(blockIndex);
+        for (int i = 0; i < block.size(); i++) {
+          counts[Blocks.countBits(block.lhs(), i)]++;
+        }
+      }
     }
     long total = 0;
     for (int level = 0; level < counts.length; level++) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.lattice.ProfileResult;
 import dev.keymine.report.TestResults;
 import dev.keymine.report.TestTable;
+import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.ResultItem;
 import dev.keymine.report.model.ResultReader;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -119,6 +122,29 @@ class ResultDiffTest {
       }
     }
     assertThat(limitedCount).isGreaterThan(10);
+  }
+
+  @Test
+  void comparesTheLowLevelsOfAVersion1FileThatExceedsTheBudget() throws URISyntaxException {
+    TestTable table = TestTable.createOrderLines();
+    TestTable duplicated =
+        new TestTable(
+            table.names(), List.of(table.rows().getLast(), table.rows().getLast()), false);
+    ResultReader after = ResultReader.of(duplicated.computeResult());
+    try (ResultReader before =
+        ResultFile.open(Path.of(getClass().getResource("/version-1.result").toURI()))) {
+      long budgetBytes =
+          (before.getBlocks().getItemCount() - 1) * ResultOracle.getBytesPerItem(before);
+
+      ResultDiff diff = ResultDiff.compare(before, after, 1000, true, budgetBytes);
+
+      assertThat(diff.levelLimit()).isEqualTo(1);
+      assertThat(diff.lost().items()).containsExactly(new ResultItem("key", List.of("note"), null));
+      assertThat(diff)
+          .isEqualTo(
+              ResultDiff.compare(
+                  ResultReader.of(table.computeResult()), after, 1000, true, budgetBytes));
+    }
   }
 
   /** Profiles some rows and columns of {@code table}, in another column order. */
