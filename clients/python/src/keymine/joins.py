@@ -75,6 +75,7 @@ class ForeignKeys:
 
     @property
     def references(self) -> list[Inclusion]:
+        """The inclusions that a heuristic takes for foreign keys. Only their counts are exact."""
         return [item for item in self.inclusions if item.verdict == "reference"]
 
     def export(self, format: str = "summary") -> str:

@@ -86,7 +86,7 @@ export async function createForeignKeyPanel(job, query, signal) {
     html('nav', {class: 'tabs', 'aria-label': 'Verdict'}, createLinks([...VERDICTS].map(([name, {label}]) =>
       [`${label} (${formatCount(listItems(name).length)})`, formatLink(['jobs', job.id], {verdict: name}), name === verdict]))),
     createCard(null,
-        createHint(VERDICTS.get(verdict).hint, ` The counts are exact, and the limit on orphan rows is ${report.max_error}.`),
+        createHint(VERDICTS.get(verdict).hint, ` That verdict is a heuristic. The counts are exact, and the limit on orphan rows is ${report.max_error}.`),
         createPagedTable(query, (offset) => formatLink(['jobs', job.id], {verdict, offset}), [
           ['From', (item) => createTableColumns(item.table, item.columns)],
           ['To', (item) => createTableColumns(item.referenced_table, item.referenced_columns)],

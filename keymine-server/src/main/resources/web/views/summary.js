@@ -22,7 +22,7 @@ export async function createSummaryPanel(job, query, signal) {
           html('div', {class: 'scroll'}, createDiagram(summary, linkToGroup))),
       createCard('Top dependencies',
           createHint('Redundancy is the number of rows minus the number of distinct LHS values.',
-              ' A dependency is real if chance predicts many violations, and there are none.',
+              ' A dependency counts as real if chance predicts many violations, and there are none. That is a statistical judgment.',
               hasEstimates && ' ? marks an LHS that the job has not counted.'),
           createDependencyTable(summary, linkToGroup)),
     ],
@@ -59,6 +59,7 @@ function createKeysCard(summary, allKeysLink) {
     : 'No key was found in the checked levels.';
   return createCard('Best keys',
       createTable(columns, summary.keys, emptyText),
+      summary.keys.length > 0 && createHint('Each holds on every row. Whether it is real or accidental is a statistical judgment.'),
       summary.key_count > summary.keys.length && createHint('By evidence, size and NULLs. ',
           html('a', {href: allKeysLink}, `All ${formatCount(summary.key_count)} keys`)));
 }

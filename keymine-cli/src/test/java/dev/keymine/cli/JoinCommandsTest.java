@@ -243,7 +243,8 @@ class JoinCommandsTest {
             "Foreign keys (1)",
             "depots (manager) -> staff (id)",
             "Probably accidental",
-            "depots (depot_id) -> staff (id)");
+            "depots (depot_id) -> staff (id)",
+            "Which inclusions are foreign keys is a heuristic.");
   }
 
   @Test

@@ -47,7 +47,7 @@ final class ForeignKeyText {
         selectItems(report, ForeignKeyReport.Verdict.ACCIDENTAL),
         limit,
         text);
-    text.append('\n');
+    text.append("\nThe counts are exact. Which inclusions are foreign keys is a heuristic.\n");
     for (JsonObject key : report.getObjects("keys")) {
       text.append(
               key.getBoolean("searched")

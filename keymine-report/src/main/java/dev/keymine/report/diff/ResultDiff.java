@@ -168,7 +168,7 @@ public record ResultDiff(
     if (accidentalChangeCount > 0) {
       text.append('\n')
           .append(Phrases.formatCount(accidentalChangeCount, "change is", "changes are"))
-          .append(" explained by chance or by a changed key; --all includes them.\n");
+          .append(" probably explained by chance or by a changed key; --all includes them.\n");
     }
     return text.toString();
   }
