@@ -14,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -223,6 +224,66 @@ class SharedTablesTest {
                 .getLong("row_count"))
         .isEqualTo(rowCount + 1 + rowCount * 6 / 10);
     minio.deleteObject("address.csv");
+  }
+
+  @Test
+  void listsRowsByTheirPositionInADividedObject() {
+    String padding = "x".repeat(5000);
+    minio.putObject(
+        "numbered.csv",
+        IntStream.rangeClosed(1, 36_000)
+            .mapToObj(id -> id + "," + id % 35_998 + "," + padding + "\n")
+            .collect(Collectors.joining("", "id,code,text\n", "")));
+    assertThat(createSnapshot("numbered", "numbered.csv").parseOutput().getObjects("shards"))
+        .hasSize(2);
+    assertThat(
+            run(
+                    "violations",
+                    "--snapshot",
+                    "numbered",
+                    "--lhs",
+                    "code",
+                    "--minority-only",
+                    "--columns",
+                    "id")
+                .assertSuccess()
+                .lines()
+                .skip(1))
+        .containsExactly(
+            "1,\"s3://lake/numbered.csv\",35999,false,\"35999\"",
+            "2,\"s3://lake/numbered.csv\",36000,false,\"36000\"");
+    assertThat(
+            run("explain", "--snapshot", "numbered", "--lhs", "code", "--json")
+                .parseOutput()
+                .getObjects("witness"))
+        .hasSize(2)
+        .allSatisfy(row ->
+            assertThat(row.getObject("values"))
+                .containsEntry("id", String.valueOf(row.getLong("row"))));
+    minio.deleteObject("numbered.csv");
+  }
+
+  /** Version 3 only adds deletion vectors to the files of version 2. */
+  @Test
+  void listsRowsByTheirPositionInAFileWithDeletedRows() {
+    IntFunction<List<String>> listPositions =
+        version ->
+            run(
+                    "violations",
+                    LAKE.resolve("delta_history"),
+                    "--table-version",
+                    version,
+                    "--lhs",
+                    "region",
+                    "--nulls",
+                    "equal",
+                    "--columns",
+                    "id")
+                .assertSuccess()
+                .lines()
+                .map(line -> line.replaceAll("^\\d+,|(true|false),", ""))
+                .toList();
+    assertThat(listPositions.apply(3)).hasSizeGreaterThan(10).isSubsetOf(listPositions.apply(2));
   }
 
   @Test

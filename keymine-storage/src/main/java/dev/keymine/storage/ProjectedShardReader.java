@@ -75,6 +75,11 @@ final class ProjectedShardReader implements ShardReader {
     }
 
     @Override
+    public long findFileRowIndex(int rowIndex) {
+      return fileBatch.findFileRowIndex(rowIndex);
+    }
+
+    @Override
     public ColumnValues getColumn(int columnIndex) {
       ColumnConstant constant = constants[columnIndex];
       return constant == null

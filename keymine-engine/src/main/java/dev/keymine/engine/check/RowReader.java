@@ -15,6 +15,7 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -93,7 +94,9 @@ record RowReader(ClusterSession session) {
         Arrays.stream(columnIndexes)
             .mapToObj(i -> ValueType.parseName(ReadRow.getTypeName(columns.get(i))))
             .toList();
-    List<byte[]> rows = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE).rows();
+    ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
+    List<byte[]> rows = result.rows();
+    long[] rowNumbers = computeRowNumbers(shardIndex, result);
     for (int i = 0; i < rowIndexes.length; i++) {
       Map<String, @Nullable String> values = new LinkedHashMap<>();
       for (String value :
@@ -104,8 +107,36 @@ record RowReader(ClusterSession session) {
       described.put(
           new FindRows.RowId(shardIndex, rowIndexes[i]),
           new Explanation.Row(
-              session.snapshot.shards().get(shardIndex).id(), rowIndexes[i] + 1, values));
+              getFileName(session.snapshot.shards().get(shardIndex)), rowNumbers[i], values));
     }
+  }
+
+  /**
+   * Returns the name that locates a row, together with its number. The ranges of a file share it.
+   */
+  static String getFileName(Shard shard) {
+    return shard.file() == null ? shard.id() : shard.file().getPath();
+  }
+
+  /** Returns the number of each row of {@code result} in its whole file, from 1. */
+  long[] computeRowNumbers(int shardIndex, ReadRow.Result result) {
+    long firstNumber = 1 + countPrecedingCsvRows(session.snapshot.shards().get(shardIndex).file());
+    return Arrays.stream(result.fileRowIndexes()).map(index -> firstNumber + index).toArray();
+  }
+
+  private long countPrecedingCsvRows(@Nullable ShardFile range) {
+    if (range == null
+        || range.startOffset() == 0
+        || session.snapshot.schema().format() != TableSchema.Format.CSV) {
+      return 0;
+    }
+    return session.snapshot.shards().stream()
+        .filter(shard ->
+            shard.file() != null
+                && shard.file().getPath().equals(range.getPath())
+                && shard.file().startOffset() < range.startOffset())
+        .mapToLong(Shard::rowCount)
+        .sum();
   }
 
   /** Reads the ascending {@code rowIndexes} of a shard in one pass; see {@link ReadRow}. */

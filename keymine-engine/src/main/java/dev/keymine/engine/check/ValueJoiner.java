@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -47,6 +46,11 @@ final class ValueJoiner implements AutoCloseable {
   /** The position of a row, followed by the caller's record. */
   private final ExternalSorter entries;
 
+  /** Receives a record, the number of its row in the file, and the row's encoded values. */
+  interface RowConsumer {
+    void acceptRow(byte[] record, long rowNumber, byte[] values);
+  }
+
   /** Uses up to three times {@code memoryBytes}. */
   ValueJoiner(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
@@ -65,7 +69,7 @@ final class ValueJoiner implements AutoCloseable {
   }
 
   /** Passes each record and its row's encoded values to {@code consumer}, in any order. */
-  void joinValues(BiConsumer<byte[], byte[]> consumer) {
+  void joinValues(RowConsumer consumer) {
     long rowBytes = estimateRowBytes();
     Iterator<byte[]> sorted = entries.iterator();
     Queue<byte[]> deferred = new PriorityQueue<>(Arrays::compareUnsigned);
@@ -90,7 +94,7 @@ final class ValueJoiner implements AutoCloseable {
       // An empty listing has the same types as any other.
       joinBatch(
           Map.of(order.findRow(0).shardIndex(), List.of(new byte[Long.BYTES])),
-          (_, _) -> {},
+          (_, _, _) -> {},
           _ -> {});
     }
     return List.of(traits);
@@ -105,9 +109,7 @@ final class ValueJoiner implements AutoCloseable {
    * Passes the entries whose values do not fit to {@code defer}. Returns the mean size of a row.
    */
   private long joinBatch(
-      Map<Integer, List<byte[]>> entriesByShard,
-      BiConsumer<byte[], byte[]> consumer,
-      Consumer<byte[]> defer) {
+      Map<Integer, List<byte[]>> entriesByShard, RowConsumer consumer, Consumer<byte[]> defer) {
     long entryCount = entriesByShard.values().stream().mapToLong(List::size).sum();
     RowReader reader = new RowReader(session);
     Map<Integer, ReadRow.Result> rowsByShard = new ConcurrentHashMap<>();
@@ -126,13 +128,15 @@ final class ValueJoiner implements AutoCloseable {
     for (Map.Entry<Integer, List<byte[]>> shard : entriesByShard.entrySet()) {
       ReadRow.Result result = Objects.requireNonNull(rowsByShard.get(shard.getKey()));
       Arrays.setAll(traits, i -> traits[i].merge(result.traits().get(i)));
-      Iterator<byte[]> rows = result.rows().iterator();
+      long[] rowNumbers = reader.computeRowNumbers(shard.getKey(), result);
       rowCount += result.rows().size();
       shard.getValue().stream().skip(result.rows().size()).forEach(defer);
-      for (byte[] entry : shard.getValue().subList(0, result.rows().size())) {
-        byte[] values = rows.next();
+      for (int i = 0; i < rowNumbers.length; i++) {
+        byte[] entry = shard.getValue().get(i);
+        byte[] values = result.rows().get(i);
         valueBytes += values.length;
-        consumer.accept(Arrays.copyOfRange(entry, Long.BYTES, entry.length), values);
+        consumer.acceptRow(
+            Arrays.copyOfRange(entry, Long.BYTES, entry.length), rowNumbers[i], values);
       }
     }
     return valueBytes / rowCount;

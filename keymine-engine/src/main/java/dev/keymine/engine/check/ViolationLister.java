@@ -23,6 +23,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -98,9 +99,15 @@ final class ViolationLister {
       try (ValueJoiner joiner = new ValueJoiner(session, columnIndexes, shareBytes)) {
         Tally tally = selectFirstRows(row -> joiner.addRecord(row.position(), row.encodeRecord()));
         AtomicLong sizeBytes = new AtomicLong();
-        joiner.joinValues((record, values) -> {
+        joiner.joinValues((record, rowNumber, values) -> {
           checkSize(sizeBytes.addAndGet(rowHeaderBytes + values.length), tally);
-          rows.addRecord(ListedRow.decodeRecord(record).encodeRecord(values));
+          rows.addRecord(
+              ListedRow.decodeRecord(record)
+                  .encodeRecord(
+                      ByteBuffer.allocate(Long.BYTES + values.length)
+                          .putLong(rowNumber)
+                          .put(values)
+                          .array()));
         });
         header = createHeader(tally, joiner.findTraits());
       }
@@ -225,7 +232,7 @@ final class ViolationLister {
     int[] orderingColumns = ordering.listColumnIndexes();
     try (ValueJoiner joiner = new ValueJoiner(session, orderingColumns, shareBytes)) {
       source.accept(row -> joiner.addRecord(row.position(), row.encodeRecord()));
-      joiner.joinValues((record, values) -> {
+      joiner.joinValues((record, _, values) -> {
         byte[] sortKey =
             ordering.createSortKey(ViolationFile.decodeValues(values, orderingColumns.length));
         sorter.addRecord(GroupRow.decodeRecord(record).withSortKey(sortKey).encodeRecord());
@@ -306,11 +313,12 @@ final class ViolationLister {
       FindRows.RowId id = order.findRow(row.position());
       ViolationFile.startRow(
           groupNumber,
-          session.snapshot.shards().get(id.shardIndex()).id(),
-          id.rowIndex() + 1,
+          RowReader.getFileName(session.snapshot.shards().get(id.shardIndex())),
+          ByteBuffer.wrap(record).getLong(ListedRow.SIZE_BYTES),
           row.keep(),
           file);
-      file.write(record, ListedRow.SIZE_BYTES, record.length - ListedRow.SIZE_BYTES);
+      int valuesOffset = ListedRow.SIZE_BYTES + Long.BYTES;
+      file.write(record, valuesOffset, record.length - valuesOffset);
     }
     file.flush();
   }

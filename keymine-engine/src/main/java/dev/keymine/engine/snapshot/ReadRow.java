@@ -40,9 +40,12 @@ public record ReadRow(
    * The values.
    *
    * @param rows as {@link ViolationFile#encodeValues} returns them
+   * @param fileRowIndexes the position of each row in its Parquet file, or in its range of a CSV
+   *     file
    * @param traits by requested column
    */
-  public record Result(List<byte[]> rows, List<ViolationFile.Traits> traits) {}
+  public record Result(
+      List<byte[]> rows, long[] fileRowIndexes, List<ViolationFile.Traits> traits) {}
 
   /**
    * Returns the type of the returned values. An unsupported column has no type that all shards

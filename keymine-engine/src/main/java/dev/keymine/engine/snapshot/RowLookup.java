@@ -46,6 +46,7 @@ final class RowLookup {
   private final Map<Integer, ValueType> storedTypes = new HashMap<>();
 
   private final RowBudget rows;
+  private final long[] fileRowIndexes;
 
   /** By schema index. Threads only ever set an element. */
   private final boolean[] hasMalformedText;
@@ -67,6 +68,7 @@ final class RowLookup {
       }
     }
     hasMalformedText = new boolean[columns.size()];
+    fileRowIndexes = request.rowIndexes().clone();
     valueForms = new AtomicIntegerArray(columns.size());
     rows = new RowBudget(request.rowIndexes().length, request.maxBytes());
   }
@@ -85,7 +87,9 @@ final class RowLookup {
     long endRowIndex = request.rowIndexes()[request.rowIndexes().length - 1] + 1;
     new ShardPass(request.file(), request.schema().withColumns(readColumns), request.checksum())
         .readBatches(storage, compute, endRowIndex, this::copyRows);
-    return new ReadRow.Result(rows.listRows(), listTraits());
+    List<byte[]> readRows = rows.listRows();
+    return new ReadRow.Result(
+        readRows, Arrays.copyOf(fileRowIndexes, readRows.size()), listTraits());
   }
 
   private List<ViolationFile.Traits> listTraits() {
@@ -129,6 +133,12 @@ final class RowLookup {
         Math.min(countRowsBefore(firstRowIndex + batch.getRowCount()), rows.getRowCount()) - start;
     if (rowCount <= 0) {
       return;
+    }
+    for (int i = start; i < start + rowCount; i++) {
+      long fileRowIndex = batch.findFileRowIndex((int) (request.rowIndexes()[i] - firstRowIndex));
+      if (fileRowIndex >= 0) {
+        fileRowIndexes[i] = fileRowIndex;
+      }
     }
     List<List<byte @Nullable []>> values = new ArrayList<>(rowCount);
     for (int i = 0; i < rowCount; i++) {

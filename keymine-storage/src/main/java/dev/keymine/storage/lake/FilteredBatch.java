@@ -22,6 +22,11 @@ final class FilteredBatch implements RowBatch {
   }
 
   @Override
+  public long findFileRowIndex(int rowIndex) {
+    return batch.findFileRowIndex(rowIndexes[rowIndex]);
+  }
+
+  @Override
   public ColumnValues getColumn(int columnIndex) {
     return switch (batch.getColumn(columnIndex)) {
       case ColumnValues.Bytes bytes ->

@@ -7,6 +7,7 @@ import dev.keymine.storage.parquet.ValueType.Kind;
 import dev.keymine.storage.parquet.codec.PlainDecoder;
 import dev.keymine.storage.spi.ColumnValues;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ final class ColumnConverter {
   private final BigInteger scaleFactor;
   private final long unitsPerSecond;
   private final long intMask;
+
   private final @Nullable LegacyCalendar calendar;
 
   /** Added to each floating-point value: 0.0 makes -0.0 positive, and -0.0 changes nothing. */
@@ -90,6 +92,13 @@ final class ColumnConverter {
       long targetUnitsPerSecond = scaleFactor.longValueExact();
       for (int i = outputStart; i < end; i++) {
         output[i] = readTimestamp(input).countUnits(targetUnitsPerSecond);
+      }
+      return;
+    }
+    if (target.kind() == Kind.DOUBLE
+        && (source.kind() == Kind.UINT64 || source.kind() == Kind.DECIMAL)) {
+      for (int i = outputStart; i < end; i++) {
+        output[i] = convertToDouble(new BigInteger(readDecimal(input)));
       }
       return;
     }
@@ -176,12 +185,24 @@ final class ColumnConverter {
   private static long convertToDouble(long value) {
     double converted = (double) value;
     if ((long) converted != value || value == Long.MAX_VALUE) {
-      throw new IllegalArgumentException(
-          "another shard stores it as floating point, which cannot hold the integer "
-              + value
-              + " exactly");
+      throw createInexactError(value);
     }
     return Double.doubleToLongBits(converted);
+  }
+
+  private static long convertToDouble(BigInteger value) {
+    double converted = value.doubleValue();
+    if (Double.isInfinite(converted) || !new BigDecimal(converted).toBigInteger().equals(value)) {
+      throw createInexactError(value);
+    }
+    return Double.doubleToLongBits(converted);
+  }
+
+  private static IllegalArgumentException createInexactError(Number value) {
+    return new IllegalArgumentException(
+        "another shard stores it as floating point, which cannot hold the integer "
+            + value
+            + " exactly");
   }
 
   private long convertToLong(byte[] bytes, int start, int end) {

@@ -14,6 +14,7 @@ final class ParquetBatch implements RowBatch {
   private final List<ColumnBinding> bindings;
   private final ColumnDecoder decoder;
   private final List<List<PageSlice>> slicesByColumn;
+  private final long firstRowIndex;
   private final int rowCount;
   private int loadedColumnIndex;
   private @Nullable ColumnValues loadedValues;
@@ -24,17 +25,24 @@ final class ParquetBatch implements RowBatch {
       List<ColumnBinding> bindings,
       ColumnDecoder decoder,
       List<List<PageSlice>> slicesByColumn,
+      long firstRowIndex,
       int rowCount) {
     this.file = file;
     this.bindings = bindings;
     this.decoder = decoder;
     this.slicesByColumn = slicesByColumn;
+    this.firstRowIndex = firstRowIndex;
     this.rowCount = rowCount;
   }
 
   @Override
   public int getRowCount() {
     return rowCount;
+  }
+
+  @Override
+  public long findFileRowIndex(int rowIndex) {
+    return firstRowIndex + rowIndex;
   }
 
   @Override

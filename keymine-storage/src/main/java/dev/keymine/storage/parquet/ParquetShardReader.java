@@ -213,7 +213,7 @@ public final class ParquetShardReader implements ShardReader {
       WeakReference<ColumnDecoder> idle = idleDecoders.poll();
       ColumnDecoder decoder =
           Objects.requireNonNullElseGet(idle == null ? null : idle.get(), ColumnDecoder::new);
-      consumer.accept(new ParquetBatch(file, bindings, decoder, slices, rowCount));
+      consumer.accept(new ParquetBatch(file, bindings, decoder, slices, firstRowIndex, rowCount));
       idleDecoders.add(new WeakReference<>(decoder));
     }
   }

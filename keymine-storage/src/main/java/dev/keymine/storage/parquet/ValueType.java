@@ -148,8 +148,11 @@ public record ValueType(Kind kind, int precision, int scale) {
       int integerDigits = Math.max(precision - scale, other.precision - other.scale);
       return new ValueType(Kind.DECIMAL, integerDigits + mergedScale, mergedScale);
     }
-    // The reader refuses an integer that no double equals.
-    if (areBothIn(other, Kind.INT64, Kind.FLOAT, Kind.DOUBLE)) {
+    // The reader refuses an integer that no double equals. Signed and unsigned shards have merged
+    // to a decimal.
+    if (areBothIn(other, Kind.INT64, Kind.UINT64, Kind.DECIMAL, Kind.FLOAT, Kind.DOUBLE)
+        && scale == 0
+        && other.scale == 0) {
       return of(Kind.DOUBLE);
     }
     if (areBothIn(other, Kind.TIME)

@@ -34,6 +34,14 @@ public interface RowBatch {
 
   int getRowCount();
 
+  /**
+   * Returns the position of a row in its whole Parquet file, deleted rows included, or -1 for CSV,
+   * whose splits are parsed before the rows above them are counted.
+   */
+  default long findFileRowIndex(int rowIndex) {
+    return -1;
+  }
+
   /** Returns a supported column by its schema index. The next call may overwrite the arrays. */
   ColumnValues getColumn(int columnIndex);
 

@@ -128,6 +128,8 @@ class ParquetShardReaderTest {
           -1.28::DECIMAL(4,2) | -1.28::DECIMAL(30,2) | decimal(30,2) | -1.28
           0.5::FLOAT | 0.5::DOUBLE | double | 0.5
           3::BIGINT | 3::DOUBLE | double | 3.0
+          9223372036854775808::UBIGINT | 9223372036854775808::DOUBLE | double | 9.223372036854776E18
+          -3::DECIMAL(20,0) | -3::FLOAT | double | -3.0
           '-0.0'::DOUBLE | 0::DOUBLE | double | 0.0
           '-0.0'::FLOAT | 0::FLOAT | float | 0.0
           'nan'::DOUBLE | -('nan'::DOUBLE) | double | NaN
