@@ -93,10 +93,8 @@ public record Contract(
         && allRules.isEmpty()) {
       throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "The contract has no rule");
     }
-    checkSize(
-        notNullColumns.size() + allRules.stream().mapToLong(rule -> rule.lhs().size() + 1).sum(),
-        MAX_NAME_COUNT,
-        "column names");
+    checkNameCount(
+        notNullColumns.size() + allRules.stream().mapToLong(rule -> rule.lhs().size() + 1).sum());
     checkSize(
         allRules.stream()
             .mapToLong(rule -> Objects.requireNonNullElse(rule.settings().where(), "").length())
@@ -105,6 +103,17 @@ public record Contract(
         "characters of 'where'");
     JobOptions.findColumns(schema, notNullColumns);
     allRules.forEach(rule -> rule.checkColumns(schema));
+    // Each field of a struct becomes a rule of its own.
+    checkNameCount(
+        Stream.concat(
+                notNullColumns.stream(), notNullRules.stream().flatMap(rule -> rule.lhs().stream()))
+            .mapToLong(name -> JobOptions.findColumns(schema, List.of(name)).length)
+            .sum());
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} if a contract cannot have {@code nameCount} column names. */
+  public static void checkNameCount(long nameCount) {
+    checkSize(nameCount, MAX_NAME_COUNT, "column names");
   }
 
   private static void checkSize(long size, int limit, String unit) {

@@ -32,6 +32,7 @@ public final class TestCluster implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final Path directory;
+  private final long heapBytes;
   private final Path credentialsDirectory;
   private final List<CoordinatorConfig.Member> members = new ArrayList<>();
   private final Map<String, CoordinatorNode> coordinators = new TreeMap<>();
@@ -39,6 +40,13 @@ public final class TestCluster implements AutoCloseable {
   private volatile JobRunner runner = DiscoveryJob::runJob;
 
   public TestCluster(Path directory, int coordinatorCount, int workerCount) throws IOException {
+    this(directory, coordinatorCount, workerCount, Runtime.getRuntime().maxMemory());
+  }
+
+  /** The coordinators limit their state as if they had a heap of {@code heapBytes}. */
+  public TestCluster(Path directory, int coordinatorCount, int workerCount, long heapBytes)
+      throws IOException {
+    this.heapBytes = heapBytes;
     this.directory = directory;
     credentialsDirectory = directory.resolve("credentials");
     CredentialFiles.createSecretIfMissing(credentialsDirectory, CredentialFiles.LOOPBACK_KEY);
@@ -100,7 +108,8 @@ public final class TestCluster implements AutoCloseable {
             directory.resolve("state").resolve(id),
             new InetSocketAddress(LOOPBACK, 0),
             members,
-            CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES);
+            CoordinatorConfig.DEFAULT_UPLOAD_QUOTA_BYTES,
+            heapBytes);
     coordinators.put(
         id,
         CoordinatorNode.start(

@@ -63,7 +63,8 @@ public final class CoordinatorCommand extends NodeCommand {
                 stateDirectory,
                 new InetSocketAddress(bindAddress, own.apiPort()),
                 members,
-                uploadQuotaBytes),
+                uploadQuotaBytes,
+                Runtime.getRuntime().maxMemory()),
             credentials);
     return new RunningNode(own.getApiUrl(httpsOnLoopback), node::close, node::awaitTermination);
   }

@@ -7,7 +7,10 @@ import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.io.StringReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,11 +20,18 @@ import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.representer.Representer;
 import org.yaml.snakeyaml.resolver.Resolver;
 
 /** The JSON and YAML forms of a {@link Contract}, which have the same fields. */
 public final class ContractJson {
+  /** Above the size of a request, so that only aliases reach it. */
+  private static final int MAX_EXPANDED_LENGTH = 5 << 20;
+
   private ContractJson() {}
 
   /** Resolves every scalar to a string, so that a column may be called {@code no} or {@code 1}. */
@@ -35,14 +45,15 @@ public final class ContractJson {
     options.setAllowDuplicateKeys(false);
     DumperOptions unused = new DumperOptions();
     try {
-      Object document =
+      Yaml yaml =
           new Yaml(
-                  new SafeConstructor(options),
-                  new Representer(unused),
-                  unused,
-                  options,
-                  new StringResolver())
-              .load(text);
+              new SafeConstructor(options),
+              new Representer(unused),
+              unused,
+              options,
+              new StringResolver());
+      checkExpandedLength(yaml.compose(new StringReader(text)));
+      Object document = yaml.load(text);
       if (document instanceof Map<?, ?> fields) {
         JsonObject contract = new JsonObject();
         // A heading such as "keys:" may have only comments below it.
@@ -57,6 +68,32 @@ public final class ContractJson {
     throw new KeymineException(
         ErrorCode.INVALID_ARGUMENT,
         "A contract is a mapping with min_rows, row_count_change, not_null, keys, dependencies or foreign_keys");
+  }
+
+  /** Counts a node again for each alias of it, so a node that contains itself is refused too. */
+  private static void checkExpandedLength(@Nullable Node root) {
+    Deque<Node> pending = new ArrayDeque<>(root == null ? List.of() : List.of(root));
+    long length = 0;
+    while (!pending.isEmpty()) {
+      int pendingCount = pending.size() - 1;
+      switch (pending.removeLast()) {
+        case ScalarNode scalar -> length += scalar.getValue().length();
+        case SequenceNode sequence -> pending.addAll(sequence.getValue());
+        case MappingNode mapping ->
+            mapping
+                .getValue()
+                .forEach(
+                    entry -> pending.addAll(List.of(entry.getKeyNode(), entry.getValueNode())));
+        default -> {}
+      }
+      length += pending.size() - pendingCount;
+      if (length > MAX_EXPANDED_LENGTH) {
+        throw new KeymineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "A contract has at most %d characters with its aliases expanded"
+                .formatted(MAX_EXPANDED_LENGTH));
+      }
+    }
   }
 
   /**
@@ -77,8 +114,9 @@ public final class ContractJson {
     List<Rule> rules = new ArrayList<>();
     for (JsonObject key : contract.getObjects("keys")) {
       key.allowOnly("columns", "max_violations", "name", "severity", "where", "nulls");
-      rules.add(decodeRule(key, "columns", null));
+      rules.add(decodeRule(key, "columns"));
     }
+    long nameCount = 0;
     for (JsonObject dependency : contract.getObjects("dependencies")) {
       dependency.allowOnly("lhs", "rhs", "max_violations", "name", "severity", "where", "nulls");
       List<String> lhs = decodeNames(dependency, "lhs");
@@ -87,7 +125,12 @@ public final class ContractJson {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT, "'rhs' names no column for the lhs " + lhs);
       }
-      rhsColumns.forEach(rhs -> rules.add(decodeRule(dependency, "lhs", rhs)));
+      // Before the lhs is repeated for each rhs column.
+      nameCount += (lhs.size() + 1L) * rhsColumns.size();
+      Contract.checkNameCount(nameCount);
+      Rule shared = decodeRule(dependency, "lhs");
+      rhsColumns.forEach(
+          rhs -> rules.add(new Rule(lhs, rhs, shared.maxViolations(), shared.settings())));
     }
     if (defaultNulls != null) {
       rules.replaceAll(rule -> rule.withDefaultNulls(defaultNulls));
@@ -103,7 +146,7 @@ public final class ContractJson {
       } else {
         JsonObject rule = new JsonObject().set("not_null", element).getObject("not_null");
         rule.allowOnly("columns", "max_violations", "name", "severity", "where");
-        notNullRules.add(decodeRule(rule, "columns", null));
+        notNullRules.add(decodeRule(rule, "columns"));
       }
     }
     JsonObject minRows =
@@ -125,13 +168,16 @@ public final class ContractJson {
 
   private static Rule decodeForeignKey(JsonObject key, JsonObject tables) {
     key.allowOnly("columns", "references", "max_violations", "name", "severity", "where");
-    return decodeRule(key, "columns", null)
+    return decodeRule(key, "columns")
         .withReferences(JoinJson.decodeReference(key, "columns", tables));
   }
 
-  private static Rule decodeRule(JsonObject rule, String lhsName, @Nullable String rhs) {
+  private static Rule decodeRule(JsonObject rule, String lhsName) {
     return new Rule(
-        decodeNames(rule, lhsName), rhs, decodeLimit(rule, "max_violations"), decodeSettings(rule));
+        decodeNames(rule, lhsName),
+        null,
+        decodeLimit(rule, "max_violations"),
+        decodeSettings(rule));
   }
 
   private static RuleSettings decodeSettings(JsonObject rule) {

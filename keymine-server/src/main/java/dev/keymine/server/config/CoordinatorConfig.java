@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members every coordinator of the cluster, this one included
  * @param uploadQuotaBytes the limit on the sum of one user's uploaded files
+ * @param heapBytes limits the size of the replicated state
  */
 public record CoordinatorConfig(
     TransportConfig transport,
     Path stateDirectory,
     InetSocketAddress apiBindAddress,
     List<Member> members,
-    long uploadQuotaBytes) {
+    long uploadQuotaBytes,
+    long heapBytes) {
   public static final long DEFAULT_UPLOAD_QUOTA_BYTES = 10L << 30;
 
   /**

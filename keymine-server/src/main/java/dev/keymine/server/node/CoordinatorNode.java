@@ -79,7 +79,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 _ -> changeSignal.notifyWaiter()));
     var _ = store.getFailure().thenAccept(lifetime::reportFailure);
     LeaderLoop leaderLoop =
-        lifetime.addResource(new LeaderLoop(state, store, transport, changeSignal));
+        lifetime.addResource(
+            new LeaderLoop(state, store, transport, changeSignal, config.heapBytes()));
     leaderLoop.start(router);
     transport.connect(
         lifetime.addResource(

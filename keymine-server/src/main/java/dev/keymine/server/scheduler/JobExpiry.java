@@ -49,7 +49,7 @@ public final class JobExpiry {
     }
     Thread.startVirtualThread(() -> {
       try {
-        commitPartialResult(job, unreachableShards);
+        endJob(job, unreachableShards);
         LOGGER.log(Level.INFO, "job=" + job.getId() + ": timeout passed without a driver");
       } catch (KeymineException e) {
         if (e.getCode() != ErrorCode.STALE_EPOCH) {
@@ -62,15 +62,28 @@ public final class JobExpiry {
     });
   }
 
+  private void endJob(JobRecord job, List<String> unreachableShards) {
+    try {
+      commitPartialResult(job, unreachableShards);
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      log.submitCommand(
+          new Command.FailJob(
+              job.getDriverId(),
+              e.getCode().name().toLowerCase(Locale.ROOT),
+              String.valueOf(e.getMessage()),
+              System.currentTimeMillis()));
+    }
+  }
+
   private void commitPartialResult(JobRecord job, List<String> unreachableShards) {
     StoredResult interim = job.result();
     if (interim != null) {
 
-      log.submitCommand(
-          new Command.CommitResult(
-              job.getDriverId(),
-              interim.withReason(PartialReason.TIMEOUT, unreachableShards),
-              System.currentTimeMillis()));
+      log.commitResult(
+          job.getDriverId(), interim.withReason(PartialReason.TIMEOUT, unreachableShards));
       return;
     }
     JobOptions options = job.submission().options();
@@ -105,19 +118,7 @@ public final class JobExpiry {
                         statistics),
                     content)
                 .withReason(PartialReason.TIMEOUT, unreachableShards);
-    try {
-      log.commitResult(job.getDriverId(), summary, Version.CURRENT, content::writeTo);
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.DISK_FULL) {
-        throw e;
-      }
-      log.submitCommand(
-          new Command.FailJob(
-              job.getDriverId(),
-              ErrorCode.DISK_FULL.name().toLowerCase(Locale.ROOT),
-              String.valueOf(e.getMessage()),
-              System.currentTimeMillis()));
-    }
+    log.commitResult(job.getDriverId(), summary, Version.CURRENT, content::writeTo);
   }
 
   private static ProfileResult createEmptyResult(Snapshot snapshot, JobOptions options) {

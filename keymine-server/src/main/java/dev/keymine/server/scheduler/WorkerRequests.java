@@ -38,6 +38,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The leader's handlers of the requests that register workers and that drivers send. */
 public final class WorkerRequests {
+  /** The message of a failure is stored with its job, and may quote the input. */
+  private static final int MAX_MESSAGE_LENGTH = 4_000;
+
   private static final System.Logger LOGGER = System.getLogger(WorkerRequests.class.getName());
 
   private final ClusterState state;
@@ -187,13 +190,17 @@ public final class WorkerRequests {
               job.getPlacement().large() ? null : JobExecution.WithdrawalCause.SHARE_EXHAUSTED;
           default -> null;
         };
+    String message =
+        request.message().length() > MAX_MESSAGE_LENGTH
+            ? request.message().substring(0, MAX_MESSAGE_LENGTH) + "..."
+            : request.message();
     long nowMillis = System.currentTimeMillis();
     String reason = request.code().name().toLowerCase(Locale.ROOT);
     log.submitCommand(
         cause == null
-            ? new Command.FailJob(driver, reason, request.message(), nowMillis)
+            ? new Command.FailJob(driver, reason, message, nowMillis)
             : new Command.ScheduleDrivers(
-                List.of(new Command.Withdrawal(driver, cause, "it failed: " + request.message())),
+                List.of(new Command.Withdrawal(driver, cause, "it failed: " + message)),
                 List.of(),
                 nowMillis));
     LOGGER.log(

@@ -166,6 +166,7 @@ final class BackupOperations {
       }
     } finally {
       restoreLock.unlock();
+      log.quota().discardMeasurement();
     }
   }
 

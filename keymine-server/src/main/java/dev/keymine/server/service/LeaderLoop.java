@@ -20,6 +20,7 @@ import dev.keymine.server.protocol.ReportFailure;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.scheduler.WorkerRequests;
 import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.StateQuota;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -37,13 +38,19 @@ public final class LeaderLoop implements AutoCloseable {
   private final ReplicatedStore store;
   private final Transport transport;
   private final Signal changeSignal;
+  private final long heapBytes;
   private final Thread thread;
   private volatile @Nullable LeaderTerm term;
   private volatile boolean closed;
 
   /** {@code changeSignal} is raised after each change of the state or of the leadership. */
   public LeaderLoop(
-      ClusterState state, ReplicatedStore store, Transport transport, Signal changeSignal) {
+      ClusterState state,
+      ReplicatedStore store,
+      Transport transport,
+      Signal changeSignal,
+      long heapBytes) {
+    this.heapBytes = heapBytes;
     this.state = state;
     this.store = store;
     this.transport = transport;
@@ -143,7 +150,7 @@ public final class LeaderLoop implements AutoCloseable {
       endTerm();
       Leadership leadership = store.getLeadership();
       if (leadership.isLeader()) {
-        TermLog log = new TermLog(store, leadership.term());
+        TermLog log = new TermLog(store, leadership.term(), new StateQuota(state, heapBytes));
         term = LeaderTerm.start(state, log, transport, changeSignal::notifyWaiter);
         LOGGER.log(Level.INFO, "Scheduling as the leader of term " + leadership.term());
       }

@@ -38,6 +38,7 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
+import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.UserRecord;
 import dev.keymine.server.state.WorkerRecord;
 import java.io.InputStream;
@@ -172,7 +173,11 @@ public final class ReplicatedClusterService implements ClusterService {
     Permissions.checkReaderNames(added);
     Permissions.checkReaderNames(removed);
     Permissions.checkReadersExist(added, state.listUsers());
-    getTerm().log().submitCommand(new Command.ChangeReaders(caller, name, added, removed));
+    TermLog log = awaitCurrentState().log();
+    SnapshotView view = state.getSnapshot(name);
+    Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
+    Command command = new Command.ChangeReaders(caller, name, added, removed);
+    var _ = log.quota().admitReaders(view, added, () -> log.submitCommand(command));
     LOGGER.log(
         Level.INFO,
         "snapshot=%s: %s added readers %s and removed %s"
@@ -236,9 +241,8 @@ public final class ReplicatedClusterService implements ClusterService {
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
     submission =
         submission.withBaseline(BaselineSelector.selectBaseline(state, caller, submission));
-    String jobId =
-        term.log()
-            .submitCommand(new Command.SubmitJob(submission, findUnreadableResults(submission)));
+    Command command = new Command.SubmitJob(submission, findUnreadableResults(submission));
+    String jobId = term.log().quota().admitJob(submission, () -> term.log().submitCommand(command));
     LOGGER.log(
         Level.INFO,
         "job=%s submitted by %s on snapshot %s".formatted(jobId, caller.name(), snapshotName));

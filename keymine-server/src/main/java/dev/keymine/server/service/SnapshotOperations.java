@@ -251,7 +251,7 @@ final class SnapshotOperations {
     Snapshot snapshot = scanShards(caller, definition);
     SnapshotView view =
         new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
-    log.submitCommand(new Command.AddSnapshot(new SnapshotRecord(view, requestDigest)));
+    log.addSnapshot(new SnapshotRecord(view, requestDigest));
     LOGGER.log(
         Level.INFO,
         "snapshot=%s created by %s with %d shards"

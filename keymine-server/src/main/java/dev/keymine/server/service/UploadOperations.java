@@ -196,7 +196,7 @@ final class UploadOperations {
           .forEach(workerId -> snapshots.deleteUpload(workerId, upload));
     }
     try {
-      log.submitCommand(new Command.AddSnapshot(snapshot));
+      log.addSnapshot(snapshot);
     } catch (KeymineException failure) {
       // After any other failure the command may still be committed, so the files must stay.
       if (failure.getCode() == ErrorCode.CONFLICT

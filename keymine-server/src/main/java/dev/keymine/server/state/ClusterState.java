@@ -67,7 +67,7 @@ public final class ClusterState implements ReplicatedState {
   private final Map<String, WorkerRecord> workers = new TreeMap<>();
 
   @GuardedBy("this")
-  private final Map<String, UserRecord> usersByTokenHash = new TreeMap<>();
+  private final UserTable users = new UserTable();
 
   @GuardedBy("this")
   private final Map<String, SnapshotRecord> snapshots = new TreeMap<>();
@@ -107,7 +107,7 @@ public final class ClusterState implements ReplicatedState {
           new Image(
               version,
               listWorkers(),
-              List.copyOf(usersByTokenHash.values()),
+              users.listRecords(),
               List.copyOf(snapshots.values()),
               jobs.listJobs(),
               declaredWorkerCount,
@@ -128,8 +128,8 @@ public final class ClusterState implements ReplicatedState {
       declaredWorkerCount = image.declaredWorkerCount();
       workers.clear();
       image.workers().forEach(this::putWorker);
-      usersByTokenHash.clear();
-      image.users().forEach(this::addUser);
+      users.clear();
+      image.users().forEach(users::addUser);
       snapshots.clear();
       knownUploadIds.clear();
       image.snapshots().forEach(this::addSnapshot);
@@ -205,11 +205,11 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public synchronized List<User> listUsers() {
-    return usersByTokenHash.values().stream().map(UserRecord::user).toList();
+    return users.listRecords().stream().map(UserRecord::user).toList();
   }
 
   public synchronized @Nullable User findUser(String tokenHash) {
-    UserRecord user = usersByTokenHash.get(tokenHash);
+    UserRecord user = users.findUser(tokenHash);
     return user == null ? null : user.user();
   }
 
@@ -329,6 +329,11 @@ public final class ClusterState implements ReplicatedState {
     return snapshot == null ? null : snapshot.view();
   }
 
+  /** Returns the access to the deleted snapshots that jobs refer to, by snapshot id. */
+  synchronized Map<String, SnapshotAccess> listDeletedSnapshots() {
+    return Map.copyOf(deletedSnapshots);
+  }
+
   /** Returns the audit log, oldest first. */
   public synchronized List<RowAccess> listRowAccesses() {
     return List.copyOf(auditLog);
@@ -370,7 +375,7 @@ public final class ClusterState implements ReplicatedState {
         List.copyOf(snapshots.values()),
         jobs.listJobs().stream().filter(job -> job.state().isFinal()).toList(),
         new Backup.Settings(
-            List.copyOf(usersByTokenHash.values()),
+            users.listRecords(),
             accessById,
             declaredWorkerCount,
             listRowAccesses(),
@@ -385,11 +390,11 @@ public final class ClusterState implements ReplicatedState {
     if (restore != null && restore.backupId().equals(backupId)) {
       return restore.finished();
     }
-    if (!usersByTokenHash.isEmpty() || !snapshots.isEmpty() || !jobs.listJobs().isEmpty()) {
+    if (!listUsers().isEmpty() || !snapshots.isEmpty() || !jobs.listJobs().isEmpty()) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "A backup restores only into an empty cluster; this one has %d users, %d snapshots and %d jobs"
-              .formatted(usersByTokenHash.size(), snapshots.size(), jobs.listJobs().size()));
+              .formatted(listUsers().size(), snapshots.size(), jobs.listJobs().size()));
     }
     return false;
   }
@@ -418,8 +423,8 @@ public final class ClusterState implements ReplicatedState {
       case Command.RemoveWorker(var workerId) ->
           workers.remove(getWorker(workerId).registration().getWorkerId());
       case Command.SetClusterSize(var workerCount) -> declaredWorkerCount = workerCount;
-      case Command.AddUser(var user) -> addUser(user);
-      case Command.RevokeUser(var userName) -> revokeUser(userName);
+      case Command.AddUser(var user) -> users.addUser(user);
+      case Command.RevokeUser(var userName) -> users.revokeUser(userName);
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
       case Command.BeginUpload(var uploadId) -> recordUpload(uploadId);
       case Command.SetUploadWorkers(var name, var snapshotId, var workerIds) -> {
@@ -481,31 +486,6 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
-  private void addUser(UserRecord added) {
-    UserRecord tokenOwner = usersByTokenHash.get(added.tokenHash());
-    if (added.equals(tokenOwner)) {
-      return;
-    }
-    String name = added.user().name();
-    if (name.equals(User.ADMIN.name())
-        || usersByTokenHash.values().stream().anyMatch(other -> other.user().name().equals(name))) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT, "User '" + name + "' already exists; revoke it to replace its token");
-    }
-    if (tokenOwner != null) {
-      throw new KeymineException(ErrorCode.CONFLICT, "Another user has this token");
-    }
-    usersByTokenHash.put(added.tokenHash(), added);
-  }
-
-  @GuardedBy("this")
-  private void revokeUser(String name) {
-    if (!usersByTokenHash.values().removeIf(user -> user.user().name().equals(name))) {
-      throw new KeymineException(ErrorCode.NOT_FOUND, "User '" + name + "' does not exist");
-    }
-  }
-
-  @GuardedBy("this")
   private void addSnapshot(SnapshotRecord snapshot) {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
@@ -539,7 +519,7 @@ public final class ClusterState implements ReplicatedState {
       Set<String> userNames = listUsers().stream().map(User::name).collect(Collectors.toSet());
       for (UserRecord stored : settings.users()) {
         if (!userNames.contains(stored.user().name())) {
-          addUser(stored);
+          users.addUser(stored);
         }
       }
       deletedSnapshots.putAll(settings.deletedSnapshots());

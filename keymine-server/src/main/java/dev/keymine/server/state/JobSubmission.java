@@ -71,6 +71,7 @@ public record JobSubmission(
               .formatted(TableSchema.MAX_COLUMN_COUNT, nameCount));
     }
     int[] columns = options.checkColumns(snapshot.schema());
+    StateSizes.checkOptions(options);
     BitSet columnSet = new BitSet();
     Arrays.stream(
             options.getType() == JobType.VIOLATIONS

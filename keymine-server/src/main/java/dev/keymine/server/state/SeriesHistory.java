@@ -23,6 +23,9 @@ public final class SeriesHistory {
   /** Above {@link #MAX_APPROVAL_COUNT}, so that no approved snapshot is evicted. */
   private static final int MAX_DELETED_SNAPSHOT_COUNT = 30_000;
 
+  /** Of all deleted snapshots together. No user can delete these, so no quota can limit them. */
+  private static final int MAX_READER_COUNT = 100_000;
+
   /** A snapshot, which may have been deleted. */
   public record Member(
       String id, String name, long rowCount, long createTimeMillis, SnapshotAccess access) {
@@ -60,6 +63,8 @@ public final class SeriesHistory {
   private final Map<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
   private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
 
+  private long readerCount;
+
   Image createImage() {
     return new Image(List.copyOf(deletedSnapshotsById.values()), List.copyOf(approvals));
   }
@@ -81,18 +86,46 @@ public final class SeriesHistory {
   }
 
   void addDeletedSnapshot(Member snapshot) {
-    deletedSnapshotsById.put(snapshot.id, snapshot);
+    Member replaced = deletedSnapshotsById.put(snapshot.id, snapshot);
+    readerCount += countReaders(snapshot) - countReaders(replaced);
+    if (readerCount > MAX_READER_COUNT) {
+      dropOldestReaders();
+    }
     if (deletedSnapshotsById.size() > MAX_DELETED_SNAPSHOT_COUNT) {
       Set<String> approvedIds =
           approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
       deletedSnapshotsById.keySet().stream()
           .filter(id -> !approvedIds.contains(id))
           .findFirst()
-          .ifPresent(deletedSnapshotsById::remove);
+          .ifPresent(id -> readerCount -= countReaders(deletedSnapshotsById.remove(id)));
     }
   }
 
   @Nullable Member findDeletedSnapshot(String snapshotId) {
     return deletedSnapshotsById.get(snapshotId);
+  }
+
+  /** Those snapshots remain as baselines, but only for their owners and for admins. */
+  private void dropOldestReaders() {
+    for (Map.Entry<String, Member> entry : deletedSnapshotsById.entrySet()) {
+      Member member = entry.getValue();
+      if (readerCount <= MAX_READER_COUNT) {
+        return;
+      }
+      if (countReaders(member) > 0) {
+        readerCount -= countReaders(member);
+        entry.setValue(
+            new Member(
+                member.id,
+                member.name,
+                member.rowCount,
+                member.createTimeMillis,
+                new SnapshotAccess(member.access.owner(), List.of())));
+      }
+    }
+  }
+
+  private static int countReaders(@Nullable Member snapshot) {
+    return snapshot == null ? 0 : snapshot.access.readers().size();
   }
 }

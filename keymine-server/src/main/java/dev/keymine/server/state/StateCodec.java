@@ -3,11 +3,13 @@ package dev.keymine.server.state;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.EnumNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.EnumNaming;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -96,6 +98,13 @@ public final class StateCodec {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeValue(value, output);
     return output.toByteArray();
+  }
+
+  /** Returns the JSON tokens of {@code value}, without a copy of its strings. */
+  static JsonParser readTokens(Object value) throws IOException {
+    TokenBuffer tokens = new TokenBuffer(MAPPER, /* hasNativeIds= */ false);
+    MAPPER.writeValue(tokens, value);
+    return tokens.asParser();
   }
 
   /** Compresses a large command, so that a snapshot of the most files fits one log entry. */

@@ -8,22 +8,39 @@ import dev.keymine.server.protocol.ResultSummary;
 import java.util.function.Function;
 
 /** The replicated log as the leader of one term uses it. A refused command throws its error. */
-public record TermLog(ReplicatedStore store, long term) {
+public record TermLog(ReplicatedStore store, long term, StateQuota quota) {
   public String submitCommand(Command command) {
     return decodeReply(
         store.submit(term, CommittedCommands.requireReadable(StateCodec.encodeCommand(command))));
   }
 
-  /** Commits a result file for a driver. */
+  /** Stores a new snapshot within the quota of its owner. */
+  public void addSnapshot(SnapshotRecord snapshot) {
+    var _ = quota.admitSnapshot(snapshot, () -> submitCommand(new Command.AddSnapshot(snapshot)));
+  }
+
+  /** Commits a result file for a driver, within the quota of the job's owner. */
   public void commitResult(
       DriverId driver, ResultSummary summary, String version, ContentWriter writer) {
-    commitFile(
-        writer,
-        file ->
-            new Command.CommitResult(
-                driver,
-                new StoredResult(driver.jobId(), file, summary, version),
-                System.currentTimeMillis()));
+    quota.admitResult(
+        driver,
+        summary,
+        () ->
+            commitFile(
+                writer,
+                file ->
+                    new Command.CommitResult(
+                        driver,
+                        new StoredResult(driver.jobId(), file, summary, version),
+                        System.currentTimeMillis())));
+  }
+
+  /** The same for a result whose file is committed. */
+  public void commitResult(DriverId driver, StoredResult result) {
+    quota.admitResult(
+        driver,
+        result.summary(),
+        () -> submitCommand(new Command.CommitResult(driver, result, System.currentTimeMillis())));
   }
 
   /**
@@ -36,7 +53,7 @@ public record TermLog(ReplicatedStore store, long term) {
             .commitFile(
                 writer,
                 createCommand
-                    .andThen(StateCodec::encodeValue)
+                    .andThen(StateCodec::encodeCommand)
                     .andThen(CommittedCommands::requireReadable)));
   }
 

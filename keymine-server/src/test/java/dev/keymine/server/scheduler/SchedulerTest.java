@@ -24,6 +24,7 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.SnapshotRecord;
+import dev.keymine.server.state.StateQuota;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Snapshot;
 import java.nio.file.Path;
@@ -226,7 +227,11 @@ class SchedulerTest {
     store =
         ReplicatedStore.start(config, state, new InMemoryTransport(), new RequestRouter(), _ -> {});
     waitUntil(() -> store.getLeadership().isLeader());
-    log = new TermLog(store, store.getLeadership().term());
+    log =
+        new TermLog(
+            store,
+            store.getLeadership().term(),
+            new StateQuota(state, Runtime.getRuntime().maxMemory()));
     scheduler = new Scheduler(state, log, directory, new JobExpiry(state, log)::startExpiry);
   }
 
