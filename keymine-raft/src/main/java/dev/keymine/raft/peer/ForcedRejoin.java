@@ -61,7 +61,12 @@ public record ForcedRejoin(
           "Exclude exactly the coordinators that do not answer, which are %s, not %s"
               .formatted(unreachableIds, excludedIds));
     }
-    long term = statuses.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+    // A member that has lost its log still has the term of its last commit.
+    long term =
+        statuses.stream()
+            .mapToLong(status -> Math.max(status.term(), status.lastCommit().term()))
+            .max()
+            .orElseThrow();
     ForceRejoin request = new ForceRejoin(unreachableIds, term + SKIPPED_TERM_COUNT);
     // Joined members record it too, because a retry may reach any member.
     for (String id : statuses.stream().map(MemberStatus::memberId).toList()) {
