@@ -53,7 +53,7 @@ class ArchitectureTest {
   @CsvSource({
     "common, ''",
     "lattice, common",
-    "storage, common",
+    "storage, common lattice",
     "rpc, common",
     "raft, common rpc",
     "report, common lattice",

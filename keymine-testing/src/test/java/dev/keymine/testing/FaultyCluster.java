@@ -222,7 +222,14 @@ final class FaultyCluster implements AutoCloseable {
             workerIds,
             createTag("snapshot-" + id, 1),
             SnapshotDefinition.ofManifest("table", shards, EngineScenario.CSV_OPTIONS));
-    Snapshot renamed = new Snapshot(id, snapshot.name(), snapshot.schema(), snapshot.shards());
+    Snapshot renamed =
+        new Snapshot(
+            id,
+            snapshot.name(),
+            snapshot.schema(),
+            snapshot.shards(),
+            snapshot.source(),
+            snapshot.columnShapes());
     // A baseline's witnesses are found again only under the earlier snapshot's codes.
     ShardAdoption.adoptShards(getContext(DRIVER_ID).transport(), workerIds, renamed);
     return renamed;

@@ -25,6 +25,7 @@ import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.shuffle.protocol.SendRows;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -219,6 +220,30 @@ class MachineLossTest {
                   .max())
           .hasValue(64 + 64 / 16);
       scenario.cluster.assertNothingLeaked(snapshot);
+    }
+  }
+
+  @Test
+  void keepsTheColumnShapesOfALostLargestShard() throws IOException {
+    RandomTable mixed =
+        new RandomTable(
+            2,
+            IntStream.range(0, 601)
+                .mapToObj(row -> List.of("" + row, (row % 3 == 0 ? "word " : "word-") + row))
+                .toList());
+    try (Scenario scenario = new Scenario(root, 3)) {
+      Snapshot snapshot = scenario.createSnapshot(mixed, 1);
+      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      scenario.waitUntilRedundant(snapshot, snapshot.countRows());
+
+      scenario.destroyWorker(DRIVER_ID);
+      job.cancel(true);
+      job = scenario.startJob(VICTIM_ID, 2, snapshot, CONFIG);
+      scenario.resumeSearch();
+
+      assertExact(job, mixed);
+      assertThat(Futures.await(job).result().columns().getLast().shape().kind())
+          .isEqualTo(ColumnShape.Kind.TEXT);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.keymine.engine.discovery.knowledge.ResultTooLargeException;
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.discovery.ranking.LhsRanker;
+import dev.keymine.engine.discovery.ranking.ShapeCollector;
 import dev.keymine.engine.discovery.regions.RegionSearch;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
@@ -16,7 +17,6 @@ import dev.keymine.engine.driver.JobStatisticsCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
-import dev.keymine.engine.ranking.DescribeColumns;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.validation.protocol.PairRegion;
@@ -176,7 +176,7 @@ final class LatticeSearch {
 
   private void runOnEncoding() {
     if (columnShapes.isEmpty() && session.listener.needsRanking()) {
-      columnShapes = DescribeColumns.collectShapes(session);
+      columnShapes = ShapeCollector.collectShapes(session);
     }
     session.phases.startPhase("seed");
     KernelLoader.startLoadingEarly(

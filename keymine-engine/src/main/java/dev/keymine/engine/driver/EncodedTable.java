@@ -80,6 +80,10 @@ public final class EncodedTable {
    * @throws EncodingReplacedException if the codes have changed; see {@link #runOnOneEncoding}
    */
   public <T> T retryAttempt(Supplier<T> attempt) {
+    return retryAttempt(attempt, session.options.readsRowValues());
+  }
+
+  private <T> T retryAttempt(Supplier<T> attempt, boolean readsFiles) {
     AtomicBoolean lacksFile = new AtomicBoolean();
     try {
       return retryPolicy.retryAttempt(
@@ -88,7 +92,7 @@ public final class EncodedTable {
             try {
               return attempt.get();
             } catch (ShardsUnreachableException e) {
-              lacksFile.set(session.options.readsRowValues());
+              lacksFile.set(readsFiles);
               throw e;
             }
           },
@@ -108,6 +112,11 @@ public final class EncodedTable {
         session.statistics.setUnreachableShards(List.of());
       }
     }
+  }
+
+  /** As {@link #retryAttempt}, for an attempt that reads a shard file in any kind of job. */
+  public <T> T retryFileRead(Supplier<T> attempt) {
+    return retryAttempt(attempt, /* readsFiles= */ true);
   }
 
   /**

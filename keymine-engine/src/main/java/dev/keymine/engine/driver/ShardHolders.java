@@ -62,17 +62,6 @@ public final class ShardHolders {
     return partIdsByWorker;
   }
 
-  /**
-   * Returns a worker that has a whole shard and so can read its file, or null if only copies
-   * remain.
-   */
-  public synchronized @Nullable String findFileWorker(int shardIndex) {
-    PartInventory parts = inventory;
-    return parts == null
-        ? getConfirmation().encoding.shardWorkerIds().get(shardIndex)
-        : parts.listWholeHolderIds(shardIndex).stream().findFirst().orElse(null);
-  }
-
   public long countRows(int[] partIds) {
     long rowCount = 0;
     for (int partId : partIds) {

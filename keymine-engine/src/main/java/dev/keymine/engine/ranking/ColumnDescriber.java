@@ -1,12 +1,11 @@
 package dev.keymine.engine.ranking;
 
 import dev.keymine.common.Compute;
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.snapshot.DescribeColumns;
+import dev.keymine.engine.snapshot.ShardPass;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.RequestRouter;
-import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.parquet.StructFields;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.Shard;
@@ -17,7 +16,6 @@ import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -41,23 +39,17 @@ public final class ColumnDescriber {
   }
 
   private DescribeColumns.Reply describeColumns(DescribeColumns request) {
-    try {
-      return new DescribeColumns.Reply(readShapes(request));
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE && e.getCode() != ErrorCode.INVALID_INPUT) {
-        throw e;
-      }
-      // The file was deleted or changed after it was encoded, and the search needs only its codes.
-      return new DescribeColumns.Reply(
-          Collections.nCopies(request.schema().columns().size(), ColumnShape.UNKNOWN));
-    }
+    ShardFile file = findFile(request.shard());
+    return new DescribeColumns.Reply(
+        new ShardPass(file, request.schema(), request.shard().checksum())
+            .readStart(context.getStorage(), SIZING, reader -> readShapes(request, file, reader)));
   }
 
-  private List<ColumnShape> readShapes(DescribeColumns request) {
+  private List<ColumnShape> readShapes(
+      DescribeColumns request, ShardFile file, ShardReader reader) {
     TableSchema schema = request.schema();
-    ShardFile file = findFile(request.shard());
     Compute compute = context.getCompute(request.tag());
-    FirstRows rows = readFirstRows(file, schema, compute);
+    FirstRows rows = readFirstRows(reader, schema, compute);
     Map<String, List<String>> fieldPaths =
         StructFields.readPaths(() -> context.getStorage().openFile(file), schema);
     ColumnShape[] shapes = new ColumnShape[schema.columns().size()];
@@ -73,14 +65,12 @@ public final class ColumnDescriber {
   }
 
   /** Only parsing uses {@code compute}: a read may wait for a scan that needs a compute thread. */
-  private FirstRows readFirstRows(ShardFile file, TableSchema schema, Compute compute) {
+  private static FirstRows readFirstRows(ShardReader reader, TableSchema schema, Compute compute) {
     FirstRows rows = new FirstRows(schema.columns());
-    try (ShardReader reader = ShardReaders.openShard(context.getStorage(), file, schema, SIZING)) {
-      for (ShardReader.Split split;
-          rows.rowCount < ROW_COUNT && (split = reader.readSplit()) != null; ) {
-        ShardReader.Split current = split;
-        compute.runAll(1, _ -> current.parse(rows::addBatch));
-      }
+    for (ShardReader.Split split;
+        rows.rowCount < ROW_COUNT && (split = reader.readSplit()) != null; ) {
+      ShardReader.Split current = split;
+      compute.runAll(1, _ -> current.parse(rows::addBatch));
     }
     return rows;
   }

@@ -58,7 +58,7 @@ final class ValueShapes {
       // The remaining rows fall into the same range.
       spacing = Math.max(1, spacing * numbers.size() / rowCount);
     }
-    return new ColumnShape(kind, (float) spacing, fieldPath);
+    return new ColumnShape(kind, (float) Math.min(spacing, Float.MAX_VALUE), fieldPath);
   }
 
   /** A minority of other values, such as the marker {@code NA}, does not change the kind. */

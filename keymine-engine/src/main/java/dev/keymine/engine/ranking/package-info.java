@@ -1,6 +1,6 @@
 /**
  * The shapes of a table's columns, with which reports tell identifiers from measures.
  *
- * <p>The driver sends the request, and one worker reads the first rows of one shard.
+ * <p>One worker reads the first rows of one shard when a snapshot is created.
  */
 package dev.keymine.engine.ranking;

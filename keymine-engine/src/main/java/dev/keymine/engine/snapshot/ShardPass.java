@@ -7,6 +7,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.Checksum;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardReader;
@@ -23,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,27 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
           ErrorCode.INVALID_ARGUMENT,
           "%s has rowCount=%d, but the request has rowIndex=%d"
               .formatted(file.formatId(), rowCount, endRowIndex - 1));
+    }
+  }
+
+  /**
+   * Returns what {@code consumer} makes of the first splits, and parses no others.
+   *
+   * @throws KeymineException {@code SHARD_UNAVAILABLE} if the file has changed
+   */
+  public <T> T readStart(Storage storage, SplitSizing sizing, Function<ShardReader, T> consumer) {
+    try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
+      T result = consumer.apply(reader);
+      // Each request for an object names its ETag, so the rest of it need not be downloaded.
+      if (!FileReference.isS3Path(file.getPath())) {
+        reader.skipSplits();
+        if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {
+          throw createChangedError(null);
+        }
+      }
+      return result;
+    } catch (KeymineException e) {
+      throw e.getCode() == ErrorCode.INVALID_INPUT ? createChangedError(e) : e;
     }
   }
 

@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.spi.CatalogTable;
@@ -164,18 +165,29 @@ public final class SharedTable {
 
     List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
     checkRowCounts(shards);
+    List<Shard> distinctShards =
+        plan.kind() == TableSource.Kind.FILES
+            ? ShardGrouping.removeCopies(shards, definition.equalFiles())
+            : shards;
     Snapshot snapshot =
         new Snapshot(
             SnapshotBuilder.createSnapshotId(),
             definition.name(),
             schema,
-            plan.kind() == TableSource.Kind.FILES
-                ? ShardGrouping.removeCopies(shards, definition.equalFiles())
-                : shards,
+            distinctShards,
             new SnapshotSource(
-                plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds));
+                plan.kind(), plan.version(), plan.metadataPath(), options.where(), holderIds),
+            DescribeColumns.ofLargestShard(tag, distinctShards, schema)
+                .map(this::describeColumns)
+                .orElse(List.of()));
     ShardAdoption.adoptShards(workers.getTransport(), workers.listLiveIds(), snapshot);
     return snapshot;
+  }
+
+  /** Prefers the worker that has just scanned the shard. */
+  private List<ColumnShape> describeColumns(DescribeColumns request) {
+    String scannerId = request.shard().locations().getFirst().workerId();
+    return workers.callAny(workers.listLiveIds().indexOf(scannerId), request).shapes();
   }
 
   private List<Shard> scanFiles(SharedScan scan, TableSchema schema) {

@@ -8,6 +8,7 @@ import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.snapshot.ShardGrouping.ScannedFile;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
@@ -113,9 +114,26 @@ public final class SnapshotBuilder {
             definition.name(),
             schema,
             shards,
-            SnapshotSource.ofFiles(definition.inputOptions().table().where()));
+            SnapshotSource.ofFiles(definition.inputOptions().table().where()),
+            DescribeColumns.ofLargestShard(tag, shards, schema)
+                .map(request -> describeColumns(calls, request))
+                .orElse(List.of()));
     ShardAdoption.adoptShards(transport, calls.listLiveIds(), snapshot);
     return snapshot;
+  }
+
+  /** Asks the first holder of the shard that answers. */
+  private static List<ColumnShape> describeColumns(WorkerCalls calls, DescribeColumns request) {
+    List<ShardLocation> locations = request.shard().locations();
+    for (int i = 0; ; i++) {
+      try {
+        return calls.call(locations.get(i).workerId(), request).shapes();
+      } catch (KeymineException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || i == locations.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static List<ScannedFile> scanFiles(

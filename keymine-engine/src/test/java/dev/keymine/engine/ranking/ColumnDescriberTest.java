@@ -10,12 +10,15 @@ import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.runtime.WorkerContext;
+import dev.keymine.engine.snapshot.DescribeColumns;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.RequestRouter;
+import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.LocalFile;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
@@ -54,7 +57,12 @@ class ColumnDescriberTest {
       new ColumnDescriber(context).registerHandlers(router);
       transport.addNode("w0", router);
       Shard shard =
-          new Shard("a.csv", List.of(new ShardLocation("w0", "a.csv")), Files.size(file), "", 2);
+          new Shard(
+              "a.csv",
+              List.of(new ShardLocation("w0", "a.csv")),
+              Files.size(file),
+              ShardChecksums.computeFileChecksum(new LocalFile(file)),
+              2);
       assertThat(
               transport
                   .call(

@@ -2,6 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.common.ComputePool;
 import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.ranking.ColumnDescriber;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.MemoryPool;
@@ -33,10 +34,11 @@ final class SnapshotWorker {
     EngineConfig config =
         new EngineConfig(workerId, 2, 1 << 20, rootDirectory.resolveSibling("cache"), 0, false, 64);
     RequestRouter router = new RequestRouter();
-    new SnapshotOperators(
-            new WorkerContext(
-                config, transport, root, computePool, new MemoryPool(1 << 20), new JobRegistry()))
-        .registerHandlers(router);
+    WorkerContext context =
+        new WorkerContext(
+            config, transport, root, computePool, new MemoryPool(1 << 20), new JobRegistry());
+    new SnapshotOperators(context).registerHandlers(router);
+    new ColumnDescriber(context).registerHandlers(router);
     router.register(
         ScanShard.class,
         request -> {

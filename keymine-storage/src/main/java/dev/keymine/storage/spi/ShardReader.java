@@ -1,5 +1,7 @@
 package dev.keymine.storage.spi;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,15 @@ public interface ShardReader extends AutoCloseable {
    * Reads the next split, or returns null at the end of the file. Callers serialize their calls.
    */
   @Nullable Split readSplit();
+
+  /** Reads to the end of the file, only so that the size and the checksum are known. */
+  default void skipSplits() {
+    while (readSplit() != null) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new KeymineException(ErrorCode.CANCELLED, "The checksum computation was interrupted");
+      }
+    }
+  }
 
   /** Returns the size of the file or of its range, once {@link #readSplit} has returned null. */
   long getSizeBytes();

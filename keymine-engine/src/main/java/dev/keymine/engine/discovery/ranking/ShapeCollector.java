@@ -1,0 +1,49 @@
+package dev.keymine.engine.discovery.ranking;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.ShardsUnreachableException;
+import dev.keymine.engine.snapshot.DescribeColumns;
+import dev.keymine.lattice.ColumnShape;
+import dev.keymine.storage.spi.Shard;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.List;
+
+/** Obtains the shapes of the columns for a job. */
+public final class ShapeCollector {
+  private ShapeCollector() {}
+
+  /**
+   * Returns the shapes of a snapshot that has rows. If an earlier release stored it without them,
+   * the job is held until a copy of the largest shard can be read.
+   */
+  public static List<ColumnShape> collectShapes(ClusterSession session) {
+    Snapshot snapshot = session.snapshot;
+    if (!snapshot.columnShapes().isEmpty()) {
+      return snapshot.columnShapes();
+    }
+    DescribeColumns request =
+        DescribeColumns.ofLargestShard(session.tag, snapshot.shards(), snapshot.schema())
+            .orElseThrow();
+    return session.table.retryFileRead(() -> readAnyCopy(session, request));
+  }
+
+  private static List<ColumnShape> readAnyCopy(ClusterSession session, DescribeColumns request) {
+    Shard shard = request.shard();
+    for (String workerId : session.workers.listReachableIds()) {
+      if (shard.file() != null
+          ? session.snapshot.source().isReadableBy(workerId)
+          : shard.locations().stream().anyMatch(copy -> copy.workerId().equals(workerId))) {
+        try {
+          return session.client.getTransport().call(workerId, request).shapes();
+        } catch (KeymineException e) {
+          if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+            throw e;
+          }
+        }
+      }
+    }
+    throw new ShardsUnreachableException(List.of(shard.id()));
+  }
+}
