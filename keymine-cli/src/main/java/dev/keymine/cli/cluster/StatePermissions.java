@@ -26,7 +26,9 @@ final class StatePermissions {
           "commit",
           "raft",
           "files",
+          "damaged",
           "cache",
+          "cache-uploads",
           "cache.lock",
           "warm-up",
           NodeCommand.ADDRESS_FILE);

@@ -21,7 +21,9 @@ final class PageSessions {
 
   private static final String CREDENTIAL_PREFIX = "session.";
 
-  private record Session(String token, long term, long signInNanos, long lastUseNanos) {}
+  /** {@code parentHash} is that of the session that opened this one, or null for a token. */
+  private record Session(
+      String token, long term, long signInNanos, long lastUseNanos, @Nullable String parentHash) {}
 
   private final LongSupplier getLeaderTerm;
   private final LongSupplier getTimeNanos;
@@ -41,10 +43,17 @@ final class PageSessions {
    */
   String openSession(String callerCredential) {
     long nowNanos = getTimeNanos.getAsLong();
+    Session parent =
+        callerCredential.startsWith(CREDENTIAL_PREFIX) ? getSession(callerCredential) : null;
     Session session =
-        callerCredential.startsWith(CREDENTIAL_PREFIX)
-            ? getSession(callerCredential)
-            : new Session(callerCredential, getLeaderTerm.getAsLong(), nowNanos, nowNanos);
+        parent == null
+            ? new Session(callerCredential, getLeaderTerm.getAsLong(), nowNanos, nowNanos, null)
+            : new Session(
+                parent.token,
+                parent.term,
+                parent.signInNanos,
+                nowNanos,
+                Identifiers.hashToken(callerCredential));
     String credential = CREDENTIAL_PREFIX + Identifiers.generateToken();
     synchronized (this) {
       sessionsByHash.values().removeIf(this::isExpired);
@@ -87,11 +96,22 @@ final class PageSessions {
     }
     sessionsByHash.put(
         hash,
-        new Session(session.token, session.term, session.signInNanos, getTimeNanos.getAsLong()));
+        new Session(
+            session.token,
+            session.term,
+            session.signInNanos,
+            getTimeNanos.getAsLong(),
+            session.parentHash));
     return session;
   }
 
-  private boolean isExpired(Session session) {
+  private synchronized boolean isExpired(Session session) {
+    if (session.parentHash != null) {
+      Session parent = sessionsByHash.get(session.parentHash);
+      if (parent == null || isExpired(parent)) {
+        return true;
+      }
+    }
     long nowNanos = getTimeNanos.getAsLong();
     return nowNanos - session.lastUseNanos > IDLE_TIMEOUT.toNanos()
         || nowNanos - session.signInNanos > MAX_LIFETIME.toNanos();

@@ -19,6 +19,21 @@ class PageSessionsTest {
   }
 
   @Test
+  void endsTheSessionsThatAClosedSessionOpened() {
+    String child = sessions.openSession(credential);
+    String grandchild = sessions.openSession(child);
+    String otherSignIn = sessions.openSession("ana");
+    sessions.closeSession(sessions.openSession(credential));
+    assertThat(sessions.resolveToken(grandchild)).isEqualTo("ana");
+
+    sessions.closeSession(credential);
+
+    assertThatThrownBy(() -> sessions.resolveToken(grandchild)).hasMessageContaining("has ended");
+    assertThatThrownBy(() -> sessions.resolveToken(child)).hasMessageContaining("has ended");
+    assertThat(sessions.resolveToken(otherSignIn)).isEqualTo("ana");
+  }
+
+  @Test
   void endsASessionWithTheTerm() {
     term++;
     assertEnded();
