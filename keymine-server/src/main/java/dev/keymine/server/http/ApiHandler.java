@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -28,6 +29,9 @@ final class ApiHandler extends Handler.Abstract {
   private static final int MAX_REQUESTS_PER_USER = 600;
   private static final int MAX_LARGE_BODIES_PER_USER = 4;
   private static final Duration LARGE_BODY_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_REQUESTS_PER_USER_UNDER_LOAD = 4;
+  private static final Pattern LONG_POLL_TARGET =
+      Pattern.compile("/api/v1/jobs/[^/?]+\\?wait_millis=\\d+");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final HttpFields SECURITY_HEADERS =
       HttpFields.build()
@@ -72,6 +76,23 @@ final class ApiHandler extends Handler.Abstract {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    if (isLongPoll(request)) {
+      // It only waits, and the users together may have more of them than the pool has threads.
+      Thread.ofVirtual()
+          .uncaughtExceptionHandler((_, failure) -> callback.failed(failure))
+          .start(() -> answerRequest(request, response, callback));
+    } else {
+      answerRequest(request, response, callback);
+    }
+    return true;
+  }
+
+  private static boolean isLongPoll(Request request) {
+    return request.getMethod().equals("GET")
+        && LONG_POLL_TARGET.matcher(request.getHttpURI().getPathQuery()).matches();
+  }
+
+  private void answerRequest(Request request, Response response, Callback callback) {
     long startNanos = System.nanoTime();
     String routeName = "other";
     // A scan or a long poll is silent for longer than the idle timeout, which still ends a stalled
@@ -104,7 +125,6 @@ final class ApiHandler extends Handler.Abstract {
         sendError(error, request, response, callback);
       }
     }
-    return true;
   }
 
   /** Reports a request that was refused before {@link #handle}. */
@@ -155,6 +175,13 @@ final class ApiHandler extends Handler.Abstract {
     Exchange exchange = new Exchange(request, response, user, pathVariable, query);
     if (user == null) {
       route.action().execute(exchange);
+    } else if (!isLongPoll(request)
+        && getServer().getThreadPool().isLowOnThreads()
+        && limiter.countRequests(user.name()) >= MAX_REQUESTS_PER_USER_UNDER_LOAD) {
+      throw new HttpException(
+          HttpStatus.TOO_MANY_REQUESTS_429,
+          ErrorCode.UNAVAILABLE,
+          "The coordinator has too many requests in progress; retry");
     } else if (exchange.mayHaveLargeBody()) {
       limiter.execute(admitted -> largeBodyLimiter.execute(route.action(), admitted), exchange);
     } else {

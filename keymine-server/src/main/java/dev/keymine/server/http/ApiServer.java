@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP API and the web page of one coordinator. */
 public final class ApiServer implements AutoCloseable {
   private static final int MAX_THREAD_COUNT = 2048;
+
+  /** For requests without a token, and for users who have few requests in progress. */
+  private static final int SPARE_THREAD_COUNT = 256;
+
   private static final int MIN_THREAD_COUNT = 4;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
@@ -50,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
     // Platform threads: formatting a result would occupy the carriers of the node's virtual
     // threads.
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT, MIN_THREAD_COUNT);
+    threads.setLowThreadsThreshold(SPARE_THREAD_COUNT);
     threads.setName("http");
     threads.setStopTimeout(200);
     Server server = new Server(threads);

@@ -44,6 +44,12 @@ final class RequestLimiter {
     }
   }
 
+  /** Returns how many requests of {@code userName} are in progress. */
+  int countRequests(String userName) {
+    Semaphore permits = permitsByUser.get(userName);
+    return permits == null ? 0 : limit - permits.availablePermits();
+  }
+
   private boolean acquirePermit(Semaphore permits) {
     try {
       return permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
