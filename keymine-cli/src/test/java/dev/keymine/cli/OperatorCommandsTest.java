@@ -94,6 +94,30 @@ class OperatorCommandsTest {
     }
   }
 
+  @Test
+  void prunesNoSnapshotThatAHiddenJobUsed() throws IOException {
+    Path file = Files.writeString(directory.resolve("one.csv"), "a,b\n1,2\n1,3\n");
+    try (ClusterFixture cluster = ClusterFixture.start(directory.resolve("cluster"))) {
+      String token = cluster.runCommand("user", "add", "ana").assertSuccess().strip();
+      for (String name : List.of("customers", "unused")) {
+        runAs(cluster, token, "upload", file, "--snapshot", name).assertSuccess();
+      }
+      runAs(cluster, token, "job", "submit", "customers", "--wait").assertSuccess();
+      cluster.runCommand("upload", file, "--snapshot", "orders").assertSuccess();
+      cluster.runCommand("join", "--snapshots", "orders", "customers", "--on", "a").assertSuccess();
+
+      String plan =
+          runAs(cluster, token, "prune", "--older-than", "1ms", "--dry-run").assertSuccess();
+
+      assertThat(plan)
+          .doesNotContain("snapshot customers")
+          .contains("snapshot unused")
+          .hasLineCount(2);
+      assertThat(runAs(cluster, token, "prune", "--older-than", "1ms").assertSuccess())
+          .isEqualTo(plan);
+    }
+  }
+
   /** The first attempt of the restore breaks off before the last result, as when a leader fails. */
   private void assertRefusesDamage(ClusterFixture target, Path backup) throws IOException {
     byte[] bytes = Files.readAllBytes(backup);

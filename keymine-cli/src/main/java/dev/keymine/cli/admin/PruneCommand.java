@@ -85,6 +85,7 @@ public final class PruneCommand extends ClientCommand {
             .reversed());
 
     Set<String> usedSnapshotIds = new HashSet<>();
+    Map<String, Long> deletedJobCounts = new HashMap<>();
     Map<String, Integer> countsByOwner = new HashMap<>();
     int jobCount = 0;
     for (JsonObject job : listJobs(client)) {
@@ -102,10 +103,9 @@ public final class PruneCommand extends ClientCommand {
         }
         printDeletion("job", job.getString("id"), job, "finished_at");
         jobCount++;
+        listSnapshotIds(job).forEach(id -> deletedJobCounts.merge(id, 1L, Long::sum));
       } else {
-        usedSnapshotIds.add(job.getString("snapshot_id"));
-        job.getObjects("referenced_snapshots")
-            .forEach(used -> usedSnapshotIds.add(used.getString("id")));
+        usedSnapshotIds.addAll(listSnapshotIds(job));
       }
     }
 
@@ -115,7 +115,10 @@ public final class PruneCommand extends ClientCommand {
       if (isSelected(snapshot, "name")
           && countsByOwner.merge(snapshot.getString("owner"), 1, Integer::sum) > keptCount
           && Instant.parse(snapshot.getString("created_at")).isBefore(cutoff)
-          && !usedSnapshotIds.contains(snapshot.getString("id"))) {
+          && !usedSnapshotIds.contains(snapshot.getString("id"))
+          // The caller cannot list another user's join with a private snapshot.
+          && snapshot.getLong("job_count")
+              <= deletedJobCounts.getOrDefault(snapshot.getString("id"), 0L)) {
         if (!dryRun) {
           new RemoteSnapshots(client).deleteSnapshot(snapshot);
         }
@@ -128,6 +131,12 @@ public final class PruneCommand extends ClientCommand {
             "%s %d job(s) and %d snapshot(s)"
                 .formatted(dryRun ? "Would delete" : "Deleted", jobCount, snapshotCount));
     return ExitStatus.SUCCESS;
+  }
+
+  private static Set<String> listSnapshotIds(JsonObject job) {
+    Set<String> ids = new HashSet<>(Set.of(job.getString("snapshot_id")));
+    job.getObjects("referenced_snapshots").forEach(used -> ids.add(used.getString("id")));
+    return ids;
   }
 
   /** A job that stopped at {@code --max-lhs} did all that was asked; one that timed out did not. */

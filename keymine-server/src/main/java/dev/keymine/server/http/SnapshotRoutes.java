@@ -1,5 +1,6 @@
 package dev.keymine.server.http;
 
+import dev.keymine.api.cluster.User;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.UploadRequest;
@@ -13,6 +14,7 @@ import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Creates, reads and deletes snapshots, and explains a key or a dependency on one. */
@@ -39,10 +41,19 @@ record SnapshotRoutes(ClusterService service) {
   }
 
   private void listSnapshots(Exchange exchange) throws IOException {
+    User caller = exchange.getCaller();
+    List<SnapshotView> views = service.listSnapshots(caller);
+    Map<String, Long> jobCounts = service.countJobsBySnapshot();
     exchange.sendList(
         "snapshots",
-        service.listSnapshots(exchange.getCaller()),
-        SnapshotJson::encodeListedSnapshot);
+        views,
+        view ->
+            SnapshotJson.encodeListedSnapshot(view)
+                .set(
+                    "job_count",
+                    caller.admin() || caller.name().equals(view.owner())
+                        ? jobCounts.getOrDefault(view.snapshot().id(), 0L)
+                        : null));
   }
 
   private void createSnapshot(Exchange exchange) throws IOException {

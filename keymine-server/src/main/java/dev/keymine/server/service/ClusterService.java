@@ -16,6 +16,7 @@ import dev.keymine.raft.model.FileContent;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,9 @@ public interface ClusterService {
 
   /** Returns the snapshots in name order. */
   List<SnapshotView> listSnapshots(User caller);
+
+  /** Returns how many stored jobs of any user read each snapshot, by its id. */
+  Map<String, Long> countJobsBySnapshot();
 
   /** For the owner and admins. Adds and then removes readers, and returns the snapshot. */
   SnapshotView changeReaders(User caller, String name, List<String> added, List<String> removed);

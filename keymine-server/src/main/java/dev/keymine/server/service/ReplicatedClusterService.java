@@ -168,6 +168,11 @@ public final class ReplicatedClusterService implements ClusterService {
   }
 
   @Override
+  public Map<String, Long> countJobsBySnapshot() {
+    return state.readJobs(JobTable::countJobsBySnapshot);
+  }
+
+  @Override
   public SnapshotView changeReaders(
       User caller, String name, List<String> added, List<String> removed) {
     Permissions.checkReaderNames(added);

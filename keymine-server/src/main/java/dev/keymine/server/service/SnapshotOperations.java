@@ -91,7 +91,12 @@ final class SnapshotOperations {
             requestId == null ? Identifiers.generateToken() : requestId,
             definition,
             readers);
-    String requestDigest = Identifiers.computeDigest(StateCodec.encodeValue(request));
+    String requestDigest =
+        state.selectRequestDigest(
+            definition.name(),
+            StateCodec.listRequestEncodings(request).stream()
+                .map(Identifiers::computeDigest)
+                .toList());
     try {
       Attempt attempt = joinCreation(caller, definition, readers, requestDigest);
       SnapshotView view = attempt.outcome().get();

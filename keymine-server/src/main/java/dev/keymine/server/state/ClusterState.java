@@ -319,6 +319,14 @@ public final class ClusterState implements ReplicatedState {
     return seriesHistory.createImage();
   }
 
+  /** Returns the digest of snapshot {@code name} if it is in {@code digests}, or else the first. */
+  public synchronized String selectRequestDigest(String name, List<String> digests) {
+    SnapshotRecord snapshot = snapshots.get(name);
+    return snapshot != null && digests.contains(snapshot.requestDigest())
+        ? snapshot.requestDigest()
+        : digests.getFirst();
+  }
+
   /** Returns the snapshot that the same request created, or throws if another one has the name. */
   public synchronized @Nullable SnapshotView findCreatedSnapshot(
       String name, String requestDigest) {

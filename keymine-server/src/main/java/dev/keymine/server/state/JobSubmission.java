@@ -2,6 +2,8 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobType;
+import dev.keymine.api.ListingOptions;
+import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.join.SnapshotBinding;
@@ -153,6 +155,31 @@ public record JobSubmission(
         referencedSnapshots,
         profiledKeys,
         selected);
+  }
+
+  /** Returns whether a request with {@code requested} repeats the one that created this job. */
+  boolean hasOptions(JobOptions requested) {
+    RuleTask task = requested.task();
+    // Before release 0.3.0, a listing without a mode for NULL was stored as one with the default.
+    if (version == null
+        && task != null
+        && task.listedRule() != null
+        && task.listing().refusesNullKeys()) {
+      ListingOptions listing = task.listing();
+      return options.equals(
+          requested.withTask(
+              new RuleTask(
+                  null,
+                  task.listedRule(),
+                  null,
+                  new ListingOptions(
+                      /* refusesNullKeys= */ false,
+                      listing.listsNulls(),
+                      listing.minorityOnly(),
+                      listing.rowLimit(),
+                      listing.keepBy()))));
+    }
+    return options.equals(requested);
   }
 
   /** Returns every snapshot that the job reads, with its own first. */

@@ -4,6 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of the replicated state, with their indexes. {@link ClusterState} guards it. */
@@ -97,7 +99,7 @@ public final class JobTable {
     }
     if (repeated != null
         && (!repeated.submission().snapshotName().equals(snapshotName)
-            || !repeated.submission().options().equals(options))) {
+            || !repeated.submission().hasOptions(options))) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "Request id '%s' belongs to job %s, which has another snapshot or other options"
@@ -108,6 +110,14 @@ public final class JobTable {
 
   public List<JobRecord> listJobs() {
     return List.copyOf(jobs.values());
+  }
+
+  /** By snapshot id. */
+  public Map<String, Long> countJobsBySnapshot() {
+    return jobs.values().stream()
+        .flatMap(
+            job -> job.submission().listSnapshots().stream().map(SnapshotBinding::id).distinct())
+        .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
   }
 
   List<JobRecord> listActiveJobs() {

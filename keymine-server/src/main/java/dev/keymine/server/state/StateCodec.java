@@ -1,7 +1,6 @@
 package dev.keymine.server.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -13,16 +12,16 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.keymine.api.PartialReason;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.spi.TableOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** The format of log entries and state snapshots: a version byte, then the records as JSON. */
 public final class StateCodec {
@@ -39,7 +38,6 @@ public final class StateCodec {
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
           .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
           .addMixIn(PartialReason.class, LowerCaseNames.class)
-          .addMixIn(TableOptions.class, OptionalTimeZone.class)
           .registerSubtypes(Command.class.getPermittedSubclasses())
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -47,13 +45,6 @@ public final class StateCodec {
 
   @EnumNaming(EnumNamingStrategies.SnakeCaseStrategy.class)
   private interface LowerCaseNames {}
-
-  /** Keeps the digests of the stored requests that have no such option. */
-  private interface OptionalTimeZone {
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @SuppressWarnings("UnusedMethod")
-    @Nullable String partitionTimeZone();
-  }
 
   private StateCodec() {}
 
@@ -98,6 +89,18 @@ public final class StateCodec {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeValue(value, output);
     return output.toByteArray();
+  }
+
+  /**
+   * Returns the encodings from which releases have computed the digest of {@code request}, the
+   * current one first. Release 0.2.0 had no {@code partitionTimeZone}.
+   */
+  public static List<byte[]> listRequestEncodings(Object request) {
+    byte[] encoded = encodeValue(request);
+    // The quotes of a string value are escaped, so this matches only the field.
+    String older =
+        new String(encoded, StandardCharsets.UTF_8).replace(",\"partitionTimeZone\":null", "");
+    return List.of(encoded, older.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the JSON tokens of {@code value}, without a copy of its strings. */

@@ -69,7 +69,7 @@ paths:
       operationId: uploadFile
       summary: Store one file as a snapshot that expires; answers when it is scanned
       description: |
-        A repeated request_id returns the stored snapshot if the content is the same. Send the request
+        A repeated request_id returns the stored snapshot if the content is the same, and replaces its lost copies. Send the request
         with dry_run and no body first: many clients miss a refusal while they are still sending.
       parameters:
         - {name: snapshot, in: query, required: true, schema: {type: string}}
@@ -81,7 +81,7 @@ paths:
           description: A JSON object with readers and the input options of SnapshotRequest
           schema: {type: string}
         - {name: request_id, in: query, schema: {type: string, maxLength: 200}}
-        - {name: dry_run, in: query, description: Only check the name and the quota, schema: {type: boolean}}
+        - {name: dry_run, in: query, description: "Only check the name, the quota and that enough workers are up", schema: {type: boolean}}
       requestBody:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
@@ -738,6 +738,10 @@ components:
         owner: {type: string}
         readers: {$ref: "#/components/schemas/Names"}
         created_at: {type: string, format: date-time}
+        job_count:
+          type: [integer, "null"]
+          format: int64
+          description: In a list, for the owner and admins. The stored jobs that read it, including those that the caller cannot see
         upload:
           type: [object, "null"]
           additionalProperties: false

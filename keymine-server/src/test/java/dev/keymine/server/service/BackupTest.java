@@ -5,6 +5,7 @@ import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
@@ -18,6 +19,7 @@ import dev.keymine.raft.model.FileContent;
 import dev.keymine.server.TestCluster;
 import dev.keymine.server.auth.Identifiers;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -143,6 +145,21 @@ class BackupTest {
         .containsExactly(
             new JsonObject().set("id", heldId).set("owner", "admin").set("snapshot", "first"));
     assertThat(manifest.getStrings("uploads")).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K39", message = "the revoked token is refused")
+  void keepsATokenRevokedAfterARestore() throws IOException {
+    String token = Identifiers.generateToken();
+    source.getLeader().addUser(User.ADMIN, new User("ana", false, false, List.of(), false), token);
+    byte[] backup = createBackup(source);
+    source.getLeader().revokeUser(User.ADMIN, "ana");
+
+    restoreBackup(backup);
+
+    assertThat(catchThrowable(() -> target.getLeader().authenticate(token)))
+        .as("the revoked token is refused")
+        .isNotNull();
   }
 
   /** Returns the job's id. The random column names exceed every buffer of a backup. */

@@ -1,0 +1,29 @@
+package dev.keymine.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.testsupport.ExpectedFailure;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotNamePrivacyTest {
+  @Test
+  @ExpectedFailure(bug = "K40", message = "a private name is answered like an unused one")
+  void hidesTheNameOfAPrivateSnapshot(@TempDir Path directory) throws Exception {
+    try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
+      String adminToken = api.getCluster().getAdminToken();
+      String user =
+          TestApi.requireBody(api.sendJson("POST", "/users", "{'name': 'ana'}", adminToken));
+      String token = TestApi.MAPPER.readTree(user).get("token").asText();
+      byte[] content = "a\n1\n".getBytes(StandardCharsets.UTF_8);
+      String target = "/uploads?file_name=a.csv&size_bytes=4&snapshot=";
+      TestApi.requireBody(api.sendBytes("POST", target + "layoffs", content, adminToken));
+
+      assertThat(api.sendBytes("POST", target + "layoffs", content, token).statusCode())
+          .as("a private name is answered like an unused one")
+          .isEqualTo(api.sendBytes("POST", target + "unused", content, token).statusCode());
+    }
+  }
+}
