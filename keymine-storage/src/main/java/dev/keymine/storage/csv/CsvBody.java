@@ -69,6 +69,12 @@ final class CsvBody implements AutoCloseable {
         return;
       }
     }
+    if (dialect.header() && dialect.refusesAmbiguousRows() && chunker.hasSkippedText()) {
+      throw InputErrors.createInvalidInput(
+          file,
+          "the file has text, but no header below its %d skipped lines; all shards need a title of the same length"
+              .formatted(dialect.skipLineCount()));
+    }
   }
 
   /** Returns the names as the file has them; none if it has no header or no content. */
@@ -78,6 +84,11 @@ final class CsvBody implements AutoCloseable {
 
   KeymineException createHeaderError(String cause) {
     return InputErrors.createInvalidInput(file, "line " + headerLineNumber + ": " + cause);
+  }
+
+  /** Returns the number of lines above the first row, until rows are parsed. */
+  long getPrecedingLineCount() {
+    return precedingLineCount;
   }
 
   int getMeanLineBytes() {

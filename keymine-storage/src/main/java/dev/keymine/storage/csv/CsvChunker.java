@@ -16,6 +16,8 @@ final class CsvChunker implements AutoCloseable {
   private final CsvSyntax syntax;
 
   /** Text that has been read but belongs to the next chunk. */
+  private boolean skippedText;
+
   private byte[] remainder = new byte[0];
 
   /** Whole records in {@code data[0..end)}, the last of which ends with a line break. */
@@ -57,11 +59,17 @@ final class CsvChunker implements AutoCloseable {
             return true;
           }
           remainingCount -= CsvBytes.isLineBreak(data[i]) ? 1 : 0;
+          skippedText |= !Character.isWhitespace(data[i] & 0xff);
         }
         afterCarriageReturn = data[i] == '\r';
       }
     }
     return remainingCount == 0;
+  }
+
+  /** Returns whether {@link #skipLines} has skipped a line that is not blank. */
+  boolean hasSkippedText() {
+    return skippedText;
   }
 
   /** Makes the records of {@code chunk} from {@code offset} on the start of the next chunk. */

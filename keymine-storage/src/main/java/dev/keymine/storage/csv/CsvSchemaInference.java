@@ -109,7 +109,8 @@ public final class CsvSchemaInference {
         options.encoding() == null ? null : TextInput.parseEncoding(options.encoding()).name(),
         options.layoutRows(),
         /* refusesNullMarker= */ options.nullValue() == null && nullValue.isEmpty(),
-        carriageReturnIsText);
+        carriageReturnIsText,
+        /* refusesAmbiguousRows= */ true);
   }
 
   /** Refuses a header whose field count differs from that of all sampled rows below it. */

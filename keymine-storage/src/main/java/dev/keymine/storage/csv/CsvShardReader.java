@@ -34,6 +34,7 @@ public final class CsvShardReader implements ShardReader {
   private final DataFile file;
   private final CsvBody body;
   private final RowValidation validation;
+  private final TotalsRow totalsRow;
   private final Queue<Workspace> idleWorkspaces = new ConcurrentLinkedQueue<>();
   private final LongAdder utf8SequenceCount = new LongAdder();
   private final LongAdder otherSequenceCount = new LongAdder();
@@ -60,6 +61,7 @@ public final class CsvShardReader implements ShardReader {
     validation =
         new RowValidation(
             file, dialect, header, header.isEmpty() ? fieldIndexes.length : header.size());
+    totalsRow = new TotalsRow(CsvSyntax.of(dialect).delimiter());
     splitBytes = chooseSplitBytes(body.getMeanLineBytes(), sizing);
   }
 
@@ -115,8 +117,16 @@ public final class CsvShardReader implements ShardReader {
     } catch (OversizedRecordException e) {
       throw findFirstError();
     }
-    finished = chunk == null;
-    return chunk == null ? null : new CsvSplit(nextSplitIndex++, chunk, workspace);
+    if (chunk != null) {
+      totalsRow.addChunk(chunk);
+      return new CsvSplit(nextSplitIndex++, chunk, workspace);
+    }
+    finished = true;
+    CsvDialect dialect = validation.getDialect();
+    if (dialect.refusesAmbiguousRows() && dialect.layoutRows() != CsvDialect.LayoutRows.KEEP) {
+      totalsRow.checkLastRow(file);
+    }
+    return null;
   }
 
   private Workspace acquireWorkspace() {
@@ -146,6 +156,9 @@ public final class CsvShardReader implements ShardReader {
     @Override
     public void parse(Consumer<RowBatch> consumer) {
       CsvBytes.countSequences(chunk.data(), chunk.end(), utf8SequenceCount, otherSequenceCount);
+      if (otherSequenceCount.sum() > 0 && utf8SequenceCount.sum() > 0) {
+        validation.checkCharacterSets();
+      }
       try {
         workspace.parser().parse(chunk, consumer);
       } catch (MalformedRecordException e) {

@@ -49,14 +49,15 @@ final class EmptyRowCensus {
 
   /**
    * Returns true if the empty rows are padding, and false if they are data. Throws {@code
-   * INVALID_INPUT} if their position and the other rows disagree.
+   * INVALID_INPUT} if their position and the other rows disagree, or with {@code refusesPadding}:
+   * an ordered outer join also ends with rows of NULLs.
    */
-  boolean isPadding(DataFile file) {
+  boolean isPadding(DataFile file, boolean refusesPadding) {
     boolean hasRequiredColumn =
         columnCount > 1 && lastFilledRowNumber > 0 && nullableColumns.cardinality() < columnCount;
     boolean ambiguous =
         hasRequiredColumn
-            ? firstEmptyRowNumber < lastFilledRowNumber
+            ? refusesPadding || firstEmptyRowNumber < lastFilledRowNumber
             : lastFilledRowNumber < rowCount;
     if (ambiguous) {
       throw InputErrors.createInvalidInput(

@@ -32,7 +32,7 @@ record HeaderEvidence(int nameCount, int valueCount) {
     }
     int nameCount = 0;
     int valueCount = 0;
-    int repeatedOnceCount = 0;
+    int weakValueCount = 0;
     for (int i = 0; i < first.size(); i++) {
       String name = first.get(i);
       List<String> values = new ArrayList<>();
@@ -56,15 +56,16 @@ record HeaderEvidence(int nameCount, int valueCount) {
         valueCount += isName ? 0 : 1;
       } else if (name.equals(NULL_MARKER) || repeatCount > 1 || fitsPattern(name, values)) {
         valueCount++;
-      } else if (repeatCount == 1) {
-        repeatedOnceCount++;
+      } else if (repeatCount == 1 || sharesLastWord(name, values)) {
+        weakValueCount++;
       } else if (kind == FieldKind.TEXT && !kindRecurs && !values.isEmpty()) {
         nameCount++;
       }
     }
-    // One name that recurs as a value ("name", "type") is common in tables that have a header.
+    // One name that recurs as a value ("name", "type"), or ends like one, is common in tables that
+    // have a header.
     return new HeaderEvidence(
-        nameCount, valueCount + (2 * repeatedOnceCount > first.size() ? repeatedOnceCount : 0));
+        nameCount, valueCount + (2 * weakValueCount > first.size() ? weakValueCount : 0));
   }
 
   boolean suggestsData() {
@@ -115,6 +116,16 @@ record HeaderEvidence(int nameCount, int valueCount) {
       }
     }
     return text.isEmpty() || text.length() > 9 ? -1 : Integer.parseInt(text);
+  }
+
+  /** Returns whether {@code name} ends with the word that most values end with, such as "Ltd". */
+  private static boolean sharesLastWord(String name, List<String> values) {
+    int spaceIndex = name.stripTrailing().lastIndexOf(' ');
+    if (spaceIndex <= 0 || values.size() < MIN_VALUE_COUNT) {
+      return false;
+    }
+    String suffix = name.substring(spaceIndex);
+    return 2 * values.stream().filter(value -> value.endsWith(suffix)).count() > values.size();
   }
 
   /** Returns whether {@code name} is a code or an address with the pattern of most values. */

@@ -27,6 +27,7 @@ final class RowValidation {
   private final int fieldCount;
   private final Decision unquotedReading = new Decision(this::tryUnquotedReadings);
   private final Decision padding = new Decision(this::findPadding);
+  private final Decision singleCharacterSet = new Decision(this::requireSingleCharacterSet);
 
   /** A value that is computed once. A failure is thrown to every caller. */
   private static final class Decision {
@@ -94,6 +95,15 @@ final class RowValidation {
     }
   }
 
+  /**
+   * Refuses a file that has both valid and invalid UTF-8 sequences, if it has two character sets.
+   */
+  void checkCharacterSets() {
+    if (dialect.refusesAmbiguousRows()) {
+      var _ = singleCharacterSet.get();
+    }
+  }
+
   /** Returns whether the file's records of delimiters alone are dropped. */
   boolean shouldSkipEmptyRows() {
     return dialect.layoutRows() == LayoutRows.SKIP || padding.get();
@@ -149,11 +159,17 @@ final class RowValidation {
         || tryParse(Quote.NONE, Escape.BACKSLASH, _ -> {});
   }
 
+  private boolean requireSingleCharacterSet() {
+    MixedCharacterSets.checkFile(file, dialect);
+    return true;
+  }
+
   private boolean findPadding() {
     EmptyRowCensus census = new EmptyRowCensus(fieldCount);
     Quote quote = dialect.quote() == Quote.NONE ? Quote.NONE : Quote.DOUBLE;
     // If the file is malformed, the main pass reports it.
-    return tryParse(quote, dialect.escape(), census::addRows) && census.isPadding(file);
+    return tryParse(quote, dialect.escape(), census::addRows)
+        && census.isPadding(file, dialect.refusesAmbiguousRows());
   }
 
   /** Returns whether the file is well-formed, with the same header, in another syntax. */

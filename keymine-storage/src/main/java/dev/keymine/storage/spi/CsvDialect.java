@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *     it is NULL
  * @param carriageReturnIsText whether only a line feed ends a row, as MySQL writes; only with
  *     {@code Quote.NONE} and {@code Escape.BACKSLASH}
+ * @param refusesAmbiguousRows whether final empty rows, a final row of totals, mixed character sets
+ *     and a file that ends within its skipped lines are errors; false in the snapshots of release
+ *     0.3.0
  */
 public record CsvDialect(
     String delimiter,
@@ -25,7 +28,8 @@ public record CsvDialect(
     @Nullable String encoding,
     LayoutRows layoutRows,
     boolean refusesNullMarker,
-    boolean carriageReturnIsText) {
+    boolean carriageReturnIsText,
+    boolean refusesAmbiguousRows) {
   /** The meaning of a double quote at the start of a field. */
   public enum Quote {
     /** As {@link #DOUBLE}, but a file that has more rows under {@link #NONE} is refused. */
@@ -42,7 +46,7 @@ public record CsvDialect(
 
   /** The treatment of repeated headers, rows of dashes, and rows of delimiters alone. */
   public enum LayoutRows {
-    /** Skips padding at the end of a file, and refuses a file that has two readings. */
+    /** Refuses a file that has two readings. */
     AUTO,
     SKIP,
     KEEP
@@ -67,7 +71,8 @@ public record CsvDialect(
         null,
         LayoutRows.KEEP,
         /* refusesNullMarker= */ false,
-        /* carriageReturnIsText= */ false);
+        /* carriageReturnIsText= */ false,
+        /* refusesAmbiguousRows= */ false);
   }
 
   /** Returns this dialect with another syntax, empty fields as NULL, and no checks. */
@@ -83,6 +88,7 @@ public record CsvDialect(
         encoding,
         LayoutRows.KEEP,
         /* refusesNullMarker= */ false,
-        carriageReturnIsText);
+        carriageReturnIsText,
+        /* refusesAmbiguousRows= */ false);
   }
 }

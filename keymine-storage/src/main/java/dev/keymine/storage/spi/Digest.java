@@ -42,12 +42,13 @@ public final class Digest {
               var encoding,
               var layoutRows,
               var refusesNullMarker,
-              var carriageReturnIsText)) {
+              var carriageReturnIsText,
+              var refusesAmbiguousRows)) {
         addValues(delimiter, header, skipLineCount, nullValue, quote, escape);
         addValues(skipFooterLineCount, encoding, layoutRows, refusesNullMarker);
         // Omitted if false, so that the digests of stored dialects stay the same.
-        if (carriageReturnIsText) {
-          addValues(carriageReturnIsText);
+        if (carriageReturnIsText || refusesAmbiguousRows) {
+          addValues(carriageReturnIsText, refusesAmbiguousRows);
         }
       }
     }

@@ -104,9 +104,24 @@ class CsvOptionsTest {
   }
 
   @Test
-  void skipsPaddingThatSpansSplits() throws IOException {
+  void skipsPaddingThatSpansSplitsInASnapshotOfAnEarlierRelease() throws IOException {
     Path file = writeFile("a,b\n1,\n2,x\n" + ",\n".repeat(100_000));
-    assertThat(TestTables.readRows(file, TestTables.inferSchema(file), new SplitSizing(4, 4096)))
+    CsvDialect stored =
+        new CsvDialect(
+            ",",
+            true,
+            0,
+            "",
+            Quote.AUTO,
+            Escape.NONE,
+            0,
+            null,
+            LayoutRows.AUTO,
+            true,
+            false,
+            false);
+    TableSchema schema = new TableSchema(TestTables.inferSchema(file).columns(), stored);
+    assertThat(TestTables.readRows(file, schema, new SplitSizing(4, 4096)))
         .containsExactly(Arrays.asList("1", null), List.of("2", "x"));
   }
 
@@ -127,7 +142,8 @@ class CsvOptionsTest {
   @Test
   void storedDialectWithoutNewerFieldsReadsEveryRow() throws IOException {
     Path file = writeFile("a,b\n-,-\n\\N,\"x\n2,y\"\na,b\n,\n");
-    CsvDialect stored = new CsvDialect(",", true, 0, "", null, null, 0, null, null, false, false);
+    CsvDialect stored =
+        new CsvDialect(",", true, 0, "", null, null, 0, null, null, false, false, false);
     assertThat(
             TestTables.readRows(
                 file, new TableSchema(TestTables.inferSchema(file).columns(), stored)))

@@ -39,7 +39,6 @@ class CsvSchemaInferenceTest {
         "Shipments, by city/Exported 2027//id;city;weight/1;Oslo;2,5/2;Köln;7/",
         "Shipments, by city//id,city,weight/1,Oslo,\"2,5\"/2,Köln,7/",
         "Shipments;;/;;/id;city;weight/1;Oslo;2,5/2;Köln;7/",
-        "id;city;weight/1;Oslo;2,5/2;Köln;7/;;//;;/",
         "id\037city\037weight/1\037Oslo\0372,5/2\037Köln\0377/",
         "sep=;/id;city;weight/1;Oslo;2,5/2;Köln;7/"
       })
