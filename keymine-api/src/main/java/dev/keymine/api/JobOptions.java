@@ -6,7 +6,9 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.RowOrdering;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -233,23 +235,27 @@ public record JobOptions(
    */
   public int[] matchColumns(TableSchema schema) {
     List<String> names = schema.columns().stream().map(TableColumn::name).toList();
+    Set<String> structNames = new HashSet<>();
     for (String name : Stream.concat(columns.stream(), excludedColumns.stream()).toList()) {
-      if (names.stream().noneMatch(column -> isNamed(column, List.of(name), names))) {
+      if (schema.isStruct(name)) {
+        structNames.add(name);
+      } else if (!names.contains(name)) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT, "Unknown column '" + name + "'; the columns are " + names);
       }
     }
     return IntStream.range(0, names.size())
         .filter(i ->
-            (columns.isEmpty() || isNamed(names.get(i), columns, names))
-                && !isNamed(names.get(i), excludedColumns, names))
+            (columns.isEmpty() || isNamed(names.get(i), columns, structNames))
+                && !isNamed(names.get(i), excludedColumns, structNames)
+                && !schema.isStructPlaceholder(schema.columns().get(i)))
         .toArray();
   }
 
-  /** A name that is no column, such as {@code a}, stands for the struct fields {@code a.b}. */
-  private static boolean isNamed(String column, List<String> givenNames, List<String> columnNames) {
+  /** The name of a struct, such as {@code a}, stands for its fields, such as {@code a.b}. */
+  private static boolean isNamed(String column, List<String> givenNames, Set<String> structNames) {
     for (String name : givenNames) {
-      if (column.equals(name) || (column.startsWith(name + ".") && !columnNames.contains(name))) {
+      if (column.equals(name) || (structNames.contains(name) && column.startsWith(name + "."))) {
         return true;
       }
     }

@@ -190,6 +190,23 @@ class SharedTablesTest {
   }
 
   @Test
+  void takesANameWithWildcardCharactersLiterallyIfItExists() {
+    minio.putObject("brackets/a/orders[1].csv", "id\n1\n");
+    minio.putObject("brackets/a/orders1.csv", "id\n2\n3\n");
+    minio.putObject("brackets/b/orders1.csv", "id\n4\n5\n6\n7\n");
+    assertThat(
+            createSnapshot("brackets-one", "brackets/a/orders[1].csv")
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(1);
+    assertThat(
+            createSnapshot("brackets-all", "brackets/*/orders[1].csv")
+                .parseOutput()
+                .getLong("row_count"))
+        .isEqualTo(5);
+  }
+
+  @Test
   void dividesALargeCsvObjectUnlessARangeWouldEndInAQuotedField() {
     String padding = "x".repeat(5000);
     for (String text : List.of(padding, '"' + ("a," + "x".repeat(97) + "\n").repeat(50) + '"')) {

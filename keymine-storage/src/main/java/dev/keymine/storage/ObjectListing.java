@@ -11,8 +11,8 @@ import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +78,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
             ? List.of()
             : List.of(pattern.substring(directory.length() + 1).split("/", -1));
     SegmentGlob glob = new SegmentGlob(segments);
-    List<FileReference> matches = new ArrayList<>();
+    Map<List<String>, FileReference> candidates = new LinkedHashMap<>();
     Map<String, String> metadataDirectories = new TreeMap<>();
     store.visitTree(
         directory,
@@ -90,11 +90,15 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
                 tableDirectory + "/",
                 path.substring(0, path.indexOf('/', tableDirectory.length() + 1)));
           }
-          if (glob.matchesPath(List.of(entry.name().split("/", -1)))) {
-            matches.add(entry.file());
-            InputErrors.checkFileCount(matches.size());
+          List<String> names = List.of(entry.name().split("/", -1));
+          glob.addPath(names);
+          if (glob.matchesPath(names)) {
+            candidates.put(names, entry.file());
+            InputErrors.checkFileCount(candidates.size());
           }
         });
+    candidates.keySet().removeIf(names -> !glob.matchesPath(names));
+    List<FileReference> matches = List.copyOf(candidates.values());
     metadataDirectories.forEach((tableDirectory, metadataDirectory) -> {
       List<String> paths =
           matches.stream()

@@ -114,6 +114,15 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     for (TableColumn column : remaining.values()) {
       columns.add(column.markMissing(firstPath, unionByName));
     }
+    columns.replaceAll(column ->
+        hasStructConflict(column, schema, other.schema)
+                || hasStructConflict(column, other.schema, schema)
+            ? new TableColumn(
+                column.name(),
+                "mixed",
+                "it is a struct in some shards, and not in others",
+                column.origin())
+            : column);
     if (columns.stream().noneMatch(column -> column.origin() == Origin.EVERY_FILE)) {
       throw other.createError(
           ColumnNames.describeMismatch(other.schema.listNames(), schema.listNames())
@@ -123,6 +132,14 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
     }
     InputErrors.checkColumnCount("The union of the files", columns.size());
     return new SchemaUnion(schema.withColumns(columns), firstPath);
+  }
+
+  private static boolean hasStructConflict(
+      TableColumn column, TableSchema flat, TableSchema nested) {
+    return column.origin() == Origin.SOME_FILES
+        && !column.type().equals("null")
+        && nested.isStruct(column.name())
+        && !flat.hasStructFields(column.name());
   }
 
   private KeymineException createError(String cause) {

@@ -61,8 +61,7 @@ final class RowLookup {
     for (int columnIndex : request.columnIndexes()) {
       TableColumn column = columns.get(columnIndex).markScanned();
       columns.set(
-          columnIndex,
-          column.unsupportedReason() == null ? column : findStoredColumn(column.name()));
+          columnIndex, column.unsupportedReason() == null ? column : findStoredColumn(column));
       if (!columns.get(columnIndex).hasNestedValues()) {
         storedTypes.put(columnIndex, ValueType.parseName(columns.get(columnIndex).type()));
       }
@@ -115,7 +114,12 @@ final class RowLookup {
    * Returns a column that other shards lack or have in another type. It is NULL if this file lacks
    * it.
    */
-  private TableColumn findStoredColumn(String name) {
+  private TableColumn findStoredColumn(TableColumn unsupported) {
+    String name = unsupported.name();
+    if (unsupported.origin() == TableColumn.Origin.DIRECTORY) {
+      // Its value is a part of the shard's checksum.
+      return new TableColumn(name, unsupported.type(), null, unsupported.origin());
+    }
     TableColumn stored = new TableColumn(name, "text", null);
     if (request.schema().format() == TableSchema.Format.PARQUET) {
       stored =

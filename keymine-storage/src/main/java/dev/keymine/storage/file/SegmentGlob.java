@@ -2,17 +2,35 @@ package dev.keymine.storage.file;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Matches paths that are already listed, with the results that {@link GlobExpander} would give. */
 public final class SegmentGlob {
   private final List<String> segments;
   private final List<NameGlob> matchers = new ArrayList<>();
 
+  /**
+   * The listed paths that end with a segment's own text, which is then no pattern in that
+   * directory.
+   */
+  private final Set<List<String>> literalPaths = new HashSet<>();
+
   public SegmentGlob(List<String> segments) {
     this.segments = segments;
     for (String segment : segments) {
       matchers.add(new NameGlob(segment));
+    }
+  }
+
+  /** Notes that a file exists. Paths that matched before this call may no longer match. */
+  public void addPath(List<String> names) {
+    for (int i = 0; i < names.size(); i++) {
+      if (GlobExpander.hasWildcard(names.get(i)) && segments.contains(names.get(i))) {
+        literalPaths.add(names.subList(0, i + 1));
+      }
     }
   }
 
@@ -30,7 +48,7 @@ public final class SegmentGlob {
         if (i == segments.size() || segments.get(i).equals(GlobExpander.ANY_DIRECTORIES)) {
           next.set(i, next.get(i) || !GlobExpander.isMetadata(name));
           states.set(Math.min(i + 1, segments.size()));
-        } else if (matchesName(i, name)) {
+        } else if (matchesName(i, names.subList(0, nameIndex), name)) {
           next.set(i + 1);
         }
       }
@@ -39,10 +57,12 @@ public final class SegmentGlob {
     return states.get(segments.size());
   }
 
-  private boolean matchesName(int segmentIndex, String name) {
+  private boolean matchesName(int segmentIndex, List<String> directory, String name) {
     String segment = segments.get(segmentIndex);
     return segment.equals(name)
         || (matchers.get(segmentIndex).matchesName(name)
-            && (!GlobExpander.isMetadata(name) || GlobExpander.isMetadata(segment)));
+            && (!GlobExpander.isMetadata(name) || GlobExpander.isMetadata(segment))
+            && !literalPaths.contains(
+                Stream.concat(directory.stream(), Stream.of(segment)).toList()));
   }
 }

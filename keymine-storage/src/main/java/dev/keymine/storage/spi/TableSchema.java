@@ -50,6 +50,29 @@ public record TableSchema(
     return new TableSchema(newColumns, format, csvDialect);
   }
 
+  /** Returns whether some columns are fields of a struct {@code name}. CSV has no structs. */
+  public boolean hasStructFields(String name) {
+    String prefix = name + ".";
+    return format != Format.CSV
+        && columns.stream().anyMatch(column -> column.name().startsWith(prefix));
+  }
+
+  /**
+   * Returns whether {@code column} only stands for a struct, in files where that is always NULL.
+   */
+  public boolean isStructPlaceholder(TableColumn column) {
+    return column.origin() == TableColumn.Origin.SOME_FILES
+        && column.type().equals("null")
+        && hasStructFields(column.name());
+  }
+
+  /** Returns whether {@code name} is a struct, and not a column. */
+  public boolean isStruct(String name) {
+    return hasStructFields(name)
+        && columns.stream()
+            .noneMatch(column -> column.name().equals(name) && !isStructPlaceholder(column));
+  }
+
   public List<String> listNames() {
     return columns.stream().map(TableColumn::name).toList();
   }
