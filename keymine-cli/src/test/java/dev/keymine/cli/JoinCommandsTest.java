@@ -376,6 +376,41 @@ class JoinCommandsTest {
         .getString("id");
   }
 
+  /** {@code order.id} is the field of a struct, and {@code source.id} a column with that name. */
+  @Test
+  void doesNotExportAStructFieldAsAColumnName() throws IOException {
+    Path file = directory.resolve("data/worker-0/nested/0.parquet");
+    Files.createDirectories(file.getParent());
+    Files.copy(Path.of("src/test/resources/tables/struct-key.parquet"), file);
+    createSnapshot("nested", "nested");
+    createTable("order_heads", 1, "order_id", 100, Integer::toString);
+    createTable("sources", 1, "source_id", 500, row -> Integer.toString(1000 + row));
+    createTable("claims", 1, "order_id,line", 150, row -> row / 2 + "," + row % 2);
+    UnaryOperator<String> export =
+        format ->
+            fixture
+                .runCommand(
+                    "foreign-keys",
+                    "nested",
+                    "orders=order_heads",
+                    "sources",
+                    "claims",
+                    "--key",
+                    "nested=order.id,line",
+                    "--format",
+                    format)
+                .assertSuccess();
+
+    assertThat(export.apply("sql"))
+        .doesNotContain("\"order.id\"")
+        .contains(
+            "FOREIGN KEY (\"source.id\") REFERENCES \"sources\"",
+            "cannot name a struct field: nested (order.id) -> orders (order_id)",
+            "cannot name a struct field: claims (order_id, line) -> nested (order.id, line)");
+    assertThat(export.apply("dbt"))
+        .contains(" }}.id\"\n        quote: false", "name: \"source.id\"\n        quote: true");
+  }
+
   private static String getTable(String name, boolean onCluster) {
     return onCluster ? name : directory.resolve(name + ".csv").toString();
   }

@@ -12,7 +12,15 @@ public record ForeignKeyReport(
     String maxError, List<Table> tables, List<Key> keys, List<Inclusion> items)
     implements RuleReport {
   /** {@code omittedColumns} are those whose values cannot be read or compared. */
-  public record Table(String name, String snapshot, long rowCount, List<String> omittedColumns) {}
+  public record Table(
+      String name,
+      String snapshot,
+      long rowCount,
+      List<String> omittedColumns,
+      List<StructField> structFields) {}
+
+  /** A column that is the field of a struct. {@code path} has the outermost name first. */
+  public record StructField(String column, List<String> path) {}
 
   /**
    * A composite key. It is not {@code searched} if too many tuples of columns may be included in

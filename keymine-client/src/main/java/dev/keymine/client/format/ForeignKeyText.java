@@ -6,7 +6,9 @@ import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.report.format.ForeignKeyExport;
 import dev.keymine.report.model.Names;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
@@ -125,12 +127,21 @@ final class ForeignKeyText {
 
   /** Returns the export of the {@code top} best references, or of all for 0. */
   static ForeignKeyExport createExport(JsonObject report, int top) {
+    Map<ForeignKeyExport.Column, List<String>> fieldPaths = new HashMap<>();
+    for (JsonObject table : report.getObjects("tables")) {
+      for (JsonObject field : table.getObjects("struct_fields")) {
+        fieldPaths.put(
+            new ForeignKeyExport.Column(table.getString("name"), field.getString("column")),
+            field.getStrings("path"));
+      }
+    }
     return new ForeignKeyExport(
         report.getObjects("tables").stream().map(table -> table.getString("name")).toList(),
         selectItems(report, ForeignKeyReport.Verdict.REFERENCE).stream()
             .limit(top == 0 ? Long.MAX_VALUE : top)
             .map(item -> createReference(report, item))
-            .toList());
+            .toList(),
+        fieldPaths);
   }
 
   private static ForeignKeyExport.Reference createReference(JsonObject report, JsonObject item) {

@@ -78,9 +78,7 @@ final class DbtExport {
   }
 
   private static String formatExpression(ResultReader reader, String name) {
-    return ExportedKeys.findColumn(reader, name).getPath().stream()
-        .map(DbtNames::formatName)
-        .collect(Collectors.joining("."));
+    return DbtNames.formatPath(ExportedKeys.findColumn(reader, name).getPath());
   }
 
   private static String formatModelTest(ResultReader reader, Summary.Key key) {

@@ -1,7 +1,9 @@
 package dev.keymine.report.format;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Column names in the SQL fragments of a dbt file, which must suit every adapter. */
 final class DbtNames {
@@ -34,8 +36,13 @@ final class DbtNames {
 
   private DbtNames() {}
 
+  /** Returns the expression that reads a column, or the field of a struct. */
+  static String formatPath(List<String> path) {
+    return path.stream().map(DbtNames::formatName).collect(Collectors.joining("."));
+  }
+
   /** Returns {@code name} if it needs no quotes, or else Jinja that quotes it for the adapter. */
-  static String formatName(String name) {
+  private static String formatName(String name) {
     if (PLAIN_NAME.matcher(name).matches()
         && !RESERVED_WORDS.contains(name)
         && !name.startsWith("current_")) {

@@ -9,9 +9,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Foreign keys as PostgreSQL constraints, dbt tests, a contract or a Mermaid diagram. */
-public record ForeignKeyExport(List<String> tables, List<Reference> references) {
+/**
+ * Foreign keys as PostgreSQL constraints, dbt tests, a contract or a Mermaid diagram.
+ *
+ * @param fieldPaths for each column that is the field of a struct, its path
+ */
+public record ForeignKeyExport(
+    List<String> tables, List<Reference> references, Map<Column, List<String>> fieldPaths) {
   private static final String NOTICE = " Foreign keys that the data suggests: review before use.\n";
+
+  /** A column of one of {@code tables}. */
+  public record Column(String table, String name) {}
 
   /** {@code duplicateCount} is the number of referenced rows that repeat the key of another one. */
   public record Reference(
@@ -46,6 +54,14 @@ public record ForeignKeyExport(List<String> tables, List<Reference> references) 
                     reference.formatText()));
         continue;
       }
+      if (hasStructField(reference.table, reference.columns)
+          || hasStructField(reference.referencedTable, reference.referencedColumns)) {
+        constraints.append(
+            "-- Omitted, because a constraint cannot name a struct field: "
+                + reference.formatText()
+                + "\n");
+        continue;
+      }
       String referencedTable = SqlIdentifiers.quote(TableName.parse(reference.referencedTable));
       keys.add(
           "ALTER TABLE %s ADD UNIQUE (%s);\n"
@@ -64,6 +80,14 @@ public record ForeignKeyExport(List<String> tables, List<Reference> references) 
                               reference.orphanCount, "orphan row", "orphan rows")));
     }
     return "--" + NOTICE + String.join("", keys) + constraints;
+  }
+
+  private boolean hasStructField(String table, List<String> columns) {
+    return columns.stream().anyMatch(name -> fieldPaths.containsKey(new Column(table, name)));
+  }
+
+  private String formatDbtExpression(String table, String name) {
+    return DbtNames.formatPath(fieldPaths.getOrDefault(new Column(table, name), List.of(name)));
   }
 
   private static String quoteColumns(List<String> names) {
@@ -91,15 +115,23 @@ public record ForeignKeyExport(List<String> tables, List<Reference> references) 
                 + reference.formatText()
                 + "\n");
       } else {
+        boolean isStructField = hasStructField(reference.table, reference.columns);
         testsByModel
             .computeIfAbsent(
                 model,
                 _ -> new StringBuilder("  - name: " + Names.quote(model) + "\n    columns:\n"))
-            .append("      - name: " + Names.quote(column) + "\n")
             .append(
-                "        quote: true\n        data_tests:\n          - relationships:\n              arguments:\n")
+                "      - name: "
+                    + Names.quote(
+                        isStructField ? formatDbtExpression(reference.table, column) : column)
+                    + "\n")
+            .append("        quote: " + !isStructField + "\n")
+            .append("        data_tests:\n          - relationships:\n              arguments:\n")
             .append("                to: " + Names.quote("ref('" + referencedModel + "')") + "\n")
-            .append("                field: " + Names.quote(DbtNames.formatName(field)) + "\n")
+            .append(
+                "                field: "
+                    + Names.quote(formatDbtExpression(reference.referencedTable, field))
+                    + "\n")
             .append(
                 reference.orphanCount == 0
                     ? ""

@@ -1013,6 +1013,15 @@ components:
               snapshot: {type: string}
               row_count: {type: integer, format: int64}
               omitted_columns: {$ref: "#/components/schemas/Names"}
+              struct_fields:
+                type: array
+                description: The columns that are fields of a struct; absent from a report of release 0.3.0
+                items:
+                  type: object
+                  additionalProperties: false
+                  properties:
+                    column: {type: string}
+                    path: {$ref: "#/components/schemas/Names"}
         keys:
           type: array
           items:

@@ -6,12 +6,16 @@ import dev.keymine.api.join.JobSnapshots;
 import dev.keymine.api.result.ForeignKeyReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.ranking.ShapeCollector;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
+import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -175,6 +179,25 @@ public final class ForeignKeyFinder {
     List<String> omittedNames = new ArrayList<>(table.schema().listNames());
     overlaps.columnsByTable.get(tableIndex).forEach(column -> omittedNames.remove(column.name()));
     return new ForeignKeyReport.Table(
-        tableNames.get(tableIndex), table.name(), table.countRows(), omittedNames);
+        tableNames.get(tableIndex),
+        table.name(),
+        table.countRows(),
+        omittedNames,
+        listStructFields(table));
+  }
+
+  private List<ForeignKeyReport.StructField> listStructFields(Snapshot table) {
+    List<String> names = table.schema().listNames();
+    if (table.schema().format() != TableSchema.Format.PARQUET
+        || table.countRows() == 0
+        || names.stream().noneMatch(name -> name.contains("."))) {
+      return List.of();
+    }
+    List<ColumnShape> shapes =
+        ShapeCollector.collectShapes(new ClusterSession(session, new FileLocator(List.of(table))));
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new ForeignKeyReport.StructField(names.get(i), shapes.get(i).fieldPath()))
+        .filter(field -> !field.path().isEmpty())
+        .toList();
   }
 }
