@@ -13,3 +13,7 @@ The first guess, a saved dictionary that the restart loses, was wrong: closing a
 **Fix.** The test now compares versions. The restarted worker must parse exactly if the new encoding has a version that it lacks, and no other worker may parse.
 A version that it had may be replaced only if it is a dictionary column that another shard lacked; the old test did not check that.
 `parsesAgainForADictionaryThatWasInFlight` forces the interleaving. The product is unchanged.
+
+**A second cause** showed once in the first 90 runs of the new test: `STATE_LOST` for a cache file that had vanished. The test's workers share one JVM, so a handler of the stopped worker can run on.
+By the code, it published its file, the restarted worker recovered that file, and the old handler then found its cache closed and deleted it. A killed process cannot do that. Each
+worker of the test now reaches its cache through a symbolic link of its own, which is removed when it stops.

@@ -1,5 +1,6 @@
 package dev.keymine.api;
 
+import dev.keymine.common.KeymineException;
 import java.util.Locale;
 
 /** Why a job's result may lack items. The items that it has are exact. */
@@ -16,6 +17,15 @@ public enum PartialReason {
 
   /** The search has not ended: this is an interim result, or that of an interrupted command. */
   INTERRUPTED;
+
+  /** Returns the reason for a search that {@code failure} has stopped, or else throws it. */
+  public static PartialReason fromFailure(KeymineException failure) {
+    return switch (failure.getCode()) {
+      case MEMORY_EXHAUSTED -> OUT_OF_MEMORY;
+      case DISK_FULL -> DISK_FULL;
+      default -> throw failure;
+    };
+  }
 
   /** Returns the cause, as a clause of a message. */
   public String getDescription() {

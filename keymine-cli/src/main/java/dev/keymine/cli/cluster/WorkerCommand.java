@@ -13,13 +13,17 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -164,10 +168,23 @@ public final class WorkerCommand extends NodeCommand {
 
   /** Returns the free space plus what the cache holds, so that a restart keeps its budget. */
   private static long measureCacheSpace(Path cacheDirectory) throws IOException {
-    try (Stream<Path> files = Files.walk(cacheDirectory)) {
-      return cacheDirectory.toFile().getUsableSpace()
-          + files.mapToLong(file -> file.toFile().length()).sum();
-    }
+    return cacheDirectory.toFile().getUsableSpace() + measureCachedBytes(cacheDirectory);
+  }
+
+  /** Counts each file once, although it has a hard link for each snapshot that uses it. */
+  static long measureCachedBytes(Path cacheDirectory) throws IOException {
+    Map<Object, Long> sizesByFile = new HashMap<>();
+    Files.walkFileTree(
+        cacheDirectory.toRealPath(),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            sizesByFile.put(
+                Objects.requireNonNullElse(attributes.fileKey(), file), attributes.size());
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return sizesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private String findOwnHost(List<CoordinatorAddress> coordinators) throws IOException {

@@ -105,7 +105,8 @@ final class ApproximateSearch {
         selectedColumns.length,
         maxLhs,
         checkedLevel,
-        List.copyOf(items));
+        // A lack of heap can stop a level while its items are added.
+        items.stream().filter(item -> item.lhs().size() <= checkedLevel).toList());
   }
 
   private void orderColumns(@Nullable RuleCounter rules) {

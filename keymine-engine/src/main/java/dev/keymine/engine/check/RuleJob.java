@@ -130,11 +130,17 @@ public final class RuleJob implements JobKind<RuleOutcome> {
     long memoryBytes = specification.driverMemoryBytes();
     if (task.maxError() != null) {
       ApproximateSearch search = new ApproximateSearch(session, memoryBytes);
-      Optional<Boolean> fitted = runInTime(session, specification, "search", search::searchLevels);
-      PartialReason reason =
-          fitted.isEmpty()
-              ? PartialReason.TIMEOUT
-              : fitted.get() ? null : PartialReason.RESULT_TOO_LARGE;
+      PartialReason reason;
+      try {
+        Optional<Boolean> fitted =
+            runInTime(session, specification, "search", search::searchLevels);
+        reason =
+            fitted.isEmpty()
+                ? PartialReason.TIMEOUT
+                : fitted.get() ? null : PartialReason.RESULT_TOO_LARGE;
+      } catch (KeymineException e) {
+        reason = PartialReason.fromFailure(e);
+      }
       return new RuleOutcome(reason, search.getReport(), session.statistics.getStatistics());
     }
     Supplier<RuleReport> work = planWork(session, task, specification);

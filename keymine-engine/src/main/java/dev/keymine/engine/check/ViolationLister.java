@@ -38,6 +38,9 @@ import java.util.function.IntFunction;
  * sorts through disk, so the driver's memory limits no listing.
  */
 final class ViolationLister {
+  /** A lower limit means that the disk is full, and not that the listing is too large. */
+  private static final long MIN_LISTING_LIMIT_BYTES = 1 << 20;
+
   /** No more sorters, pages and batches than this are in memory at once. */
   private static final int MEMORY_SHARE_COUNT = 6;
 
@@ -276,7 +279,9 @@ final class ViolationLister {
   private void checkSize(long sizeBytes, Tally tally) {
     if (sizeBytes > output.maxBytes()) {
       throw new KeymineException(
-          ErrorCode.LIMIT_EXCEEDED,
+          output.maxBytes() < MIN_LISTING_LIMIT_BYTES
+              ? ErrorCode.DISK_FULL
+              : ErrorCode.LIMIT_EXCEEDED,
           "The %d rows would exceed the limit of %d MiB for a stored listing, which follows the worker's free disk space; list fewer rows or columns with --minority-only, --limit or --columns"
               .formatted(listing.applyLimit(countListableRows(tally)), output.maxBytes() >> 20));
     }

@@ -76,11 +76,7 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
     } catch (ResultTooLargeException e) {
       return PartialReason.RESULT_TOO_LARGE;
     } catch (KeymineException e) {
-      return switch (e.getCode()) {
-        case MEMORY_EXHAUSTED -> PartialReason.OUT_OF_MEMORY;
-        case DISK_FULL -> PartialReason.DISK_FULL;
-        default -> throw e;
-      };
+      return PartialReason.fromFailure(e);
     }
   }
 }

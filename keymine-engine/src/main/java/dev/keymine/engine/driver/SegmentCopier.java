@@ -99,7 +99,7 @@ final class SegmentCopier {
   private void reportRedundancy(long rowCount) {
     if (rowCount != redundantRowCount) {
       session.log.logMessage(
-          "has %d of %d rows on two workers".formatted(rowCount, session.rowCount));
+          "has redundant copies of %d of %d rows".formatted(rowCount, session.rowCount));
       session.statistics.addCount("redundant_rows", rowCount - redundantRowCount);
       redundantRowCount = rowCount;
     }

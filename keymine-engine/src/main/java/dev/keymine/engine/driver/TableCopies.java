@@ -87,7 +87,8 @@ final class TableCopies {
     return new PartInventory(
         session.table.holders.layout,
         session.client.queryAvailableWorkers(
-            session.workers.listReachableIds(), new ListParts(encodingId)));
+            session.workers.listReachableIds(), new ListParts(encodingId)),
+        session.listener::getHost);
   }
 
   private boolean isSearchDue() {

@@ -1,6 +1,8 @@
 package dev.keymine.engine.runtime;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -12,13 +14,21 @@ import java.nio.file.Path;
  * behind, and an interrupt does not close it. Thread-safe.
  */
 public final class ScratchFile extends OutputStream {
+  private final Path directory;
   private final RandomAccessFile file;
 
   @GuardedBy("this")
   private long sizeBytes;
 
+  /** Throws {@code DISK_FULL} if the file cannot be created. */
   public ScratchFile(Path directory) throws IOException {
-    Path path = Files.createTempFile(Files.createDirectories(directory), "scratch", ".tmp");
+    this.directory = directory;
+    Path path;
+    try {
+      path = Files.createTempFile(Files.createDirectories(directory), "scratch", ".tmp");
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
     file = new RandomAccessFile(path.toFile(), "rw");
     Files.deleteIfExists(path);
   }
@@ -28,11 +38,23 @@ public final class ScratchFile extends OutputStream {
     write(new byte[] {(byte) value}, 0, 1);
   }
 
+  /** Throws {@code DISK_FULL} if the write fails, and an {@link IOException} once closed. */
   @Override
   public synchronized void write(byte[] data, int offset, int length) throws IOException {
     file.seek(sizeBytes);
-    file.write(data, offset, length);
+    try {
+      file.write(data, offset, length);
+    } catch (IOException e) {
+      throw createWriteFailure(e);
+    }
     sizeBytes += length;
+  }
+
+  private KeymineException createWriteFailure(IOException cause) {
+    return new KeymineException(
+        ErrorCode.DISK_FULL,
+        "Cannot write a scratch file in %s: %s".formatted(directory, cause.getMessage()),
+        cause);
   }
 
   /** Appends {@code data}, and returns its offset. */

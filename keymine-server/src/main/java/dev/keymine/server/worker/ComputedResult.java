@@ -1,5 +1,6 @@
 package dev.keymine.server.worker;
 
+import dev.keymine.api.JobType;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.check.RuleJob;
@@ -13,11 +14,14 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.report.file.ResultFile;
 import dev.keymine.report.model.EncodedItems;
 import dev.keymine.server.protocol.ResultSummary;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,6 +34,8 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
   /** A listing is on the disk twice while it is sorted, and must leave space for other jobs. */
   private static final int LISTING_DISK_DIVISOR = 3;
 
+  private static final int CHUNK_BYTES = 1 << 20;
+
   /** Runs the job of {@code specification}, with {@code runner} if it is an exact profile. */
   public static ComputedResult runJob(
       WorkerContext context,
@@ -40,10 +46,20 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
       if (specification.options().task() == null) {
         return encodeFinalOutcome(runner.runJob(context, specification, listener));
       }
+      if (specification.options().getType() != JobType.VIOLATIONS) {
+        return encodeReport(runRuleJob(context, specification, listener, RuleJob.RowOutput.NONE));
+      }
       ScratchFile file = new ScratchFile(context.config().cacheDirectory());
       try {
+        long freeBytes = Files.getFileStore(context.config().cacheDirectory()).getUsableSpace();
+        RuleOutcome outcome =
+            runRuleJob(
+                context,
+                specification,
+                listener,
+                new RuleJob.RowOutput(file, freeBytes / LISTING_DISK_DIVISOR));
         return new ComputedResult(
-            runRuleJob(context, specification, listener, file), new FileChunks(file), file);
+            ResultSummary.writeReport(outcome, file), new FileChunks(file), file);
       } catch (RuntimeException | Error e) {
         file.close();
         throw e;
@@ -72,24 +88,34 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
     storage.close();
   }
 
-  private static ResultSummary runRuleJob(
-      WorkerContext context, JobSpecification specification, JobListener listener, ScratchFile file)
-      throws IOException {
-    long freeBytes = Files.getFileStore(context.config().cacheDirectory()).getUsableSpace();
-    RuleOutcome outcome =
-        RuleJob.runJob(
-            context,
-            specification,
-            listener,
-            SearchConfig.DEFAULT,
-            new RuleJob.RowOutput(file, freeBytes / LISTING_DISK_DIVISOR),
-            /* waitsForShards= */ true);
-    return ResultSummary.writeReport(outcome, file);
+  private static RuleOutcome runRuleJob(
+      WorkerContext context,
+      JobSpecification specification,
+      JobListener listener,
+      RuleJob.RowOutput rowOutput) {
+    return RuleJob.runJob(
+        context,
+        specification,
+        listener,
+        SearchConfig.DEFAULT,
+        rowOutput,
+        /* waitsForShards= */ true);
+  }
+
+  /** A report is in memory already, so a full disk need not lose it. */
+  private static ComputedResult encodeReport(RuleOutcome outcome) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultSummary summary = ResultSummary.writeReport(outcome, output);
+    byte[] content = output.toByteArray();
+    List<byte[]> chunks = new ArrayList<>();
+    for (int start = 0; start < content.length; start += CHUNK_BYTES) {
+      chunks.add(Arrays.copyOfRange(content, start, Math.min(content.length, start + CHUNK_BYTES)));
+    }
+    return new ComputedResult(summary, chunks, () -> {});
   }
 
   /** Reads each chunk when it is requested. */
   private static final class FileChunks extends AbstractList<byte[]> {
-    private static final int CHUNK_BYTES = 1 << 20;
 
     private final ScratchFile file;
 

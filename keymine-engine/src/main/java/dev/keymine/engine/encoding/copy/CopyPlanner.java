@@ -51,11 +51,16 @@ public final class CopyPlanner {
     List<Copy> copies = new ArrayList<>();
     for (int position = 0; position < layout.getSegmentCount(); position++) {
       Set<String> holderIds = inventory.getHolderIds(position);
+      // A segment that has a copy on its own host needs a further one only on another host.
+      Predicate<Route> isNeeded =
+          inventory.isCopied(position)
+              ? candidate -> inventory.isRedundant(List.of(candidate.sourceId, candidate.targetId))
+              : _ -> true;
       Optional<Route> route =
           inventory.isProtected(position)
               ? Optional.empty()
               : listRoutes(holderIds)
-                  .filter(isUsable)
+                  .filter(isUsable.and(isNeeded))
                   .min(preference.thenComparing(orderByBalance(position)));
       if (route.isPresent()) {
         copies.add(new Copy(layout.getSegmentId(position), route.get()));

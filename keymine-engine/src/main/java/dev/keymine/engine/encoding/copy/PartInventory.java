@@ -5,12 +5,15 @@ import dev.keymine.engine.encoding.SegmentLayout;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,11 +23,22 @@ public final class PartInventory {
   private final Map<String, Set<Integer>> partIdsByWorker = new TreeMap<>();
   private final List<Set<String>> holdersByPosition;
   private final BitSet copiedPositions = new BitSet();
+  private final Map<String, String> hostsByWorker = new HashMap<>();
+  private final boolean hasSeveralHosts;
 
+  /** Takes each worker for a host of its own. */
   public PartInventory(SegmentLayout layout, Map<String, StoredParts> partsByWorker) {
+    this(layout, partsByWorker, UnaryOperator.identity());
+  }
+
+  /** {@code getHost} returns a name that the workers of one machine share. */
+  public PartInventory(
+      SegmentLayout layout, Map<String, StoredParts> partsByWorker, UnaryOperator<String> getHost) {
     this.layout = layout;
     holdersByPosition =
         Stream.<Set<String>>generate(TreeSet::new).limit(layout.getSegmentCount()).toList();
+    partsByWorker.keySet().forEach(id -> hostsByWorker.put(id, getHost.apply(id)));
+    hasSeveralHosts = Set.copyOf(hostsByWorker.values()).size() > 1;
     partsByWorker.forEach((workerId, parts) -> {
       partIdsByWorker.put(workerId, Set.copyOf(parts.partIds()));
       for (int partId : parts.partIds()) {
@@ -75,13 +89,25 @@ public final class PartInventory {
 
   /** A replica of the whole shard does not suffice, since it would double that worker's rows. */
   boolean isProtected(int position) {
+    return isCopied(position) && isRedundant(getHolderIds(position));
+  }
+
+  /** Returns whether two workers have the segment, and at least one of them as a copy. */
+  boolean isCopied(int position) {
     return copiedPositions.get(position) && getHolderIds(position).size() > 1;
   }
 
-  /** Returns the rows that at least two workers have. */
+  /** Returns whether {@code holderIds} span two hosts, or are two workers of the only host. */
+  boolean isRedundant(Collection<String> holderIds) {
+    return hasSeveralHosts
+        ? holderIds.stream().map(hostsByWorker::get).distinct().count() > 1
+        : holderIds.size() > 1;
+  }
+
+  /** Returns the rows whose holders are {@linkplain #isRedundant redundant}. */
   public long countRedundantRows() {
     return IntStream.range(0, layout.getSegmentCount())
-        .filter(position -> getHolderIds(position).size() > 1)
+        .filter(position -> isRedundant(getHolderIds(position)))
         .mapToLong(layout::countRowsAt)
         .sum();
   }

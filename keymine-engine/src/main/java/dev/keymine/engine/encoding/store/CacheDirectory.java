@@ -20,6 +20,10 @@ import java.util.function.BooleanSupplier;
 public final class CacheDirectory {
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** What an eviction for a full disk frees beyond the write, for metadata and other writers. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private final Path parentDirectory;
   private final Path path;
   private final long capacityBytes;
   private final DirectWriter directWriter = new DirectWriter();
@@ -28,7 +32,8 @@ public final class CacheDirectory {
   private volatile BooleanSupplier lastEvictor = () -> false;
 
   public CacheDirectory(EngineConfig config) {
-    path = config.cacheDirectory().resolve("encoding");
+    parentDirectory = config.cacheDirectory();
+    path = parentDirectory.resolve("encoding");
     capacityBytes = config.cacheBytes();
   }
 
@@ -70,6 +75,19 @@ public final class CacheDirectory {
                 .formatted(bytes, path, usedBytes.get(), capacityBytes));
       }
     }
+  }
+
+  /**
+   * Evicts files until the disk has room for {@code bytes}, whatever the budget says, and returns
+   * whether it has evicted any. Other files on the disk can leave less than the budget.
+   */
+  boolean evictForFullDisk(long bytes) {
+    boolean evicted = false;
+    while (parentDirectory.toFile().getUsableSpace() < bytes + MIN_FREE_BYTES
+        && evictors.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+      evicted = true;
+    }
+    return evicted;
   }
 
   private boolean tryReserve(long bytes) {

@@ -90,7 +90,7 @@ public final class CacheFile {
   /** Appends {@code data} and returns its position. */
   public long append(byte[] data) {
     long position = allocateRange(data.length, 1);
-    writeBuffered(position, data);
+    writeWithEviction(data.length, () -> writeBuffered(position, data));
     return position;
   }
 
@@ -98,15 +98,34 @@ public final class CacheFile {
   long appendDirectly(List<byte[]> parts) {
     long byteCount = DirectWriter.alignUp(parts.stream().mapToLong(part -> part.length).sum());
     long position = allocateRange(byteCount, DirectWriter.ALIGNMENT_BYTES);
+    writeWithEviction(byteCount, () -> writeDirectly(position, parts));
+    return position;
+  }
+
+  /** Repeats {@code write} while the disk is full and other files can be evicted. */
+  private void writeWithEviction(long byteCount, Runnable write) {
+    for (int attempt = 0; ; attempt++) {
+      try {
+        write.run();
+        return;
+      } catch (KeymineException e) {
+        // Another thread may have evicted enough since the first failure.
+        if (e.getCode() != ErrorCode.DISK_FULL
+            || (!directory.evictForFullDisk(byteCount) && attempt > 0)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void writeDirectly(long position, List<byte[]> parts) {
     try {
       directory.getDirectWriter().writeParts(getOpenPath(), position, parts);
     } catch (ClosedByInterruptException e) {
       throw new KeymineException(ErrorCode.CANCELLED, "A write to the cache was interrupted", e);
     } catch (IOException e) {
-
       throw createWriteFailure(e);
     }
-    return position;
   }
 
   private synchronized Path getOpenPath() {
@@ -116,6 +135,7 @@ public final class CacheFile {
 
   /** Extends the file, and returns the position of the new range. */
   private long allocateRange(long byteCount, int alignmentBytes) {
+    writeWithEviction(byteCount, this::createFileOnce);
     while (true) {
       long missingBytes;
       synchronized (this) {
@@ -123,7 +143,6 @@ public final class CacheFile {
         long position = Math.ceilDiv(sizeBytes, alignmentBytes) * alignmentBytes;
         missingBytes = position + byteCount - sizeBytes - reservedBytes;
         if (missingBytes <= 0) {
-          createFileOnce();
           reservedBytes = -missingBytes;
           sizeBytes = position + byteCount;
           return position;
@@ -133,8 +152,8 @@ public final class CacheFile {
     }
   }
 
-  @GuardedBy("this")
-  private void createFileOnce() {
+  private synchronized void createFileOnce() {
+    checkOpen();
     if (handle != null) {
       return;
     }

@@ -3,7 +3,6 @@ package dev.keymine.engine.encoding.store;
 import dev.keymine.engine.encoding.ColumnVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -15,6 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The column files of each shard, and the shards that use each file. A file is deleted with its
@@ -25,17 +26,27 @@ final class ColumnFileIndex {
   private final IdentityHashMap<ColumnFile, Set<ShardKey>> usersByFile = new IdentityHashMap<>();
   private final Map<String, NavigableSet<ShardKey>> shardsByLookupKey = new HashMap<>();
 
-  /** Adds {@code file} to a shard, in place of any files with other chunks. */
+  /** Thousands of files can have one length, and so one lookup key. */
+  private final Map<ContentKey, NavigableSet<ShardKey>> shardsByContent = new HashMap<>();
+
+  private record ContentKey(String lookupKey, String checksum) {
+    ContentKey(ColumnFile file) {
+      this(file.content().lookupKey(), file.content().scan().checksum());
+    }
+  }
+
+  /** Adds {@code file} to a shard, in place of any files with other chunks or content. */
   void addUser(ShardKey key, ColumnFile file) {
     for (ColumnFile other : listFiles(key)) {
       if (!Arrays.equals(other.chunkRowCounts(), file.chunkRowCounts())
-          || !other.content().lookupKey().equals(file.content().lookupKey())) {
+          || !new ContentKey(other).equals(new ContentKey(file))) {
         removeUser(key, other);
       }
     }
     filesByShard.computeIfAbsent(key, _ -> new ArrayList<>()).add(file);
     usersByFile.computeIfAbsent(file, _ -> new TreeSet<>()).add(key);
     shardsByLookupKey.computeIfAbsent(file.content().lookupKey(), _ -> new TreeSet<>()).add(key);
+    shardsByContent.computeIfAbsent(new ContentKey(file), _ -> new TreeSet<>()).add(key);
   }
 
   void removeUser(ShardKey key, ColumnFile file) {
@@ -43,9 +54,8 @@ final class ColumnFileIndex {
     files.removeIf(other -> other.store().equals(file.store()));
     if (files.isEmpty()) {
       filesByShard.remove(key);
-      String lookupKey = file.content().lookupKey();
-      Objects.requireNonNull(shardsByLookupKey.get(lookupKey)).remove(key);
-      shardsByLookupKey.remove(lookupKey, Set.of());
+      removeShard(shardsByLookupKey, file.content().lookupKey(), key);
+      removeShard(shardsByContent, new ContentKey(file), key);
     }
     Set<ShardKey> users = Objects.requireNonNull(usersByFile.get(file));
     users.remove(key);
@@ -55,6 +65,12 @@ final class ColumnFileIndex {
     } else {
       file.store().getFile().removeLink(key.formatLabel());
     }
+  }
+
+  private static <K> void removeShard(
+      Map<K, NavigableSet<ShardKey>> index, K indexKey, ShardKey key) {
+    Objects.requireNonNull(index.get(indexKey)).remove(key);
+    index.remove(indexKey, Set.of());
   }
 
   void removeFile(ColumnFile file) {
@@ -92,20 +108,42 @@ final class ColumnFileIndex {
     return shardsByLookupKey.keySet();
   }
 
-  /** Returns the shards with {@code lookupKey} that have all their columns, the newest first. */
-  List<ShardKey> listCompleteShards(String lookupKey, int columnCount) {
-    return shardsByLookupKey
-        .getOrDefault(lookupKey, Collections.emptyNavigableSet())
-        .reversed()
-        .stream()
-        .filter(key ->
-            listFiles(key).stream()
-                    .flatMap(file -> file.columns().keySet().stream())
-                    .map(ColumnVersion::columnIndex)
-                    .distinct()
-                    .count()
-                == columnCount)
-        .toList();
+  /**
+   * Returns the newest shard with {@code lookupKey} that has all its columns.
+   *
+   * @param checksum null for any
+   */
+  @Nullable ShardKey findCompleteShard(
+      String lookupKey,
+      @Nullable String checksum,
+      int columnCount,
+      Predicate<String> acceptsSnapshot) {
+    NavigableSet<ShardKey> shards =
+        checksum == null
+            ? shardsByLookupKey.get(lookupKey)
+            : shardsByContent.get(new ContentKey(lookupKey, checksum));
+    if (shards == null) {
+      return null;
+    }
+    ShardKey key = shards.last();
+    while (key != null) {
+      if (!acceptsSnapshot.test(key.snapshotId())) {
+        key = shards.lower(new ShardKey(key.snapshotId(), 0));
+      } else if (countColumns(key) == columnCount) {
+        return key;
+      } else {
+        key = shards.lower(key);
+      }
+    }
+    return null;
+  }
+
+  private long countColumns(ShardKey key) {
+    return listFiles(key).stream()
+        .flatMap(file -> file.columns().keySet().stream())
+        .map(ColumnVersion::columnIndex)
+        .distinct()
+        .count();
   }
 
   /** Forgets all files, and leaves them on disk. */
@@ -113,5 +151,6 @@ final class ColumnFileIndex {
     filesByShard.clear();
     usersByFile.clear();
     shardsByLookupKey.clear();
+    shardsByContent.clear();
   }
 }

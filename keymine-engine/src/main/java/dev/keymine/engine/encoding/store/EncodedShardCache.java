@@ -103,13 +103,16 @@ public final class EncodedShardCache implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the scans of the shards with {@code lookupKey} of which all columns are encoded. */
-  public synchronized List<ScanShard.Result> listScans(
-      String lookupKey, int columnCount, DonorFilter donors) {
-    return index.listCompleteShards(lookupKey, columnCount).stream()
-        .filter(key -> donors.acceptsSnapshot(key.snapshotId()))
-        .map(key -> index.listFiles(key).getFirst().content().scan())
-        .toList();
+  /**
+   * Returns the scan of a shard with {@code lookupKey} of which all columns are encoded.
+   *
+   * @param checksum null for any
+   */
+  public synchronized ScanShard.@Nullable Result findScan(
+      String lookupKey, @Nullable String checksum, int columnCount, DonorFilter donors) {
+    ShardKey key =
+        index.findCompleteShard(lookupKey, checksum, columnCount, donors::acceptsSnapshot);
+    return key == null ? null : index.listFiles(key).getFirst().content().scan();
   }
 
   /**
@@ -122,19 +125,12 @@ public final class EncodedShardCache implements AutoCloseable {
     List<ColumnFile> files;
     synchronized (this) {
       donor =
-          index.listCompleteShards(lookupKey, columnCount).stream()
-              .filter(other ->
-                  !other.snapshotId().equals(key.snapshotId())
-                      && donors.acceptsSnapshot(other.snapshotId())
-                      && index
-                          .listFiles(other)
-                          .getFirst()
-                          .content()
-                          .scan()
-                          .checksum()
-                          .equals(checksum))
-              .findFirst()
-              .orElse(null);
+          index.findCompleteShard(
+              lookupKey,
+              checksum,
+              columnCount,
+              snapshotId ->
+                  !snapshotId.equals(key.snapshotId()) && donors.acceptsSnapshot(snapshotId));
       if (donor == null) {
         return null;
       }
@@ -285,12 +281,24 @@ public final class EncodedShardCache implements AutoCloseable {
   }
 
   /** Releases the memory and the descriptors of the idle columns that are in files. */
-  public synchronized void expireIdle() {
-    for (ColumnFile file : index.listAllFiles()) {
+  public void expireIdle() {
+    List<ColumnFile> files;
+    synchronized (this) {
+      files = index.listAllFiles();
+    }
+    // Outside the lock, because a write of the same store may need it to evict another file.
+    for (ColumnFile file : files) {
       BlockStore store = file.store();
       if (store.isPersistent() && store.getIdleNanos() > ACTIVE_NANOS) {
-        store.evictBlocks(Long.MAX_VALUE);
-        store.getFile().releaseHandle();
+        try {
+          store.evictBlocks(Long.MAX_VALUE);
+          store.getFile().releaseHandle();
+        } catch (KeymineException e) {
+          // The disk has no room for these idle columns, which a later job can encode again.
+          synchronized (this) {
+            index.removeFile(file);
+          }
+        }
       }
     }
   }

@@ -101,16 +101,14 @@ final class ShardAdopter {
     String lookupKey =
         ShardContent.computeLookupKey(
             ShardContent.computeSchemaKey(request.schema()), file, sizeBytes);
-    List<ScanShard.Result> scans =
-        caches.shards().listScans(lookupKey, request.schema().columns().size(), request.donors());
-    if (scans.isEmpty()) {
-      return null;
-    }
-    if (FileReference.isS3Path(file.getPath())) {
-      return scans.getFirst();
+    int columnCount = request.schema().columns().size();
+    ScanShard.Result candidate =
+        caches.shards().findScan(lookupKey, /* checksum= */ null, columnCount, request.donors());
+    if (candidate == null || FileReference.isS3Path(file.getPath())) {
+      return candidate;
     }
     String checksum = ShardChecksums.computeChecksum(context.getStorage(), file, request.schema());
-    return scans.stream().filter(scan -> scan.checksum().equals(checksum)).findFirst().orElse(null);
+    return caches.shards().findScan(lookupKey, checksum, columnCount, request.donors());
   }
 
   private Donors adoptShards(AdoptShards request) {

@@ -31,6 +31,7 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -93,7 +95,7 @@ final class TestCluster implements Transport, AutoCloseable {
             workerId,
             2,
             settings.memoryBytes(),
-            directory.resolve("cache-" + workerId),
+            createCacheLink(workerId),
             settings.cacheBytes(),
             settings.persistCache(),
             settings.hashBits());
@@ -125,6 +127,25 @@ final class TestCluster implements Transport, AutoCloseable {
     worker.context().jobs().expireJobs(Duration.ZERO);
     worker.operators().close();
     worker.context().computePool().close();
+    try {
+      Files.delete(worker.context().config().cacheDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns a link to the worker's cache directory, which is removed when the worker stops. Its
+   * handlers may still run then, and must not reach the files of its successor.
+   */
+  private Path createCacheLink(String workerId) {
+    try {
+      return Files.createSymbolicLink(
+          directory.resolve("cache-link-" + UUID.randomUUID()),
+          Files.createDirectories(directory.resolve("cache-" + workerId)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void restartWorker(String workerId) {
