@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calendar in which Spark 2, and later versions in their legacy mode, store dates and
  * timestamps: Julian before 1582, and with the offsets of {@link TimeZone}, which has none from
- * before 1900. Rebasing keeps a value's local date and time in {@code zone}, as Spark does on read.
+ * before 1900. Rebasing keeps a value's local date and time in {@code zoneId}, as Spark does on
+ * read.
  */
-record LegacyCalendar(ZoneId zone) {
+record LegacyCalendar(String zoneId) {
+  /** The Julian 0001-01-01T00:00, before which Spark has no {@link LegacyOffsets}. */
+  private static final long FIRST_COMMON_ERA_SECOND = -62_135_769_600L;
+
   /** 1900-01-01T00:00Z, from which Spark rebases no value. */
   private static final long FIRST_MODERN_SECOND = -2_208_988_800L;
 
@@ -37,20 +41,28 @@ record LegacyCalendar(ZoneId zone) {
       return null;
     }
     return switch (type.kind()) {
-      case DATE -> new LegacyCalendar(ZoneOffset.UTC);
+      case DATE -> new LegacyCalendar("UTC");
       case TIMESTAMP_UTC, WIDE_TIMESTAMP_UTC ->
-          new LegacyCalendar(
-              ZoneId.of(metadata.getOrDefault(KEY_PREFIX + "timeZone", "UTC"), ZoneId.SHORT_IDS));
+          new LegacyCalendar(metadata.getOrDefault(KEY_PREFIX + "timeZone", "UTC"));
       default -> null;
     };
   }
 
   /** Returns the seconds that rebasing adds to the stored {@code epochSecond}. */
-  @SuppressWarnings("JavaUtilDate")
   long computeShiftSeconds(long epochSecond) {
     if (epochSecond >= FIRST_MODERN_SECOND) {
       return 0;
     }
+    LegacyOffsets offsets = LegacyOffsets.findOffsets(zoneId);
+    if (offsets == null || epochSecond + offsets.offsetSeconds() < FIRST_COMMON_ERA_SECOND) {
+      return computeShiftInZone(epochSecond, ZoneId.of(zoneId, ZoneId.SHORT_IDS));
+    }
+    return computeShiftInZone(epochSecond + offsets.offsetSeconds(), ZoneOffset.UTC)
+        + offsets.getShiftSeconds(epochSecond);
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  private static long computeShiftInZone(long epochSecond, ZoneId zone) {
     Calendar stored = new GregorianCalendar(TimeZone.getTimeZone(zone), Locale.ROOT);
     stored.setTimeInMillis(Math.multiplyExact(epochSecond, 1000));
     // A Julian February 29 that the Gregorian calendar lacks becomes March 1.

@@ -42,6 +42,18 @@ class DeltaTableTest {
         "timestamp|TIMESTAMPTZ '1850-01-01 00:00:00+00'|"
             + LEGACY
             + ", 'org.apache.spark.timeZone': 'Europe/Berlin'|1850-01-01T00:06:32Z",
+        "timestamp|TIMESTAMPTZ '1850-01-01 00:00:00+00'|"
+            + LEGACY
+            + ", 'org.apache.spark.timeZone': 'CET'|1850-01-01T00:00:00Z",
+        "timestamp|TIMESTAMPTZ '1850-01-01 00:00:00+00'|"
+            + LEGACY
+            + ", 'org.apache.spark.timeZone': 'Asia/Almaty'|1850-01-01T00:52:12Z",
+        "timestamp|TIMESTAMPTZ '1500-01-10 12:00:00+00'|"
+            + LEGACY
+            + ", 'org.apache.spark.timeZone': 'Asia/Almaty'|1500-01-01T12:52:12Z",
+        "timestamp|TIMESTAMPTZ '1891-03-15 22:57:09+00'|"
+            + LEGACY
+            + ", 'org.apache.spark.timeZone': 'Africa/Algiers'|1891-03-15T23:47:48Z",
         "timestamp_ntz|TIMESTAMP '1500-01-10 12:00:00'|" + LEGACY + "|1500-01-10T12:00:00",
         "timestamp_ntz|TIMESTAMP_NS '2026-03-01 10:00:00.123456789'|a: ''|2026-03-01T10:00:00.123456",
         "long|TIMESTAMP_NS '1970-01-01 00:00:01.000000002'|a: ''|1000000002",

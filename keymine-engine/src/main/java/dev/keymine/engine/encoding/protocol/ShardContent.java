@@ -20,7 +20,13 @@ import java.nio.charset.StandardCharsets;
 public record ShardContent(String lookupKey, ScanShard.Result scan) {
   /** Returns a digest of the columns and of all options with which files are read. */
   public static String computeSchemaKey(TableSchema schema) {
-    return new Digest().addSchema(schema).formatValue() + "/";
+    Digest digest = new Digest().addSchema(schema);
+    // Earlier releases rebased legacy timestamps differently, so their codes must not mix with new
+    // ones.
+    if (schema.columns().stream().anyMatch(column -> column.type().contains("timestamp"))) {
+      digest.addValues("legacy offsets");
+    }
+    return digest.formatValue() + "/";
   }
 
   /** Returns a value that two shards with equal schema keys share only if they have equal rows. */
