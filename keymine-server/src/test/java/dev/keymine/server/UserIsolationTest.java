@@ -146,6 +146,33 @@ class UserIsolationTest {
   }
 
   @Test
+  void followsALinkOnlyToAGrantedTarget() throws Exception {
+    writeFile("payroll/private-name.csv", "salary\n1\n");
+    writeFile("users/ben/target/0.csv", "own\n1\n");
+    Path root = api.getCluster().getDataRoot("worker-0");
+    Files.createSymbolicLink(root.resolve("users/ben/directory-link"), root.resolve("payroll"));
+    Files.createSymbolicLink(
+        root.resolve("users/ben/file-link"), root.resolve("payroll/private-name.csv"));
+    Files.createSymbolicLink(root.resolve("users/ben/root-link"), root);
+    for (String path :
+        List.of("users/ben/directory-link", "users/ben/file-link", "users/ben/root-link")) {
+      HttpResponse<String> response = createSnapshot(path, 1, ben);
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(403);
+      assertThat(response.body()).doesNotContain("payroll", "private-name");
+    }
+    String manifest =
+        "{'name': 'linked', 'shards': [{'id': '0', 'locations': [{'worker': 'worker-0', 'path': 'users/ben/file-link'}]}]}";
+    assertThat(api.sendJson("POST", "/snapshots", manifest, ben).statusCode()).isEqualTo(403);
+
+    Files.createSymbolicLink(root.resolve("users/ben/own-link"), Path.of("target"));
+    TestApi.requireBody(createSnapshot("users/ben/own-link", 1, ben));
+    // The granted path may itself be a link.
+    Files.createSymbolicLink(root.resolve("granted-link"), Path.of("payroll"));
+    TestApi.requireBody(
+        createSnapshot("granted-link", 1, addUser("{'name': 'cara', 'paths': ['granted-link']}")));
+  }
+
+  @Test
   void junitReportHasNoPartitionValues() throws Exception {
     writeFile("patients/diagnosis=asthma/0.csv", "patient\n1\n");
     writeFile("patients/diagnosis=gout/1.csv", "patient\n1\n2\n");

@@ -30,7 +30,11 @@ public record Storage(
   }
 
   public Storage withScope(@Nullable ReadScope newScope) {
-    return new Storage(dataRoot, scratchDirectory, s3Endpoint, newScope);
+    return new Storage(
+        dataRoot.withGrants(newScope == null ? null : newScope.grants()),
+        scratchDirectory,
+        s3Endpoint,
+        newScope);
   }
 
   public Storage withS3Endpoint(@Nullable String endpoint) {

@@ -2,6 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.NamedFiles;
+import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
@@ -13,11 +14,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Lists the files that {@code patterns} match under a worker's data root, each file once. */
-public record ListFiles(List<String> patterns) implements Request<ListFiles.Result> {
+/**
+ * Lists the files that {@code patterns} match under a worker's data root, each file once.
+ *
+ * @param scope the files that links may lead to; null for all
+ */
+public record ListFiles(List<String> patterns, @Nullable ReadScope scope)
+    implements Request<ListFiles.Result> {
   /** Bounds the reply. One unmatched directory is enough for a refusal. */
   private static final int MAX_DIRECTORY_COUNT = 10;
+
+  public ListFiles(List<String> patterns) {
+    this(patterns, null);
+  }
 
   /** The files in pattern order, and the patterns and directories without a match. */
   public record Result(

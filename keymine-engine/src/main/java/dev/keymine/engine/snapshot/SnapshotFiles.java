@@ -114,7 +114,7 @@ final class SnapshotFiles {
             workerId ->
                 calls.call(
                     workerId,
-                    new VerifyFiles(Objects.requireNonNull(pathsByWorker.get(workerId)))));
+                    new VerifyFiles(Objects.requireNonNull(pathsByWorker.get(workerId)), null)));
     return pathsByWorker;
   }
 

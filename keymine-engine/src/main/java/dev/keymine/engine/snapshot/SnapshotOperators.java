@@ -12,6 +12,7 @@ import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
+import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.iceberg.IcebergCatalogs;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableSource;
@@ -31,7 +32,9 @@ public final class SnapshotOperators {
   }
 
   public void registerHandlers(RequestRouter router) {
-    router.register(ListFiles.class, request -> request.listUnder(context.dataRoot()));
+    router.register(
+        ListFiles.class,
+        request -> request.listUnder(context.getStorage().withScope(request.scope()).dataRoot()));
     router.register(VerifyFiles.class, this::checkFiles);
     router.register(ComputeChecksum.class, this::computeChecksum);
     router.register(
@@ -52,16 +55,17 @@ public final class SnapshotOperators {
   }
 
   private Acknowledgement checkFiles(VerifyFiles request) {
+    DataRoot dataRoot = context.getStorage().withScope(request.scope()).dataRoot();
     Map<Path, String> paths = new LinkedHashMap<>();
     for (String path : request.paths()) {
-      String previousPath = paths.put(context.dataRoot().resolveFile(path), path);
+      String previousPath = paths.put(dataRoot.resolveFile(path), path);
       if (previousPath != null) {
         throw new KeymineException(
             ErrorCode.INVALID_ARGUMENT,
             "The manifest lists one file twice, as " + previousPath + " and as " + path);
       }
     }
-    NamedFiles.checkLocalFiles(context.dataRoot(), paths);
+    NamedFiles.checkLocalFiles(dataRoot, paths);
     return Acknowledgement.INSTANCE;
   }
 
@@ -109,7 +113,10 @@ public final class SnapshotOperators {
   private InferSchema.Result inferSchema(InferSchema request) {
     return new InferSchema.Result(
         SchemaUnion.inferSchema(
-            request.seed(), context.getStorage(), request.files(), request.options()));
+            request.seed(),
+            context.getStorage().withScope(request.scope()),
+            request.files(),
+            request.options()));
   }
 
   private ReadRow.Result readRow(ReadRow request) {

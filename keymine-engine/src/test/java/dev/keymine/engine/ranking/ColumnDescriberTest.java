@@ -87,6 +87,16 @@ class ColumnDescriberTest {
     }
 
     @Override
+    public boolean isConfined() {
+      return root.isConfined();
+    }
+
+    @Override
+    public DataRoot withGrants(List<String> grants) {
+      return root.withGrants(grants);
+    }
+
+    @Override
     public Path resolvePath(String path) {
       return root.resolvePath(path);
     }

@@ -2,15 +2,20 @@ package dev.keymine.server.service;
 
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptShards;
 import dev.keymine.engine.encoding.protocol.DonorFilter;
 import dev.keymine.engine.encoding.protocol.ScanShard;
+import dev.keymine.engine.snapshot.InferSchema;
+import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.engine.snapshot.PlanTable;
+import dev.keymine.engine.snapshot.VerifyFiles;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.auth.PathGrants;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.List;
@@ -18,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the requests that create a snapshot to what its creator may read: the files of the path
@@ -46,8 +52,21 @@ final class UserScopedTransport implements Transport {
     return switch (request) {
       case PlanTable plan ->
           new PlanTable(plan.patterns(), plan.options(), PathGrants.findScope(user));
+      case ListFiles listing -> new ListFiles(listing.patterns(), PathGrants.findScope(user));
+      case VerifyFiles files -> new VerifyFiles(files.paths(), findScope(files.paths().getFirst()));
+      case InferSchema inference ->
+          new InferSchema(
+              inference.files(),
+              inference.options(),
+              inference.seed(),
+              findScope(inference.files().getFirst().getPath()));
       case ScanShard scan ->
-          new ScanShard(scan.tag(), scan.file(), scan.schema(), getDonors(scan.schema()));
+          new ScanShard(
+              scan.tag(),
+              scan.file(),
+              scan.schema(),
+              getDonors(scan.schema()),
+              findScope(scan.file().getPath()));
       case AdoptShards adoption ->
           new AdoptShards(
               adoption.snapshotId(),
@@ -56,6 +75,11 @@ final class UserScopedTransport implements Transport {
               getDonors(adoption.schema()));
       default -> request;
     };
+  }
+
+  /** Only the server names an uploaded file, and as a snapshot's only one. */
+  private @Nullable ReadScope findScope(String path) {
+    return path.startsWith(Upload.PATH_PREFIX) ? null : PathGrants.findScope(user);
   }
 
   private DonorFilter getDonors(TableSchema schema) {

@@ -24,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The uploaded files of a worker, as {@code directory/ID/NAME}, in front of its data root. */
 public final class UploadStore implements DataRoot {
@@ -61,6 +62,17 @@ public final class UploadStore implements DataRoot {
     return path.startsWith(Upload.PATH_PREFIX)
         ? uploadedFiles.resolveFile(path.substring(Upload.PATH_PREFIX.length()))
         : dataRoot.resolveFile(path);
+  }
+
+  @Override
+  public boolean isConfined() {
+    return dataRoot.isConfined();
+  }
+
+  /** No grant covers an uploaded file. */
+  @Override
+  public DataRoot withGrants(@Nullable List<String> grants) {
+    return grants == null ? this : dataRoot.withGrants(grants);
   }
 
   @Override

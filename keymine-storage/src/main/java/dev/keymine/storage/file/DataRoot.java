@@ -2,6 +2,7 @@ package dev.keymine.storage.file;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The files that a worker may read. */
 public interface DataRoot {
@@ -15,6 +16,15 @@ public interface DataRoot {
    * Returns {@code path} without {@code .} and {@code ..}, and relative if the root is confined.
    */
   String normalizePath(String path);
+
+  /** Returns whether some files of the machine are outside this root. */
+  boolean isConfined();
+
+  /**
+   * Returns this root with paths, and the targets of their links, limited to {@code grants}, unless
+   * that is null.
+   */
+  DataRoot withGrants(@Nullable List<String> grants);
 
   /** Returns the sorted paths of the data files that a glob, file or directory name matches. */
   default List<String> listFiles(String pattern) {

@@ -2,31 +2,58 @@ package dev.keymine.storage.file;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.spi.CatalogTable;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The files of the local file system, optionally confined to one directory. */
 public final class DirectoryDataRoot implements DataRoot {
   private final Path directory;
   private final boolean confined;
 
-  private DirectoryDataRoot(Path directory, boolean confined) {
+  /** Relative to {@code directory}; null for all of it. */
+  private final @Nullable List<Path> grants;
+
+  private DirectoryDataRoot(Path directory, boolean confined, @Nullable List<Path> grants) {
+    this.grants = grants;
     this.directory = directory.toAbsolutePath().normalize();
     this.confined = confined;
   }
 
   /** Returns a root that no path, glob or symbolic link leaves. The directory may appear later. */
   public static DataRoot createConfined(Path directory) {
-    return new DirectoryDataRoot(directory, true);
+    return new DirectoryDataRoot(directory, true, null);
   }
 
   /** Returns all files that the process may read, relative to its working directory. */
   public static DataRoot createUnconfined() {
-    return new DirectoryDataRoot(Path.of(""), false);
+    return new DirectoryDataRoot(Path.of(""), false, null);
+  }
+
+  @Override
+  public boolean isConfined() {
+    return confined && (directory.getParent() != null || grants != null);
+  }
+
+  @Override
+  public DataRoot withGrants(@Nullable List<String> newGrants) {
+    return newGrants == null
+        ? this
+        : new DirectoryDataRoot(
+            directory,
+            confined,
+            newGrants.stream()
+                .filter(
+                    grant -> !FileReference.isS3Path(grant) && !CatalogTable.isCatalogPath(grant))
+                .map(Path::of)
+                .toList());
   }
 
   @Override
@@ -85,9 +112,29 @@ public final class DirectoryDataRoot implements DataRoot {
       if (confined && !realPath.startsWith(findRealPath(directory))) {
         throw createOutsideError(path);
       }
+      if (grants != null && grants.stream().noneMatch(grant -> isGranted(path, realPath, grant))) {
+        throw new KeymineException(
+            ErrorCode.PERMISSION_DENIED,
+            path
+                + " leads outside the user's paths; an admin grants its target with 'user add --paths'");
+      }
       return realPath;
     } catch (IOException e) {
       throw InputErrors.createUnavailable(path, e);
+    }
+  }
+
+  /**
+   * A grant may itself be a link. A glob is expanded from the root, and so passes above its grant.
+   */
+  private boolean isGranted(Path path, Path realPath, Path grant) {
+    Path grantedPath = directory.resolve(grant).normalize();
+    try {
+      return grantedPath.startsWith(directory.resolve(path).normalize())
+          || realPath.startsWith(findRealPath(grantedPath));
+    } catch (IOException e) {
+      // A grant that cannot be resolved covers nothing, and the user's other grants still apply.
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Objects;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * A file of the local file system.
  *
  * @param displayPath for messages, which must not show where a worker has its data root
+ * @param confined whether {@code path} is a real path that was checked, so that no link may replace
+ *     it
  */
-public record LocalFile(Path path, String displayPath) implements DataFile {
+public record LocalFile(Path path, String displayPath, boolean confined) implements DataFile {
   public LocalFile(Path path) {
-    this(path, path.toString());
+    this(path, path.toString(), /* confined= */ false);
   }
 
   private record Version(long sizeBytes, FileTime modifiedTime, @Nullable Object fileKey) {
@@ -62,7 +65,7 @@ public record LocalFile(Path path, String displayPath) implements DataFile {
   @Override
   public InputStream openStream(long startOffset, long endOffset) {
     try {
-      FileInputStream input = new FileInputStream(path.toFile());
+      FileInputStream input = openLocalPath(opened -> new FileInputStream(opened.toFile()));
       if (startOffset > 0) {
         input.getChannel().position(startOffset);
       }
@@ -80,7 +83,7 @@ public record LocalFile(Path path, String displayPath) implements DataFile {
   @Override
   public Channel openChannel() {
     try {
-      return new LocalChannel(this, FileChannel.open(path));
+      return new LocalChannel(this, openLocalPath(FileChannel::open));
     } catch (IOException e) {
       throw InputErrors.createUnavailable(this, e);
     }
@@ -89,6 +92,11 @@ public record LocalFile(Path path, String displayPath) implements DataFile {
   @Override
   public Path findLocalPath() {
     return path;
+  }
+
+  @Override
+  public <T> T openLocalPath(IOFunction<Path, T> opener) throws IOException {
+    return confined ? PinnedFiles.openFile(path, opener) : opener.apply(path);
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record LocalStore(DataRoot root) implements FileStore {
   @Override
   public DataFile openFile(FileReference file) {
-    LocalFile opened = new LocalFile(root.resolveFile(file.path()), file.path());
+    LocalFile opened = new LocalFile(root.resolveFile(file.path()), file.path(), root.isConfined());
     // Another worker may have listed the file, in its own copy of the table.
     if (file.sizeBytes() >= 0 && opened.getSizeBytes() != file.sizeBytes()) {
       throw InputErrors.createUnavailable(

@@ -11,7 +11,6 @@ import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -65,15 +64,17 @@ final class VerifiedFile implements InputFile {
    * #advanceChecksum}.
    */
   void bufferIfUncached(int bufferBytes) {
-    Path path = file.findLocalPath();
-    if (path == null
-        || !ReadAheadInputStream.isWorthwhile(rangeEndOffset - checksumOffset, READ_AHEAD_BYTES)
-        || ReadAheadInputStream.isCached(path)) {
+    if (file.findLocalPath() == null
+        || !ReadAheadInputStream.isWorthwhile(rangeEndOffset - checksumOffset, READ_AHEAD_BYTES)) {
       return;
     }
     long offset = checksumOffset & -ReadAheadInputStream.ALIGNMENT_BYTES;
     try {
-      InputStream input = new ReadAheadInputStream(path, offset, READ_AHEAD_BYTES);
+      if (file.openLocalPath(ReadAheadInputStream::isCached)) {
+        return;
+      }
+      InputStream input =
+          file.openLocalPath(path -> new ReadAheadInputStream(path, offset, READ_AHEAD_BYTES));
       channel = new RingBufferChannel(file, channel, input, offset, bufferBytes);
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);

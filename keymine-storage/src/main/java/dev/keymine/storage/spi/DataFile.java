@@ -1,8 +1,11 @@
 package dev.keymine.storage.spi;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +42,16 @@ public interface DataFile {
 
   Channel openChannel();
 
-  /** Returns the path in the local file system, or null for an object. */
+  /**
+   * Returns the path in the local file system, or null for an object. Open it with {@link
+   * #openLocalPath}.
+   */
   @Nullable Path findLocalPath();
+
+  /** Calls {@code opener} with a path of this local file that is valid only during the call. */
+  default <T> T openLocalPath(IOFunction<Path, T> opener) throws IOException {
+    return opener.apply(Objects.requireNonNull(findLocalPath()));
+  }
 
   default byte[] readRange(long offset, int length) {
     try (Channel channel = openChannel()) {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.storage.csv.stream.ChecksumInputStream;
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.ShardFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,6 +163,28 @@ class DirectoryDataRootTest {
           assertThat(root.listFiles("t/" + glob)).isEmpty();
           assertThat(new SegmentGlob(List.of(glob)).matchesPath(List.of(name))).isFalse();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "t/secret.csv"})
+  void refusesALinkThatReplacesAPathBetweenTheCheckAndTheOpen(String replacedPath)
+      throws IOException {
+    Files.createFile(directory.resolve("root/t/secret.csv"));
+    DataFile file = new LocalStore(root).openFile(ShardFile.ofLocalPath("t/secret.csv").file());
+    Path replaced = directory.resolve("root/" + replacedPath);
+    Files.move(replaced, directory.resolve("moved"));
+    Files.createSymbolicLink(replaced, directory.resolve("root-other" + replacedPath.substring(1)));
+    // A file of this size is read ahead, through another channel.
+    Files.write(directory.resolve("root-other/secret.csv"), new byte[8 << 20]);
+    for (ThrowingCallable read :
+        List.<ThrowingCallable>of(
+            () -> file.readRange(0, 1),
+            () -> file.openStream().close(),
+            () -> new ChecksumInputStream(file, 512 << 10).close())) {
+      assertThatThrownBy(read)
+          .hasMessageContaining("replaced")
+          .hasMessageNotContaining("root-other");
+    }
   }
 
   /** Each {@code %XX} of {@code escapedPath} is one byte of the name. */

@@ -115,7 +115,13 @@ public final class StagingArea implements AutoCloseable {
 
   public ScanShard.Result scanShard(ScanShard request) {
     int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
-    Entry entry = stageFile(request.tag(), request.file(), request.schema(), columnIndexes);
+    Entry entry =
+        stageFile(
+            request.tag(),
+            context.getStorage().withScope(request.scope()),
+            request.file(),
+            request.schema(),
+            columnIndexes);
     unpin(entry, false);
     return entry.shard.file();
   }
@@ -147,7 +153,7 @@ public final class StagingArea implements AutoCloseable {
     }
     Entry entry;
     try {
-      entry = stageFile(request.tag(), file, schema, request.columnIndexes());
+      entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
     } catch (KeymineException e) {
       throw switch (e.getCode()) {
         case INVALID_INPUT, LIMIT_EXCEEDED, NOT_FOUND, PERMISSION_DENIED ->
@@ -252,14 +258,15 @@ public final class StagingArea implements AutoCloseable {
     return !released.isEmpty();
   }
 
-  private Entry stageFile(JobTag tag, ShardFile file, TableSchema schema, int[] columnIndexes) {
+  private Entry stageFile(
+      JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
     BlockStore store = blockCache.createScratchStore();
     MemoryAccount tableAccount = new MemoryAccount(tableMemory);
     SplitSizing sizing = chooseSplitSizing(schema, activeScanCount.incrementAndGet());
     Entry entry;
-    try (ShardReader reader = readerFactory.open(context.getStorage(), file, schema, sizing)) {
+    try (ShardReader reader = readerFactory.open(storage, file, schema, sizing)) {
       ShardStager stager =
           new ShardStager(
               schema,

@@ -8,7 +8,6 @@ import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 
 /**
  * Reads a file, and computes the checksum of the bytes read. An I/O error, or a file that has
@@ -30,11 +29,12 @@ public final class ChecksumInputStream extends InputStream {
     this.file = file;
     initialVersion = file.getVersion();
     initialSizeBytes = file.getSizeBytes();
-    Path path = file.findLocalPath();
+
     try {
       input =
-          path != null && ReadAheadInputStream.isWorthwhile(initialSizeBytes, readAheadBytes)
-              ? new ReadAheadInputStream(path, 0, readAheadBytes)
+          file.findLocalPath() != null
+                  && ReadAheadInputStream.isWorthwhile(initialSizeBytes, readAheadBytes)
+              ? file.openLocalPath(path -> new ReadAheadInputStream(path, 0, readAheadBytes))
               : file.openStream();
     } catch (IOException e) {
       throw InputErrors.createUnavailable(file, e);

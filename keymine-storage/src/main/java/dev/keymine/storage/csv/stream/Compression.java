@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -98,13 +97,13 @@ public enum Compression {
 
     /** Reads the central directory, since a stream cannot tell a truncated archive from a whole. */
     private static String findOnlyEntry(DataFile file) throws IOException {
-      Path path = file.findLocalPath();
-      if (path == null) {
+      if (file.findLocalPath() == null) {
         throw InputErrors.createInvalidInput(
             file, "zip archives are read only from disk; use gzip or Zstandard");
       }
       List<String> names;
-      try (ZipFile archive = new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1)) {
+      try (ZipFile archive =
+          file.openLocalPath(path -> new ZipFile(path.toFile(), StandardCharsets.ISO_8859_1))) {
         names =
             archive.stream()
                 .map(ZipEntry::getName)
