@@ -56,7 +56,7 @@ final class DeltaColumns {
           mode == ColumnMapping.ColumnMappingMode.ID
               ? Math.toIntExact(field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY))
               : -1;
-      StoredField stored = new StoredField(id, List.of(path), null);
+      StoredField stored = new StoredField(id, List.of(path), null, isChar(field));
       String type =
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? "null"
@@ -67,6 +67,13 @@ final class DeltaColumns {
                   name, "it is a list, map, variant or geometry", stored)
               : TableColumn.ofField(name, type, stored));
     }
+  }
+
+  /** Spark stores a {@code CHAR(n)} with or without its padding, and pads it when it reads. */
+  private static boolean isChar(StructField field) {
+    return field.getDataType() instanceof StringType
+        && field.getMetadata().get("__CHAR_VARCHAR_TYPE_STRING") instanceof String type
+        && type.startsWith("char(");
   }
 
   private static @Nullable String findTypeName(DataType type) {

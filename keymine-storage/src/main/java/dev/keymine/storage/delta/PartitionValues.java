@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionValues {
   private static final Pattern LOCAL_TIMESTAMP = Pattern.compile(".*[ T][\\d:.]+");
 
+  private static final Pattern TRAILING_SPACES = Pattern.compile("(?<! ) ++\\z");
+
   private final @Nullable ZoneId writerZone;
 
   /** By timestamp column, the first value that was read. */
@@ -36,7 +38,8 @@ final class PartitionValues {
         return switch (column.type()) {
           case "binary" -> HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
           case "timestamp_utc(6)" -> resolveTimestamp(column.name(), text);
-          default -> text;
+          default ->
+              column.field().padded() ? TRAILING_SPACES.matcher(text).replaceFirst("") : text;
         };
       }
     }

@@ -71,7 +71,8 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
         new ColumnConverter(
             field.leaf(),
             ValueType.parseName(column.type()),
-            ValueType.hasSignedZero(column.type())),
+            ValueType.hasSignedZero(column.type()),
+            column.field() != null && column.field().padded()),
         null);
   }
 }

@@ -28,13 +28,16 @@ final class ColumnConverter {
   private final BigInteger scaleFactor;
   private final long unitsPerSecond;
   private final long intMask;
+  private final boolean padded;
 
   private final @Nullable LegacyCalendar calendar;
 
   /** Added to each floating-point value: 0.0 makes -0.0 positive, and -0.0 changes nothing. */
   private final float zero;
 
-  ColumnConverter(ParquetFooter.Leaf leaf, ValueType target, boolean keepsSignedZero) {
+  ColumnConverter(
+      ParquetFooter.Leaf leaf, ValueType target, boolean keepsSignedZero, boolean padded) {
+    this.padded = padded;
     zero = keepsSignedZero ? -0.0f : 0.0f;
     column = leaf.column();
     this.target = target;
@@ -246,6 +249,11 @@ final class ColumnConverter {
       return output.toByteArray();
     }
     input.locateValues(starts, lengths, from, to);
+    for (int i = from; padded && i < to; i++) {
+      while (lengths[i] > 0 && input.getData()[starts[i] + lengths[i] - 1] == ' ') {
+        lengths[i]--;
+      }
+    }
     for (int i = from; kind == Kind.DECIMAL && i < to; i++) {
       int end = starts[i] + lengths[i];
       starts[i] = skipSignBytes(input.getData(), starts[i], end);

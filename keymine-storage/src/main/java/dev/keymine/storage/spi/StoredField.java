@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param id the Parquet field id, or -1 if the table matches by name
  * @param paths the field's possible paths in a file, for a table or a file without ids
  * @param defaultText the value in files that lack the field, or null for NULL
+ * @param padded whether trailing spaces are no part of a value, as in {@code CHAR(n)}
  */
-public record StoredField(int id, List<List<String>> paths, @Nullable String defaultText) {
+public record StoredField(
+    int id, List<List<String>> paths, @Nullable String defaultText, boolean padded) {
+  public StoredField(int id, List<List<String>> paths, @Nullable String defaultText) {
+    this(id, paths, defaultText, /* padded= */ false);
+  }
+
   /** Returns an identifier that a rename of the column does not change. */
   public String formatKey() {
     return id >= 0 ? "#" + id : String.join(".", paths.getFirst());

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads logs with the actions that other writers, and older versions of Spark, produce. */
 class DeltaTableTest {
@@ -181,6 +182,24 @@ class DeltaTableTest {
                 "true}",
                 "true,'deletionVector':{'storageType':'i','pathOrInlineDv':'00000','sizeInBytes':4,'cardinality':1}}"));
     assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("1.parquet", "twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresThePaddingOfACharColumn(boolean partitioned) throws Exception {
+    createTable("string", partitioned ? "'v'" : "");
+    Path commit = getLogFile(0, "json");
+    Files.writeString(
+        commit,
+        Files.readString(commit)
+            .replace("{}}]}", "{\\\"__CHAR_VARCHAR_TYPE_STRING\\\":\\\"char(4)\\\"}}]}"));
+    List<String> values = List.of("FI", "FI  ", " FI");
+    for (int id = 0; id < values.size(); id++) {
+      TestTables.writeParquet(
+          directory.resolve("f" + id), "SELECT %d id, '%s' v".formatted(id, values.get(id)), "");
+      addFile("f" + id, partitioned ? "'v':'" + values.get(id) + "'" : "");
+    }
+    assertThat(readLines(null, null)).containsExactly("0,FI", "1,FI", "2, FI");
   }
 
   private Path getLogFile(int version, String extension) {
