@@ -62,6 +62,11 @@ final class ProjectedShardReader implements ShardReader {
     return split == null ? null : split.mapBatches(ProjectedBatch::new);
   }
 
+  @Override
+  public boolean skipBytes() {
+    return fileReader.skipBytes();
+  }
+
   private final class ProjectedBatch implements RowBatch {
     private final RowBatch fileBatch;
 

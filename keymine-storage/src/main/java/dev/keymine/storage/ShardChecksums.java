@@ -23,11 +23,7 @@ public final class ShardChecksums {
     if (schema.format() == TableSchema.Format.PARQUET) {
       try (ShardReader reader =
           ShardReaders.openShard(storage, shard, schema, SplitSizing.DEFAULT)) {
-        // A split's bytes are added to the checksum when it is handed out, and decoded only later.
-        while (reader.readSplit() != null) {
-          yieldCarrier();
-        }
-        return reader.getChecksum();
+        return finishChecksum(reader);
       }
     }
     String checksum = computeFileChecksum(storage.openFile(shard));
@@ -39,6 +35,14 @@ public final class ShardChecksums {
       }
     }
     return checksum;
+  }
+
+  /** Reads the rest of the file of {@code reader} without decoding it, and returns its checksum. */
+  public static String finishChecksum(ShardReader reader) {
+    while (reader.skipBytes()) {
+      yieldCarrier();
+    }
+    return reader.getChecksum();
   }
 
   /** Returns the checksum of all bytes of {@code file}. */

@@ -4,6 +4,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.Checksum;
@@ -87,11 +88,9 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
     try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing)) {
       T result = consumer.apply(reader);
       // Each request for an object names its ETag, so the rest of it need not be downloaded.
-      if (!FileReference.isS3Path(file.getPath())) {
-        reader.skipSplits();
-        if (!Checksum.matchesStored(reader.getChecksum(), checksum)) {
-          throw createChangedError(null);
-        }
+      if (!FileReference.isS3Path(file.getPath())
+          && !Checksum.matchesStored(ShardChecksums.finishChecksum(reader), checksum)) {
+        throw createChangedError(null);
       }
       return result;
     } catch (KeymineException e) {

@@ -129,6 +129,11 @@ public final class CsvShardReader implements ShardReader {
     return null;
   }
 
+  @Override
+  public boolean skipBytes() {
+    return !finished && body.getInput().skipBytes();
+  }
+
   private Workspace acquireWorkspace() {
     Workspace workspace = idleWorkspaces.poll();
     return workspace != null

@@ -1,7 +1,5 @@
 package dev.keymine.storage.spi;
 
-import dev.keymine.common.ErrorCode;
-import dev.keymine.common.KeymineException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +45,12 @@ public interface ShardReader extends AutoCloseable {
    */
   @Nullable Split readSplit();
 
-  /** Reads to the end of the file, only so that the size and the checksum are known. */
-  default void skipSplits() {
-    while (readSplit() != null) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new KeymineException(ErrorCode.CANCELLED, "The checksum computation was interrupted");
-      }
-    }
+  /**
+   * Adds further bytes of the file to the checksum, and returns false at its end. No split may be
+   * read afterwards.
+   */
+  default boolean skipBytes() {
+    return readSplit() != null;
   }
 
   /** Returns the size of the file or of its range, once {@link #readSplit} has returned null. */

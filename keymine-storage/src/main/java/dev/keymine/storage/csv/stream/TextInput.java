@@ -27,11 +27,13 @@ public final class TextInput implements AutoCloseable {
   private static final String UTF_16_BE_MARK = "\376\377";
   private static final String UTF_32_LE_MARK = "\377\376\0\0";
   private static final int ASSUMED_COMPRESSION_RATIO = 4;
+  private static final int SKIP_BUFFER_BYTES = 64 << 10;
 
   private final DataFile file;
   private final ChecksumInputStream source;
   private final long estimatedBytes;
   private InputStream text;
+  private byte[] skipBuffer = new byte[0];
   private @Nullable Compression compression;
   private @Nullable Charset charset;
 
@@ -118,6 +120,14 @@ public final class TextInput implements AutoCloseable {
     } catch (IOException e) {
       throw createDecodingError(e);
     }
+  }
+
+  /** Reads bytes of the file for the checksum alone, and returns false at its end. */
+  public boolean skipBytes() {
+    if (skipBuffer.length == 0) {
+      skipBuffer = new byte[SKIP_BUFFER_BYTES];
+    }
+    return source.read(skipBuffer, 0, skipBuffer.length) >= 0;
   }
 
   public long getEstimatedBytes() {
