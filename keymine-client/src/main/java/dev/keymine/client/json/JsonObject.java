@@ -7,8 +7,12 @@ import com.fasterxml.jackson.jr.ob.JSON;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +72,13 @@ public final class JsonObject extends AbstractMap<String, @Nullable Object> {
       return Codec.INSTANCE.asString(fields);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Writes {@link #format} as UTF-8 without holding all of it, and closes {@code output}. */
+  public void writeTo(OutputStream output) throws IOException {
+    try (Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8)) {
+      Codec.INSTANCE.write(fields, writer);
     }
   }
 

@@ -4,11 +4,12 @@ import dev.keymine.api.cluster.User;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -43,6 +44,26 @@ record Exchange(
   /** Writes a response body, and does not close {@code output}. */
   interface BodyWriter {
     void writeBody(OutputStream output) throws IOException;
+  }
+
+  /** Counts all bytes, and keeps them only while they are few. */
+  private static final class MeasuringBuffer extends ByteArrayOutputStream {
+    private static final int MAX_KEPT_BYTES = 1 << 20;
+
+    long totalBytes;
+
+    @Override
+    public synchronized void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public synchronized void write(byte[] data, int offset, int length) {
+      totalBytes += length;
+      if (totalBytes <= MAX_KEPT_BYTES) {
+        super.write(data, offset, length);
+      }
+    }
   }
 
   User getCaller() {
@@ -102,8 +123,17 @@ record Exchange(
         "The request body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
   }
 
+  /** A large body is formatted twice, since a list may be as large as the replicated state. */
   void sendJson(JsonObject body) throws IOException {
-    sendBytes(response, JSON_TYPE, body.format().getBytes(StandardCharsets.UTF_8));
+    MeasuringBuffer buffer = new MeasuringBuffer();
+    body.writeTo(buffer);
+    if (buffer.totalBytes == buffer.size()) {
+      sendBytes(response, JSON_TYPE, buffer.toByteArray());
+    } else {
+      response.getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
+      response.getHeaders().put(HttpHeader.CONTENT_LENGTH, buffer.totalBytes);
+      body.writeTo(new BufferedOutputStream(Content.Sink.asOutputStream(response), 1 << 16));
+    }
   }
 
   /** Sends {@code {name: [elements]}}. */
