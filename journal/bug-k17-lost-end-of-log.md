@@ -24,6 +24,9 @@ A rollback of the whole state directory takes `commit` with it, and cannot be no
 
 `LogEndTest.singleMemberNamesSegmentThatLostAcknowledgedEntries` and `singleMemberRefusesToStartWithoutItsRaftDirectory` failed before. The tester's script passed three times.
 
+The history test's mutant that skips the sync of the log's directory used to lose commits silently. All three coordinators now notice the loss and wait, so its expected violation is `RECOVERY` and no
+longer `DURABLE`.
+
 ## Cost
 
 See L3. A copy of the directory of a running single coordinator may be refused, if `commit` was copied after the log. A directory of 0.3.0 is protected from the first command that it applies.
