@@ -99,6 +99,11 @@ final class ReaderMemory implements AutoCloseable {
     }
 
     @Override
+    public boolean skipBytes() {
+      return reader.skipBytes();
+    }
+
+    @Override
     public long getSizeBytes() {
       return reader.getSizeBytes();
     }
