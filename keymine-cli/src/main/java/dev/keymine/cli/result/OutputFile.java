@@ -1,7 +1,6 @@
 package dev.keymine.cli.result;
 
 import dev.keymine.cli.option.OptionChecks;
-import dev.keymine.raft.disk.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -71,7 +70,10 @@ public final class OutputFile {
       appendContent(file, writer);
     } else {
       replaceFile(target, PosixFilePermissions.fromString("rw-------"), writer, verifier);
-      DurableFiles.sync(getDirectory(target));
+      try (FileChannel directory =
+          FileChannel.open(getDirectory(target), StandardOpenOption.READ)) {
+        directory.force(true);
+      }
     }
   }
 

@@ -18,7 +18,7 @@ public record ForeignKeyExport(
     List<String> tables, List<Reference> references, Map<Column, List<String>> fieldPaths) {
   private static final String NOTICE = " Foreign keys that the data suggests: review before use.\n";
 
-  /** A column of one of {@code tables}. */
+  /** A column of a table of the report. */
   public record Column(String table, String name) {}
 
   /** {@code duplicateCount} is the number of referenced rows that repeat the key of another one. */

@@ -1,8 +1,7 @@
-package dev.keymine.engine.discovery.ranking;
+package dev.keymine.engine.driver;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.snapshot.DescribeColumns;
 import dev.keymine.lattice.ColumnShape;
