@@ -1,13 +1,12 @@
 package dev.keymine.cli;
 
 import dev.keymine.testsupport.Conditions;
+import dev.keymine.testsupport.Ports;
 import dev.keymine.testsupport.Prerequisites;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,9 +33,7 @@ final class MinioServer implements AutoCloseable {
             .anyMatch(path -> Files.isExecutable(Path.of(path, "minio"))),
         "minio is not on the PATH (minio-server of conda-forge)");
     this.directory = Files.createDirectories(directory);
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    port = Ports.reservePort();
     client =
         S3Client.builder()
             .httpClient(UrlConnectionHttpClient.create())

@@ -14,10 +14,10 @@ import dev.keymine.server.node.CoordinatorNode;
 import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.service.ClusterService;
 import dev.keymine.server.worker.JobRunner;
+import dev.keymine.testsupport.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,10 +52,8 @@ public final class TestCluster implements AutoCloseable {
     CredentialFiles.createSecretIfMissing(credentialsDirectory, CredentialFiles.LOOPBACK_KEY);
     CredentialFiles.createSecretIfMissing(credentialsDirectory, CredentialFiles.ADMIN_TOKEN);
     for (int i = 0; i < coordinatorCount; i++) {
-      try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
-        InetSocketAddress address = new InetSocketAddress(LOOPBACK, socket.getLocalPort());
-        members.add(new CoordinatorConfig.Member("coordinator-" + i, address, "http://api-" + i));
-      }
+      InetSocketAddress address = new InetSocketAddress(LOOPBACK, Ports.reservePort());
+      members.add(new CoordinatorConfig.Member("coordinator-" + i, address, "http://api-" + i));
     }
     members.forEach(member -> startCoordinator(member.id()));
     for (int i = 0; i < workerCount; i++) {

@@ -3,10 +3,9 @@ package dev.keymine.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.testsupport.Conditions;
+import dev.keymine.testsupport.Ports;
 import java.io.IOException;
 import java.io.Reader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,10 +101,7 @@ final class SystemdUnitTest {
   }
 
   private static String allocateCoordinatorAddress() throws IOException {
-    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket api = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + node.getLocalPort() + ":" + api.getLocalPort();
-    }
+    return "127.0.0.1:" + Ports.reservePort() + ":" + Ports.reservePort();
   }
 
   private static Properties readProperties(String name) throws IOException {
