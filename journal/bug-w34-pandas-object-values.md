@@ -9,8 +9,8 @@
 to text used `str()`, which differs between equal numbers.
 
 **Fix.** An Arrow type is accepted only if every value converts back to an equal one. That also stopped the loss of nanoseconds, which the tester had not reported.
-In text, equal numbers have one notation. Periods are text.
+In text, equal numbers have one notation. Dates among datetimes, and periods, were at first text too; see [W41](bug-w41-pandas-text-compares-bytes.md).
 
-**Tests.** `test_keeps_the_values_of_objects`, `test_stores_periods_as_text_and_not_as_ordinals`.
+**Tests.** `test_keeps_the_values_of_objects`, `test_stores_periods_as_their_start_times`.
 
 **Cost.** The distinct values of an `object` column that is not text are converted twice.

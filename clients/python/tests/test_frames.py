@@ -90,17 +90,22 @@ def test_reads_index_levels_whose_names_are_integers() -> None:
 @pytest.mark.parametrize(
     ("values", "expected"),
     [
-        ([date(2027, 1, 1), datetime(2027, 1, 2, 10)], ["2027-01-01", "2027-01-02 10:00:00"]),
-        ([pandas.Timestamp(1)], ["1970-01-01 00:00:00.000000001"]),
+        (
+            [date(2027, 1, 1), datetime(2027, 1, 2, 10)],
+            [datetime(2027, 1, 1), datetime(2027, 1, 2, 10)],
+        ),
+        ([pandas.Timestamp(1), None], [pandas.Timestamp(1), None]),
+        ([pandas.Timedelta(9), pandas.Timedelta(10)], [pandas.Timedelta(9), pandas.Timedelta(10)]),
+        ([Decimal("9.50"), 0.1, 10], [Decimal("9.5"), Decimal("0.1"), Decimal(10)]),
         ([1001.0, Decimal("1002.00"), 1003, "A7"], ["1001", "1002", "1003", "A7"]),
         ([Decimal("1.50"), Decimal("0.10"), float("inf"), "A7"], ["1.5", "0.1", "inf", "A7"]),
     ],
     ids=repr,
 )
-def test_keeps_the_values_of_objects(values: list[Any], expected: list[str]) -> None:
+def test_keeps_the_values_of_objects(values: list[Any], expected: list[Any]) -> None:
     assert read_columns(pandas.Series(values, dtype=object).to_frame("value"))["value"] == expected
 
 
-def test_stores_periods_as_text_and_not_as_ordinals() -> None:
+def test_stores_periods_as_their_start_times() -> None:
     frame = pandas.DataFrame({"month": pandas.PeriodIndex(["2027-01", None], freq="M")})
-    assert read_columns(frame) == {"month": ["2027-01", None]}
+    assert read_columns(frame) == {"month": [datetime(2027, 1, 1), None]}

@@ -1,7 +1,9 @@
 """Converts a pandas frame to Parquet, so that values are equal exactly if they are in pandas."""
 
 import math
+from datetime import date, timedelta
 from decimal import Decimal
+from numbers import Real
 from pathlib import Path
 from typing import Any
 
@@ -55,7 +57,9 @@ def list_columns(frame: Any) -> dict[str, Any]:
 def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     """Returns ``column``, as text if no Arrow type keeps its values."""
     # The kind "O" includes periods, and the intervals of pandas.cut.
-    if isinstance(column.dtype, pandas.PeriodDtype) or (
+    if isinstance(column.dtype, pandas.PeriodDtype):
+        return column.dt.to_timestamp()
+    if (
         isinstance(column.dtype, pandas.CategoricalDtype)
         and column.cat.categories.dtype.kind == "O"
         and not pandas.api.types.is_string_dtype(column.cat.categories)
@@ -72,11 +76,12 @@ def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     except TypeError:
         # Lists, which a job must exclude.
         return column
-    stored_values = (
-        distinct_values
-        if has_arrow_type(distinct_values)
-        else format_values(name, distinct_values, allow_repr)
-    )
+    if has_arrow_type(distinct_values):
+        stored_values = distinct_values
+    elif (ordered_column := unify_types(values, len(distinct_values))) is not None:
+        return ordered_column
+    else:
+        stored_values = format_values(name, distinct_values, allow_repr)
     mapping = dict(zip(distinct_values, stored_values, strict=True))
     return pandas.Series([mapping.get(value) for value in values], dtype=object)
 
@@ -99,6 +104,28 @@ def has_arrow_type(distinct_values: list[Any]) -> bool:
         return bool(array.to_pylist() == distinct_values)
     except (pyarrow.ArrowException, OverflowError, TypeError, ValueError):
         return False
+
+
+def unify_types(values: list[Any], distinct_count: int) -> Any:
+    """Returns numbers, times or durations of several classes in one type, or else None.
+
+    As text, conditions and ``keep_by`` would compare their bytes.
+    """
+    column = pandas.Series(values, dtype=object)
+    classes = {type(value) for value in values if value is not None}
+    try:
+        if all(issubclass(each, Decimal | Real) for each in classes):
+            column = column.map(lambda value: Decimal(format_value(value)), na_action="ignore")
+        elif all(issubclass(each, date) for each in classes):
+            column = pandas.to_datetime(column)
+        elif all(issubclass(each, timedelta) for each in classes):
+            column = pandas.to_timedelta(column)
+        else:
+            return None
+        array = pyarrow.array(column, from_pandas=True)
+    except (pyarrow.ArrowException, ArithmeticError, TypeError, ValueError):
+        return None
+    return column if len(array.drop_null().unique()) == distinct_count else None
 
 
 def format_value(value: Any) -> str:
