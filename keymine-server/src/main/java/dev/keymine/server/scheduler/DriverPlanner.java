@@ -79,12 +79,15 @@ final class DriverPlanner {
   private final Map<String, Host> hosts = new TreeMap<>();
   private final Map<String, Integer> driverCountByUser = new HashMap<>();
   private final Map<String, Integer> slotCountByUser = new HashMap<>();
+  private final long maxDriverMemoryBytes;
   private final Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
 
   private DriverPlanner(
       List<RunningJob> running, List<WorkerRegistration> workers, long nowMillis) {
     this.nowMillis = nowMillis;
     workers.forEach(worker -> hosts.put(worker.getWorkerId(), new Host(worker)));
+    maxDriverMemoryBytes =
+        workers.stream().mapToLong(WorkerRegistration::driverMemoryBytes).max().orElse(0);
     running.forEach(this::addDriver);
   }
 
@@ -149,9 +152,14 @@ final class DriverPlanner {
         requiresLarge || job.submission().selectedColumnCount() > MAX_SMALL_COLUMN_COUNT;
     List<List<Host>> tiers = groupHostsByHoldCount(waiting);
     for (List<Host> tier : tiers) {
+      // On a small host the job takes one slot, so that it restarts on a large one if that is too
+      // little.
+      boolean large =
+          job.execution().needsLargeShare()
+              || (requiresLarge && tier.stream().anyMatch(this::allowsLargeShare));
       if ((prefersLarge && startInFreeSlots(waiting, tier, true))
-          || (!requiresLarge && startInFreeSlots(waiting, tier, false))
-          || startByPreemption(waiting, tier, requiresLarge)) {
+          || (!large && startInFreeSlots(waiting, tier, false))
+          || startByPreemption(waiting, tier, large)) {
         return true;
       }
     }
@@ -254,12 +262,9 @@ final class DriverPlanner {
   }
 
   /** Returns the hosts of {@code tier} that may run the job, best first. */
-  private static List<Host> listCandidateHosts(WaitingJob waiting, List<Host> tier, boolean large) {
-    long maxMemoryBytes =
-        tier.stream().mapToLong(host -> host.worker.driverMemoryBytes()).max().orElse(0);
-    long minMemoryBytes = large ? maxMemoryBytes / 2 : 0;
+  private List<Host> listCandidateHosts(WaitingJob waiting, List<Host> tier, boolean large) {
     return tier.stream()
-        .filter(host -> !host.reserved && host.worker.driverMemoryBytes() >= minMemoryBytes)
+        .filter(host -> !host.reserved && (!large || allowsLargeShare(host)))
         .sorted(
             Comparator.comparingLong((Host host) -> large ? -host.worker.driverMemoryBytes() : 0)
                 .thenComparing(Host::hasLargeDriver)
@@ -267,6 +272,10 @@ final class DriverPlanner {
                     host -> !waiting.shardWorkerIds().contains(host.worker.getWorkerId()))
                 .thenComparingInt(host -> host.drivers.size()))
         .toList();
+  }
+
+  private boolean allowsLargeShare(Host host) {
+    return host.worker.driverMemoryBytes() >= maxDriverMemoryBytes / 2;
   }
 
   private void startDriver(JobRecord job, Host host, boolean large) {

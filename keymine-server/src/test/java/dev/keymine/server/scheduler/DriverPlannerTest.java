@@ -6,6 +6,7 @@ import dev.keymine.api.JobOptions.Priority;
 import dev.keymine.api.JobState;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.protocol.DriverId;
+import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.scheduler.DriverPlanner.Plan;
 import dev.keymine.server.scheduler.DriverPlanner.RunningJob;
 import dev.keymine.server.scheduler.DriverPlanner.WaitingJob;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,42 @@ class DriverPlannerTest {
     assertThat(planDrivers(3, 0).starts())
         .extracting(start -> start.placement().workerId())
         .containsExactly("worker-2", "worker-2", "worker-2", "worker-2", "worker-0");
+  }
+
+  @Test
+  void letsAJobThatMovedToASmallHostReturnIfItsMemoryRunsOut() {
+    WorkerRegistration other = Fixtures.createWorker(1);
+    List<WorkerRegistration> workers =
+        List.of(
+            Fixtures.createWorker(0),
+            new WorkerRegistration(
+                other.capacity(),
+                other.incarnation(),
+                other.host(),
+                other.port(),
+                other.driverMemoryBytes() / 10));
+    Function<JobRecord, DriverPlacement> placeJob =
+        job ->
+            DriverPlanner.planDrivers(
+                    List.of(new WaitingJob(job, Set.of("worker-0"), Map.of("worker-0", 1))),
+                    List.of(),
+                    workers,
+                    0)
+                .starts()
+                .getFirst()
+                .placement();
+    JobRecord job = createJob("nightly", "etl", 60, Priority.HIGH);
+
+    // Only a driver with one slot is restarted when its memory runs out.
+    DriverPlacement moved = placeJob.apply(job);
+    assertThat(moved)
+        .returns("worker-1", DriverPlacement::workerId)
+        .returns(false, DriverPlacement::large);
+    assertThat(
+            placeJob.apply(
+                job.start(moved).requeueJob(JobExecution.WithdrawalCause.SHARE_EXHAUSTED, null)))
+        .returns("worker-0", DriverPlacement::workerId)
+        .returns(true, DriverPlacement::large);
   }
 
   @Test
