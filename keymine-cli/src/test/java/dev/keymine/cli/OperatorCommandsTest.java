@@ -3,9 +3,13 @@ package dev.keymine.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.cli.process.ProcessEnvironment;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +119,42 @@ class OperatorCommandsTest {
           .hasLineCount(2);
       assertThat(runAs(cluster, token, "prune", "--older-than", "1ms").assertSuccess())
           .isEqualTo(plan);
+    }
+  }
+
+  @Test
+  void prunesNoSnapshotThatAJobUsesMeanwhile() throws IOException {
+    Path file = Files.writeString(directory.resolve("one.csv"), "a,b\n1,2\n1,3\n");
+    try (ClusterFixture cluster = ClusterFixture.start(directory.resolve("cluster"))) {
+      for (String name : List.of("revived", "old")) {
+        cluster.runCommand("upload", file, "--snapshot", name).assertSuccess();
+      }
+      cluster.runCommand("job", "submit", "old", "--wait").assertSuccess();
+      ByteArrayOutputStream output =
+          new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] data, int offset, int length) {
+              if (size() == 0) {
+                cluster.runCommand("job", "submit", "revived", "--wait").assertSuccess();
+              }
+              super.write(data, offset, length);
+            }
+          };
+      Map<String, String> variables =
+          Map.of("KEYMINE_CONFIG", cluster.cluster().getClientConfigFile().toString());
+
+      int exitStatus =
+          Main.execute(
+              new ProcessEnvironment(output, new PrintWriter(Writer.nullWriter()), variables),
+              "prune",
+              "--older-than",
+              "1ms");
+
+      assertThat(exitStatus).isZero();
+      assertThat(output.toString(StandardCharsets.UTF_8))
+          .contains("snapshot old")
+          .doesNotContain("revived");
+      cluster.runCommand("snapshot", "show", "revived").assertSuccess();
     }
   }
 

@@ -47,8 +47,16 @@ public record RemoteSnapshots(ApiClient client) {
 
   /** With the id, a retry cannot delete a newer snapshot of the same name. */
   public void deleteSnapshot(JsonObject snapshot) {
-    client.send(
-        ApiRequest.create("DELETE", "snapshots", snapshot.getString("name"))
-            .withParameter("id", snapshot.getString("id")));
+    client.send(createDeletion(snapshot));
+  }
+
+  /** Throws {@code CONFLICT} if any stored job has used the snapshot. */
+  public void deleteUnusedSnapshot(JsonObject snapshot) {
+    client.send(createDeletion(snapshot).withParameter("unused", "true"));
+  }
+
+  private static ApiRequest createDeletion(JsonObject snapshot) {
+    return ApiRequest.create("DELETE", "snapshots", snapshot.getString("name"))
+        .withParameter("id", snapshot.getString("id"));
   }
 }

@@ -8,6 +8,8 @@ import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
 import dev.keymine.client.RemoteSnapshots;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -118,10 +120,8 @@ public final class PruneCommand extends ClientCommand {
           && !usedSnapshotIds.contains(snapshot.getString("id"))
           // The caller cannot list another user's join with a private snapshot.
           && snapshot.getLong("job_count")
-              <= deletedJobCounts.getOrDefault(snapshot.getString("id"), 0L)) {
-        if (!dryRun) {
-          new RemoteSnapshots(client).deleteSnapshot(snapshot);
-        }
+              <= deletedJobCounts.getOrDefault(snapshot.getString("id"), 0L)
+          && (dryRun || tryDeleteSnapshot(client, snapshot))) {
         printDeletion("snapshot", snapshot.getString("name"), snapshot, "created_at");
         snapshotCount++;
       }
@@ -131,6 +131,24 @@ public final class PruneCommand extends ClientCommand {
             "%s %d job(s) and %d snapshot(s)"
                 .formatted(dryRun ? "Would delete" : "Deleted", jobCount, snapshotCount));
     return ExitStatus.SUCCESS;
+  }
+
+  /**
+   * Returns false if the cluster refuses, as when a job has used the snapshot since the listing.
+   */
+  private boolean tryDeleteSnapshot(ApiClient client, JsonObject snapshot) {
+    try {
+      new RemoteSnapshots(client).deleteUnusedSnapshot(snapshot);
+      return true;
+    } catch (KeymineException refusal) {
+      if (refusal.getCode() != ErrorCode.CONFLICT) {
+        throw refusal;
+      }
+      getEnvironment()
+          .printMessage(
+              "Kept snapshot " + snapshot.getString("name") + ": " + refusal.getMessage());
+      return false;
+    }
   }
 
   private static Set<String> listSnapshotIds(JsonObject job) {

@@ -26,7 +26,7 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
   void checkListings(Map<String, ListFiles.Result> listings) {
     if (declaredWorkerCount == 0) {
       throw createRefusal(
-          "The cluster's size is not declared, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
+          "The cluster's size is not declared, or not since a restore, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
     }
     if (listings.size() != declaredWorkerCount) {
       throw createSizeRefusal(declaredWorkerCount, listings.size());

@@ -35,7 +35,7 @@ record SnapshotRoutes(ClusterService service) {
             "request_id",
             "dry_run"),
         Route.create("GET", "/snapshots/{name}", this::getSnapshot),
-        Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id"),
+        Route.create("DELETE", "/snapshots/{name}", this::deleteSnapshot, "id", "unused"),
         Route.create("POST", "/snapshots/{name}/readers", this::changeReaders),
         Route.create("POST", "/snapshots/{name}/explain", this::explainItem));
   }
@@ -108,8 +108,12 @@ record SnapshotRoutes(ClusterService service) {
   }
 
   private void deleteSnapshot(Exchange exchange) {
-    service.deleteSnapshot(
-        exchange.getCaller(), exchange.pathVariable(), exchange.query().findString("id"));
+    String snapshotId = exchange.query().findString("id");
+    if (exchange.query().getBoolean("unused")) {
+      service.deleteUnusedSnapshot(exchange.getCaller(), exchange.pathVariable(), snapshotId);
+    } else {
+      service.deleteSnapshot(exchange.getCaller(), exchange.pathVariable(), snapshotId);
+    }
     exchange.sendNoContent();
   }
 

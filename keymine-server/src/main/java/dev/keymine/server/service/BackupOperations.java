@@ -162,7 +162,7 @@ final class BackupOperations {
             .snapshots()
             .forEach(snapshot -> log.submitCommand(new Command.AddSnapshot(snapshot)));
         restoreJobs(backup.jobs(), archive);
-        log.submitCommand(new Command.FinishRestore(backup.settings()));
+        log.submitCommand(new Command.FinishRestore(backup.settings(), /* distrustsSize= */ true));
       }
     } finally {
       restoreLock.unlock();

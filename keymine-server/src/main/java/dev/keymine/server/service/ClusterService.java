@@ -79,6 +79,9 @@ public interface ClusterService {
    */
   void deleteSnapshot(User caller, String name, @Nullable String snapshotId);
 
+  /** As {@link #deleteSnapshot}, but throws {@code CONFLICT} if any stored job has used it. */
+  void deleteUnusedSnapshot(User caller, String name, @Nullable String snapshotId);
+
   /** Throws what {@link #uploadFile} would throw before it reads the content. */
   void checkUpload(User caller, UploadRequest request);
 

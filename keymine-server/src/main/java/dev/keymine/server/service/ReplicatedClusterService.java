@@ -3,7 +3,6 @@ package dev.keymine.server.service;
 import dev.keymine.api.JobCursor;
 import dev.keymine.api.JobFilter;
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RowAccess;
@@ -28,8 +27,6 @@ import dev.keymine.server.auth.PathGrants;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
 import dev.keymine.server.config.CoordinatorConfig;
-import dev.keymine.server.membership.WorkerDirectory;
-import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.scheduler.JobViews;
 import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
@@ -40,7 +37,6 @@ import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.server.state.UserRecord;
-import dev.keymine.server.state.WorkerRecord;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
@@ -49,7 +45,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -192,7 +187,25 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public void deleteSnapshot(User caller, String name, @Nullable String snapshotId) {
-    getTerm().snapshots().deleteSnapshot(caller, name, snapshotId);
+    awaitRestoredState()
+        .snapshots()
+        .deleteSnapshot(caller, name, snapshotId, /* onlyIfUnused= */ false);
+  }
+
+  @Override
+  public void deleteUnusedSnapshot(User caller, String name, @Nullable String snapshotId) {
+    awaitRestoredState()
+        .snapshots()
+        .deleteSnapshot(caller, name, snapshotId, /* onlyIfUnused= */ true);
+  }
+
+  /**
+   * The jobs that a restore has yet to add may need any snapshot or result file that it has added.
+   */
+  private LeaderTerm awaitRestoredState() {
+    LeaderTerm term = awaitCurrentState();
+    state.checkRestoreFinished("nothing can be deleted");
+    return term;
   }
 
   @Override
@@ -304,7 +317,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public void deleteJob(User caller, String jobId) {
-    getTerm().log().submitCommand(new Command.DeleteJob(caller, jobId));
+    awaitRestoredState().log().submitCommand(new Command.DeleteJob(caller, jobId));
     LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
   }
 
@@ -367,30 +380,7 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public List<WorkerView> listWorkers() {
-    WorkerDirectory directory = awaitCurrentState().directory();
-    Map<String, Integer> driverCounts = new HashMap<>();
-    for (JobRecord job : state.getActiveJobs().jobs()) {
-      if (job.state() == JobState.RUNNING) {
-        driverCounts.merge(job.getPlacement().workerId(), 1, Integer::sum);
-      }
-    }
-    List<WorkerView> views = new ArrayList<>();
-    for (WorkerRecord worker : state.listWorkers()) {
-      WorkerRegistration process = worker.registration();
-      String workerId = process.getWorkerId();
-      views.add(
-          new WorkerView(
-              workerId,
-              process.getAddress(),
-              directory.isAlive(workerId),
-              worker.draining(),
-              process.capacity().threadCount(),
-              process.capacity().memoryBytes(),
-              directory.getReservedMemoryBytes(workerId),
-              driverCounts.getOrDefault(workerId, 0),
-              directory.findReport(workerId)));
-    }
-    return views;
+    return WorkerViews.listViews(state, awaitCurrentState().directory());
   }
 
   @Override
@@ -403,6 +393,7 @@ public final class ReplicatedClusterService implements ClusterService {
     Permissions.checkAdmin(caller);
     LeaderTerm term = awaitCurrentState();
     term.workerRequests().checkStopped(workerId);
+    term.uploads().checkRemoval(workerId);
     term.log().submitCommand(new Command.RemoveWorker(workerId));
     LOGGER.log(Level.INFO, "worker=%s removed by %s".formatted(workerId, caller.name()));
   }

@@ -113,11 +113,13 @@ final class SnapshotOperations {
   }
 
   /** A worker that misses the request deletes its files when it reconciles its cache. */
-  void deleteSnapshot(User caller, String name, @Nullable String expectedId) {
+  void deleteSnapshot(User caller, String name, @Nullable String expectedId, boolean onlyIfUnused) {
     log.awaitReadBarrier();
     SnapshotView view = state.getSnapshot(name, expectedId);
     String snapshotId =
-        log.submitCommand(new Command.DeleteSnapshot(caller, name, view.snapshot().id()));
+        log.submitCommand(
+            new Command.DeleteSnapshot(
+                caller, name, view.snapshot().id(), /* keepsRowCount= */ true, onlyIfUnused));
     if (view.upload() != null) {
       for (ShardLocation location : view.snapshot().shards().getFirst().locations()) {
         deleteUpload(location.workerId(), view.upload());
@@ -241,7 +243,7 @@ final class SnapshotOperations {
         : SnapshotBuilder.buildOnCluster(
             createTransport(caller, workers),
             workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-            state.getDeclaredWorkerCount(),
+            state.isSizeUnconfirmed() ? 0 : state.getDeclaredWorkerCount(),
             tag,
             definition);
   }

@@ -421,6 +421,10 @@ final class UploadOperations {
     }
   }
 
+  void checkRemoval(String workerId) {
+    LastUploadCopies.checkRemoval(transport, state.listSnapshots(), workerId);
+  }
+
   private void runExpiry() {
     try {
       while (true) {
@@ -438,7 +442,8 @@ final class UploadOperations {
         && !UploadRepairer.isInUse(state, view.snapshot())
         && !Thread.currentThread().isInterrupted()) {
       try {
-        snapshots.deleteSnapshot(User.ADMIN, view.snapshot().name(), view.snapshot().id());
+        snapshots.deleteSnapshot(
+            User.ADMIN, view.snapshot().name(), view.snapshot().id(), /* onlyIfUnused= */ false);
       } catch (KeymineException failure) {
         LOGGER.log(Level.DEBUG, "Cannot delete an expired upload yet: " + failure.getMessage());
       }

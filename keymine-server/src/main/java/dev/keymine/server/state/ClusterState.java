@@ -49,7 +49,8 @@ public final class ClusterState implements ReplicatedState {
       @Nullable List<RowAccess> auditLog,
       Backup.@Nullable Restore restore,
       @Nullable List<String> knownUploadIds,
-      SeriesHistory.@Nullable Image seriesHistory) {}
+      SeriesHistory.@Nullable Image seriesHistory,
+      @Nullable Boolean sizeUnconfirmed) {}
 
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
@@ -64,7 +65,7 @@ public final class ClusterState implements ReplicatedState {
   private final Map<String, Backup> openBackups = new TreeMap<>();
 
   @GuardedBy("this")
-  private final Map<String, WorkerRecord> workers = new TreeMap<>();
+  private final WorkerTable workers = new WorkerTable();
 
   @GuardedBy("this")
   private final UserTable users = new UserTable();
@@ -86,6 +87,7 @@ public final class ClusterState implements ReplicatedState {
 
   private Backup.@Nullable Restore restore;
   private int declaredWorkerCount;
+  private boolean sizeUnconfirmed;
 
   /** Creates the empty state. {@code changeListener} runs after each command and must not block. */
   public ClusterState(Runnable changeListener) {
@@ -115,7 +117,8 @@ public final class ClusterState implements ReplicatedState {
               listRowAccesses(),
               restore,
               List.copyOf(knownUploadIds),
-              getSeriesHistory());
+              getSeriesHistory(),
+              sizeUnconfirmed);
     }
     StateCodec.writeValue(image, output);
   }
@@ -126,8 +129,8 @@ public final class ClusterState implements ReplicatedState {
     synchronized (this) {
       version = image.version();
       declaredWorkerCount = image.declaredWorkerCount();
-      workers.clear();
-      image.workers().forEach(this::putWorker);
+      sizeUnconfirmed = Objects.requireNonNullElse(image.sizeUnconfirmed(), false);
+      workers.replaceRecords(image.workers());
       users.clear();
       image.users().forEach(users::addUser);
       snapshots.clear();
@@ -191,7 +194,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public synchronized List<WorkerRecord> listWorkers() {
-    return List.copyOf(workers.values());
+    return workers.listRecords();
   }
 
   /** Returns how many workers the cluster should have, or 0 if that was never declared. */
@@ -199,9 +202,15 @@ public final class ClusterState implements ReplicatedState {
     return declaredWorkerCount;
   }
 
+  /**
+   * Returns whether the declared size comes from a backup, after which workers may have been added.
+   */
+  public synchronized boolean isSizeUnconfirmed() {
+    return sizeUnconfirmed;
+  }
+
   public synchronized @Nullable WorkerRegistration findRegistration(String workerId) {
-    WorkerRecord worker = workers.get(workerId);
-    return worker == null ? null : worker.registration();
+    return workers.findRegistration(workerId);
   }
 
   public synchronized List<User> listUsers() {
@@ -357,15 +366,20 @@ public final class ClusterState implements ReplicatedState {
    * Throws {@code CONFLICT} if it is only a part of a restored state.
    */
   public synchronized OpenBackup openBackup(String backupId) {
-    if (restore != null && !restore.finished()) {
-      throw new KeymineException(
-          ErrorCode.CONFLICT,
-          "The restore of backup %s is unfinished, so a backup would be incomplete; repeat 'backup restore' first"
-              .formatted(restore.backupId()));
-    }
+    checkRestoreFinished("a backup would be incomplete");
     Backup backup = createBackup(backupId);
     openBackups.put(backupId, backup);
     return new OpenBackup(backup, jobs.listActiveJobs());
+  }
+
+  /** Throws {@code CONFLICT}, with {@code consequence} in its message, during a restore. */
+  public synchronized void checkRestoreFinished(String consequence) {
+    if (restore != null && !restore.finished()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "The restore of backup %s is unfinished, so %s; repeat 'backup restore' first"
+              .formatted(restore.backupId(), consequence));
+    }
   }
 
   public synchronized void closeBackup(String backupId) {
@@ -422,15 +436,14 @@ public final class ClusterState implements ReplicatedState {
   @GuardedBy("this")
   private String changeState(Command command) {
     switch (command) {
-      case Command.RegisterWorker(var registration) -> {
-        WorkerRecord previous = workers.get(registration.getWorkerId());
-        putWorker(new WorkerRecord(registration, previous != null && previous.draining()));
-      }
+      case Command.RegisterWorker(var registration) -> workers.registerWorker(registration);
       case Command.SetWorkerDraining(var workerId, var draining) ->
-          putWorker(new WorkerRecord(getWorker(workerId).registration(), draining));
-      case Command.RemoveWorker(var workerId) ->
-          workers.remove(getWorker(workerId).registration().getWorkerId());
-      case Command.SetClusterSize(var workerCount) -> declaredWorkerCount = workerCount;
+          workers.setDraining(workerId, draining);
+      case Command.RemoveWorker(var workerId) -> workers.removeWorker(workerId);
+      case Command.SetClusterSize(var workerCount) -> {
+        declaredWorkerCount = workerCount;
+        sizeUnconfirmed = false;
+      }
       case Command.AddUser(var user) -> users.addUser(user);
       case Command.RevokeUser(var userName) -> users.revokeUser(userName);
       case Command.AddSnapshot(var snapshot) -> addSnapshot(snapshot);
@@ -443,12 +456,20 @@ public final class ClusterState implements ReplicatedState {
       case Command.BeginRestore(var backupId) ->
           restore = new Backup.Restore(backupId, checkRestore(backupId));
       case Command.RestoreJob(var job) -> jobs.putJob(job);
-      case Command.FinishRestore(var settings) -> finishRestore(settings);
+      case Command.FinishRestore(var settings, var distrustsSize) ->
+          finishRestore(settings, Objects.requireNonNullElse(distrustsSize, false));
       case Command.ChangeReaders(var caller, var name, var added, var removed) ->
           changeReaders(caller, name, added, removed);
-      case Command.DeleteSnapshot(var caller, var name, var expectedId, var keepsRowCount) -> {
+      case Command.DeleteSnapshot(
+              var caller,
+              var name,
+              var expectedId,
+              var keepsRowCount,
+              var onlyIfUnused) -> {
         SnapshotView view = getSnapshot(name, expectedId);
-        String snapshotId = deleteSnapshot(caller, name, expectedId);
+        String snapshotId =
+            deleteSnapshot(
+                caller, name, expectedId, Objects.requireNonNullElse(onlyIfUnused, false));
         if (Objects.requireNonNullElse(keepsRowCount, false)) {
           seriesHistory.addDeletedSnapshot(SeriesHistory.Member.of(view));
         }
@@ -479,21 +500,6 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
-  private WorkerRecord getWorker(String workerId) {
-    WorkerRecord worker = workers.get(workerId);
-    if (worker == null) {
-      throw new KeymineException(
-          ErrorCode.NOT_FOUND, "Worker '" + workerId + "' is not registered");
-    }
-    return worker;
-  }
-
-  @GuardedBy("this")
-  private void putWorker(WorkerRecord worker) {
-    workers.put(worker.registration().getWorkerId(), worker);
-  }
-
-  @GuardedBy("this")
   private void addSnapshot(SnapshotRecord snapshot) {
     String name = snapshot.view().snapshot().name();
     if (findCreatedSnapshot(name, snapshot.requestDigest()) == null) {
@@ -521,7 +527,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
-  private void finishRestore(Backup.Settings settings) {
+  private void finishRestore(Backup.Settings settings, boolean distrustsSize) {
     Backup.Restore current = Objects.requireNonNull(restore);
     if (!current.finished()) {
       Set<String> userNames = listUsers().stream().map(User::name).collect(Collectors.toSet());
@@ -532,6 +538,7 @@ public final class ClusterState implements ReplicatedState {
       }
       deletedSnapshots.putAll(settings.deletedSnapshots());
       seriesHistory.addImage(settings.seriesHistory());
+      sizeUnconfirmed = distrustsSize && declaredWorkerCount == 0;
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
       restore = new Backup.Restore(current.backupId(), true);
@@ -550,7 +557,8 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
-  private String deleteSnapshot(User caller, String name, @Nullable String expectedId) {
+  private String deleteSnapshot(
+      User caller, String name, @Nullable String expectedId, boolean onlyIfUnused) {
     SnapshotView view = getSnapshot(name, expectedId);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
     for (JobRecord job : jobs.listActiveJobs()) {
@@ -558,6 +566,10 @@ public final class ClusterState implements ReplicatedState {
         throw new KeymineException(
             ErrorCode.CONFLICT, "Snapshot '%s' is in use by job %s".formatted(name, job.getId()));
       }
+    }
+    if (onlyIfUnused && jobs.countJobsBySnapshot().containsKey(view.snapshot().id())) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT, "A stored job has used snapshot '" + name + "'");
     }
     snapshots.remove(name);
     deletedSnapshots.put(view.snapshot().id(), SnapshotAccess.of(view));

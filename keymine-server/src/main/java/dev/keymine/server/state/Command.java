@@ -47,12 +47,17 @@ public sealed interface Command {
    * @param expectedId if given, any other snapshot of that name is {@code NOT_FOUND}
    * @param keepsRowCount whether the snapshot enters the {@link SeriesHistory}; null in older log
    *     entries
+   * @param onlyIfUnused whether a finished job prevents the deletion too; null in older log entries
    */
   record DeleteSnapshot(
-      User caller, String name, @Nullable String expectedId, @Nullable Boolean keepsRowCount)
+      User caller,
+      String name,
+      @Nullable String expectedId,
+      @Nullable Boolean keepsRowCount,
+      @Nullable Boolean onlyIfUnused)
       implements Command {
     public DeleteSnapshot(User caller, String name, @Nullable String expectedId) {
-      this(caller, name, expectedId, true);
+      this(caller, name, expectedId, true, false);
     }
 
     public DeleteSnapshot(User caller, String name) {
@@ -106,7 +111,14 @@ public sealed interface Command {
 
   record RestoreJob(JobRecord job) implements Command {}
 
-  record FinishRestore(Backup.Settings settings) implements Command {}
+  /**
+   * Adds the rest of a backup.
+   *
+   * @param distrustsSize whether the backup's cluster size must be declared again; null in older
+   *     log entries
+   */
+  record FinishRestore(Backup.Settings settings, @Nullable Boolean distrustsSize)
+      implements Command {}
 
   /** Returns a running job to the queue. */
   record Withdrawal(DriverId driver, JobExecution.WithdrawalCause cause, String description) {}

@@ -104,6 +104,7 @@ paths:
           in: query
           description: Answer 404 unless the snapshot has this id, which makes a retry safe
           schema: {type: string}
+        - {name: unused, in: query, description: "Answer 409 if any stored job has used the snapshot, finished or not", schema: {type: boolean}}
       responses:
         "204": {description: Deleted}
         default: {$ref: "#/components/responses/Error"}

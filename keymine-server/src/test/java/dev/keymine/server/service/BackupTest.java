@@ -12,6 +12,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
@@ -25,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +77,56 @@ class BackupTest {
 
     restoreBackup(backup);
     assertThat(readManifest(createBackup(target)).getLong("job_count")).isEqualTo(3);
+  }
+
+  @Test
+  void refusesDeletionsUntilARestoreHasFinished() throws IOException {
+    byte[] backup = createBackup(source);
+    int lastResultIndex = new String(backup, StandardCharsets.ISO_8859_1).lastIndexOf("PK\3\4");
+    assertThatThrownBy(() -> restoreBackup(Arrays.copyOf(backup, lastResultIndex)))
+        .hasMessageContaining("lacks the entry");
+    ClusterService service = target.getLeader();
+
+    assertThatThrownBy(() -> service.deleteJob(User.ADMIN, jobIds.getFirst()))
+        .hasMessageContaining("repeat 'backup restore'");
+    assertThatThrownBy(() -> service.deleteSnapshot(User.ADMIN, "third", null))
+        .hasMessageContaining("repeat 'backup restore'");
+
+    restoreBackup(backup);
+    assertRestored();
+    service.deleteJob(User.ADMIN, jobIds.getFirst());
+    service.deleteSnapshot(User.ADMIN, "third", null);
+  }
+
+  @Test
+  void reliesOnARestoredClusterSizeOnlyOnceItIsDeclaredAgain() throws IOException {
+    source.getLeader().setClusterSize(User.ADMIN, 1);
+    try (TestCluster grown = new TestCluster(directory.resolve("grown"), 1, 1)) {
+      // A second worker was added after the backup, and has not started yet.
+      Files.writeString(grown.getDataRoot("worker-0").resolve("orders.csv"), "id\n1\n");
+      SnapshotDefinition definition =
+          new SnapshotDefinition(
+              "orders",
+              List.of("orders.csv"),
+              List.of(),
+              -1,
+              SnapshotDefinition.EqualFiles.REFUSE,
+              InputOptions.DEFAULT);
+      grown.getLeader().restoreBackup(User.ADMIN, new ByteArrayInputStream(createBackup(source)));
+
+      assertThatThrownBy(
+              () -> grown.getLeader().createSnapshot(User.ADMIN, definition, List.of(), null))
+          .hasMessageContaining("cluster set-size");
+
+      grown.getLeader().setClusterSize(User.ADMIN, 1);
+      assertThat(
+              grown
+                  .getLeader()
+                  .createSnapshot(User.ADMIN, definition, List.of(), null)
+                  .snapshot()
+                  .countRows())
+          .isEqualTo(1);
+    }
   }
 
   @Test

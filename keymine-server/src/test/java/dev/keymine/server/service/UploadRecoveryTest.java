@@ -90,6 +90,25 @@ class UploadRecoveryTest {
   }
 
   @Test
+  void refusesToRemoveAWorkerUntilAnotherLiveOneHasItsUploads() {
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> holderIds = listLocations("orders");
+    ClusterService service = cluster.getLeader();
+    // Without other workers, the repair cannot make a copy between the stops.
+    WORKER_IDS.stream().filter(id -> !holderIds.contains(id)).forEach(cluster::stopWorker);
+    holderIds.forEach(cluster::stopWorker);
+
+    assertThatThrownBy(() -> service.removeWorker(User.ADMIN, holderIds.getFirst()))
+        .hasMessageContainingAll("no running worker has a copy", "orders");
+
+    cluster.startWorker(holderIds.getLast());
+    cluster.waitForLiveWorkers(1);
+    service.removeWorker(User.ADMIN, holderIds.getFirst());
+    assertCompletes("orders");
+    assertThat(listIntactCopies(upload)).contains(holderIds.getLast());
+  }
+
+  @Test
   void replacesAMissingCopyAndACorruptOne() throws IOException {
     Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     List<String> originalIds = listLocations("orders");

@@ -29,7 +29,8 @@ class SeriesHistoryTest {
                 .withBaseline(new RowCountBaseline(null, null, List.of(approval)))));
     applyCommand(new Command.CancelJob(User.ADMIN, "j1", 1));
     applyCommand(new Command.DeleteSnapshot(User.ADMIN, "checked"));
-    applyCommand(new Command.DeleteSnapshot(User.ADMIN, "older", null, /* keepsRowCount= */ null));
+    applyCommand(
+        new Command.DeleteSnapshot(User.ADMIN, "older", null, /* keepsRowCount= */ null, null));
 
     ByteArrayOutputStream image = new ByteArrayOutputStream();
     state.writeSnapshot(image);

@@ -1,0 +1,65 @@
+package dev.keymine.server.service;
+
+import dev.keymine.api.snapshot.SnapshotView;
+import dev.keymine.api.snapshot.Upload;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.Transport;
+import dev.keymine.server.protocol.ListUploads;
+import dev.keymine.server.protocol.StoredUpload;
+import dev.keymine.storage.spi.ShardLocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps a worker that may have the last copy of an upload from being retired. */
+final class LastUploadCopies {
+  private static final int MAX_LISTED_NAME_COUNT = 20;
+
+  private LastUploadCopies() {}
+
+  /** Throws {@code CONFLICT} unless another worker now reports each upload of {@code workerId}. */
+  static void checkRemoval(Transport transport, List<SnapshotView> snapshots, String workerId) {
+    Map<String, List<StoredUpload>> filesByWorker = new HashMap<>();
+    List<String> names = new ArrayList<>();
+    for (SnapshotView view : snapshots) {
+      Upload upload = view.upload();
+      if (upload == null) {
+        continue;
+      }
+      List<String> holderIds =
+          view.snapshot().shards().getFirst().locations().stream()
+              .map(ShardLocation::workerId)
+              .toList();
+      if (holderIds.contains(workerId)
+          && holderIds.stream()
+              .filter(id -> !id.equals(workerId))
+              .flatMap(
+                  id -> filesByWorker.computeIfAbsent(id, _ -> listFiles(transport, id)).stream())
+              .noneMatch(file ->
+                  file.id().equals(upload.id()) && file.sizeBytes() == upload.sizeBytes())) {
+        names.add(view.snapshot().name());
+      }
+    }
+    if (!names.isEmpty()) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Worker '%s' has %d upload(s) of which no running worker has a copy, such as %s. Start it again until they are copied, or delete those snapshots"
+              .formatted(
+                  workerId,
+                  names.size(),
+                  String.join(
+                      ", ", names.subList(0, Math.min(names.size(), MAX_LISTED_NAME_COUNT)))));
+    }
+  }
+
+  /** A worker that does not answer gives no evidence of a copy. */
+  private static List<StoredUpload> listFiles(Transport transport, String workerId) {
+    try {
+      return transport.call(workerId, new ListUploads()).uploads();
+    } catch (KeymineException silent) {
+      return List.of();
+    }
+  }
+}
