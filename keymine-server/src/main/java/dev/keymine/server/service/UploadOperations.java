@@ -62,6 +62,7 @@ final class UploadOperations {
   private final UploadPlacement placement;
   private final SnapshotOperations snapshots;
   private final Thread expiryThread = Thread.ofVirtual().unstarted(this::runExpiry);
+  private final UploadRepairer repairer;
   private final Thread repairThread;
 
   /** The uploads that are not in the state, but may get there, by id. */
@@ -80,11 +81,8 @@ final class UploadOperations {
     this.directory = directory;
     this.snapshots = snapshots;
     placement = new UploadPlacement(state, directory);
-    repairThread =
-        Thread.ofVirtual()
-            .unstarted(
-                new UploadRepairer(state, log, transport, directory, placement, driverUploads)
-                    ::runRounds);
+    repairer = new UploadRepairer(state, log, transport, directory, placement, driverUploads);
+    repairThread = Thread.ofVirtual().unstarted(repairer::runRounds);
   }
 
   static UploadOperations start(
@@ -238,9 +236,7 @@ final class UploadOperations {
       SnapshotView existing) {
     Upload upload = Objects.requireNonNull(existing.upload());
     Snapshot snapshot = existing.snapshot();
-    Shard shard = snapshot.shards().getFirst();
-    List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
-    List<String> liveIds = listedIds.stream().filter(directory::isAlive).toList();
+    List<String> liveIds = listLocations(snapshot).stream().filter(directory::isAlive).toList();
     List<String> selectedIds =
         request.sizeBytes() == upload.sizeBytes()
             ? placement.selectWorkers(liveIds, upload.sizeBytes())
@@ -256,25 +252,40 @@ final class UploadOperations {
         throw new KeymineException(
             ErrorCode.UNAVAILABLE, "The snapshot was deleted meanwhile; retry");
       }
-      List<String> intactIds = new ArrayList<>();
-      for (String workerId : selectedIds) {
-        if (restoreCopy(workerId, writtenIds.contains(workerId) ? staged : null, upload, shard)) {
-          intactIds.add(workerId);
-        }
-      }
-      if (!listedIds.containsAll(intactIds)) {
-        log.submitCommand(
-            new Command.SetUploadWorkers(
-                snapshot.name(),
-                snapshot.id(),
-                Stream.concat(listedIds.stream(), intactIds.stream()).distinct().toList()));
-      }
-      checkCopyCount(intactIds.size());
+      repairer.changeCopies(
+          upload.id(), () -> restoreCopies(snapshot, staged, selectedIds, writtenIds));
       return state.getSnapshot(snapshot.name(), snapshot.id());
     } finally {
       pendingUploads.remove(staged.id());
       selectedIds.forEach(workerId -> snapshots.deleteUpload(workerId, staged));
     }
+  }
+
+  /** Throws unless enough of {@code selectedIds} have an intact copy afterwards. */
+  private void restoreCopies(
+      Snapshot snapshot, Upload staged, List<String> selectedIds, List<String> writtenIds) {
+    SnapshotView current = state.getSnapshot(snapshot.name(), snapshot.id());
+    Upload upload = Objects.requireNonNull(current.upload());
+    Shard shard = snapshot.shards().getFirst();
+    List<String> intactIds = new ArrayList<>();
+    for (String workerId : selectedIds) {
+      if (restoreCopy(workerId, writtenIds.contains(workerId) ? staged : null, upload, shard)) {
+        intactIds.add(workerId);
+      }
+    }
+    List<String> listedIds = listLocations(current.snapshot());
+    if (!listedIds.containsAll(intactIds)) {
+      log.submitCommand(
+          new Command.SetUploadWorkers(
+              snapshot.name(),
+              snapshot.id(),
+              Stream.concat(listedIds.stream(), intactIds.stream()).distinct().toList()));
+    }
+    checkCopyCount(intactIds.size());
+  }
+
+  private static List<String> listLocations(Snapshot snapshot) {
+    return snapshot.shards().getFirst().locations().stream().map(ShardLocation::workerId).toList();
   }
 
   /** Returns whether the worker has an intact copy of {@code upload} afterwards. */

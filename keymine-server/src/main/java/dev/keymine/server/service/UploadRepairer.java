@@ -1,5 +1,6 @@
 package dev.keymine.server.service;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
@@ -24,15 +25,18 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
- * Replaces the copies of uploads that are missing, corrupt or on a dead worker. Not thread-safe.
+ * Replaces the copies of uploads that are missing, corrupt or on a dead worker. Only {@link
+ * #changeCopies} may be called by another thread.
  */
 final class UploadRepairer {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
@@ -62,6 +66,14 @@ final class UploadRepairer {
   private final WorkerDirectory directory;
   private final UploadPlacement placement;
   private final DriverUploads driverUploads;
+
+  /** The uploads whose copies a thread is changing. */
+  @GuardedBy("this")
+  private final Set<String> lockedIds = new HashSet<>();
+
+  /** The uploads whose copies another thread has changed since the current round began. */
+  private final Set<String> changedIds = ConcurrentHashMap.newKeySet();
+
   private final Map<Copy, Verification> verifications = new HashMap<>();
   private final Map<String, Long> absenceStartNanos = new HashMap<>();
 
@@ -95,7 +107,46 @@ final class UploadRepairer {
     }
   }
 
+  /** Runs {@code change} while no repair of the upload does, since that may delete a copy. */
+  void changeCopies(String uploadId, Runnable change) {
+    lockUpload(uploadId);
+    try {
+      change.run();
+    } finally {
+      changedIds.add(uploadId);
+      unlockUpload(uploadId);
+    }
+  }
+
+  private synchronized void lockUpload(String uploadId) {
+    try {
+      while (!lockedIds.add(uploadId)) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    }
+  }
+
+  private synchronized void unlockUpload(String uploadId) {
+    lockedIds.remove(uploadId);
+    notifyAll();
+  }
+
+  private void repairUnlessChanged(Snapshot snapshot, Upload upload) {
+    lockUpload(upload.id());
+    try {
+      if (!changedIds.contains(upload.id())) {
+        repairUpload(snapshot, upload);
+      }
+    } finally {
+      unlockUpload(upload.id());
+    }
+  }
+
   private void runRound() {
+    changedIds.clear();
     listings.clear();
     verifications
         .values()
@@ -103,7 +154,7 @@ final class UploadRepairer {
     for (SnapshotView view : state.listSnapshots()) {
       try {
         if (view.upload() != null && !Thread.currentThread().isInterrupted()) {
-          repairUpload(view.snapshot(), view.upload());
+          repairUnlessChanged(view.snapshot(), view.upload());
         }
       } catch (KeymineException e) {
         LOGGER.log(
