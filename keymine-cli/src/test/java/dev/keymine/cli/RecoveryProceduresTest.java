@@ -47,6 +47,21 @@ class RecoveryProceduresTest {
   }
 
   @Test
+  void deletesNothingIfTheStateDirectoryIsNotSet() throws Exception {
+    // Functions stand in for the programs, so that no version of the page can delete a file here.
+    String stubs =
+        "tar() { :; }; rm() { :; }; find() { echo \"searched $1\"; }; ARCHIVE=state.tar\n";
+    ProcessBuilder builder =
+        new ProcessBuilder("/bin/sh", "-c", stubs + readCommands("upgrades.md", "## Going back"));
+    builder.environment().clear();
+    builder.environment().put("PATH", directory.toString());
+    Process process = builder.start();
+
+    assertThat(process.inputReader().lines()).isEmpty();
+    assertThat(process.waitFor()).isNotZero();
+  }
+
+  @Test
   void restoresABackupWithItsUploads() throws Exception {
     List<String> commands = readCommands("operations.md", "## Backup and restore").lines().toList();
     runKeymine(commands.getFirst());
