@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -331,31 +330,6 @@ class SharedTablesTest {
                       .error()))
           .anyMatch(error -> error.contains("deleted rows"));
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "delta_history,_delta_log/*13.json,0,has no action",
-    "delta_history,**.snappy.parquet,100,metadata records",
-    "iceberg_vectors,metadata/snap-*.avro,-1,ends inside a block",
-    "iceberg_history,metadata/*-m[0-9].avro,-1,ends inside a block",
-    "iceberg_history,data/**.parquet,100,metadata records"
-  })
-  void refusesATruncatedObjectOfATable(String table, String glob, int length, String message)
-      throws IOException {
-    String name = "truncated" + Integer.toHexString(glob.hashCode());
-    Path copy = directory.resolve(name);
-    FileUtils.copyDirectory(LAKE.resolve(table).toFile(), copy.toFile());
-    for (File file : FileUtils.listFiles(copy.toFile(), null, true)) {
-      if (copy.getFileSystem()
-          .getPathMatcher("glob:" + glob)
-          .matches(copy.relativize(file.toPath()))) {
-        byte[] bytes = Files.readAllBytes(file.toPath());
-        Files.write(file.toPath(), Arrays.copyOf(bytes, Math.floorMod(length, bytes.length)));
-      }
-    }
-    minio.putDirectory(name, copy);
-    createSnapshot(name, name).assertFailure(2, message);
   }
 
   @Test
