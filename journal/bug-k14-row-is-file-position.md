@@ -13,7 +13,7 @@ file's path. The witnesses of `explain` and of contracts use the same numbers.
 
 ## Tests
 
-`SharedTablesTest.listsRowsByTheirPositionInAFileWithDeletedRows` and `listsRowsByTheirPositionInADividedObject`.
+`LakeListingTest` and `SharedTablesTest.listsRowsByTheirPositionInADividedObject`.
 
 ## Cost
 

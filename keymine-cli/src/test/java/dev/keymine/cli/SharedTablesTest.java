@@ -14,7 +14,6 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -278,29 +277,6 @@ class SharedTablesTest {
             assertThat(row.getObject("values"))
                 .containsEntry("id", String.valueOf(row.getLong("row"))));
     minio.deleteObject("numbered.csv");
-  }
-
-  /** Version 3 only adds deletion vectors to the files of version 2. */
-  @Test
-  void listsRowsByTheirPositionInAFileWithDeletedRows() {
-    IntFunction<List<String>> listPositions =
-        version ->
-            run(
-                    "violations",
-                    LAKE.resolve("delta_history"),
-                    "--table-version",
-                    version,
-                    "--lhs",
-                    "region",
-                    "--nulls",
-                    "equal",
-                    "--columns",
-                    "id")
-                .assertSuccess()
-                .lines()
-                .map(line -> line.replaceAll("^\\d+,|(true|false),", ""))
-                .toList();
-    assertThat(listPositions.apply(3)).hasSizeGreaterThan(10).isSubsetOf(listPositions.apply(2));
   }
 
   @Test
