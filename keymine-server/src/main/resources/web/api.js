@@ -11,6 +11,8 @@ export class ApiError extends Error {
     super(message);
     this.code = code;
     this.leaderUrl = leaderUrl;
+    /** Whether a working leader reported `unavailable`, as for a lost worker, so that no other coordinator can help. */
+    this.isFromLeader = false;
   }
 }
 
@@ -35,9 +37,11 @@ export async function fetchText(segments, {method = 'GET', query, body, signal, 
     controller.abort();
   }
   if (response.status >= 300) {
-    throw new ApiError(response.getResponseHeader('Content-Type') === 'application/json'
+    const error = new ApiError(response.getResponseHeader('Content-Type') === 'application/json'
       ? JSON.parse(response.responseText).error
       : {code: 'unavailable', message: `HTTP status ${response.status}`});
+    error.isFromLeader = error.code === 'unavailable' && await isReadyLeader();
+    throw error;
   }
   return response.responseText;
 }
@@ -71,8 +75,16 @@ function sendRequest(method, url, body, signal, onProgress) {
   });
 }
 
+/** An integer that a Number would round becomes a BigInt. */
 export async function fetchJson(segments, options) {
-  return JSON.parse(await fetchText(segments, options));
+  return JSON.parse(await fetchText(segments, options), (_name, value, context) =>
+    typeof value === 'number' && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value);
+}
+
+function isReadyLeader() {
+  return fetch('/health', {signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS)})
+      .then((response) => response.json())
+      .then(({leader, ready}) => leader && ready, () => false);
 }
 
 /** A request may take any time, as long as the coordinator answers /health meanwhile. */

@@ -5,6 +5,9 @@ import {escapeInvisible} from './format.js';
 
 const PAGE_SIZE = 100;
 
+/** Equal NULLs, the default, exempt no row. */
+const NULL_MODE_SUFFIXES = {distinct: ' (NULLs distinct)', skip: ' (skipping rows with a NULL in the LHS)'};
+
 export function createHeading(title, ...actions) {
   return html('div', {class: 'heading'}, html('h1', {}, title), html('div', {class: 'actions'}, actions));
 }
@@ -39,13 +42,14 @@ export function createTableColumns(tableName, columnNames) {
   return [html('bdi', {}, escapeInvisible(tableName)), ' ', createColumnList(columnNames)];
 }
 
-/** Names a key, a dependency, a foreign key or a rule against NULLs, with its condition. */
-export function createRuleLabel({lhs, rhs, not_null: notNullNames, references, where}) {
+/** Names a key, a dependency, a foreign key or a rule against NULLs, with its condition and NULL mode. */
+export function createRuleLabel({lhs, rhs, not_null: notNullNames, references, where, nulls}) {
   return [
     references
       ? [createColumnList(lhs), ' references ', createTableColumns(references.snapshot ?? references.table ?? '', references.columns)]
       : notNullNames?.length > 0 ? ['Not NULL ', createColumnList(notNullNames)] : createItemLabel({lhs, rhs}),
     where && [' where ', html('code', {}, escapeInvisible(where))],
+    !references && !(notNullNames?.length > 0) && NULL_MODE_SUFFIXES[nulls],
   ];
 }
 

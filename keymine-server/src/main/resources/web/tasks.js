@@ -1,7 +1,7 @@
 // Asynchronous work of the views, and the display of its failures.
 
 import {html, patchChildren} from './dom.js';
-import {escapeInvisible} from './format.js';
+import {escapeInvisible, formatQuery} from './format.js';
 import {replaceOptionNames} from './labels.js';
 import {discardCredential, signOut} from './session.js';
 
@@ -48,12 +48,15 @@ export function showError(error) {
   }
   const alert = document.getElementById('alert');
   // Another coordinator is another origin, so the user signs in again there.
-  const otherUrls = isTransient(error) ? coordinatorUrls.filter((url) => url !== location.origin) : [];
+  const otherUrls = isTransient(error) && !error.isFromLeader ? coordinatorUrls.filter((url) => url !== location.origin) : [];
+  // A follower may not have noticed the failure yet, and would redirect back to this coordinator.
+  const query = formatQuery({failed_url: location.origin});
   const links = (error.leaderUrl ? [error.leaderUrl] : otherUrls)
-      .map((url) => [' ', html('a', {href: `${url}/${location.hash}`, onclick: signOut}, `Continue on ${new URL(url).host}.`)]);
+      .map((url) => [' ', html('a', {href: `${url}/${query}${location.hash}`, onclick: signOut}, `Continue on ${new URL(url).host}.`)]);
   patchChildren(alert, formatError(error.message), links);
-  alert.hidden = false;
-  if (alert.querySelector('pre')) {
+  // A poll repeats its error, which must not keep the user from scrolling.
+  if (alert.hidden) {
+    alert.hidden = false;
     alert.scrollIntoView({block: 'nearest'});
   }
 }

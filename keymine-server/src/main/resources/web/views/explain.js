@@ -1,7 +1,7 @@
 import {fetchJson} from '../api.js';
 import {
-  createCard, createColumnList, createColumnPicker, createField, createHint, createItemLabel, createNotice,
-  createNullsField, createSelect, createSubmitButton, createTable, listNameOptions,
+  createCard, createColumnList, createColumnPicker, createField, createHint, createNotice,
+  createNullsField, createRuleLabel, createSelect, createSubmitButton, createTable, listNameOptions,
 } from '../components.js';
 import {html, setChildren} from '../dom.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
@@ -37,7 +37,7 @@ export function createExplainPanel(segments, snapshot, query, signal, defaultNul
 }
 
 function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation) {
-  const item = createItemLabel({lhs, rhs});
+  const item = createRuleLabel({lhs, rhs, nulls});
   if (explanation.holds) {
     return createNotice('success', item, html('strong', {}, ' holds'), ` on all ${formatQuantity(explanation.row_count, 'row')}.`);
   }

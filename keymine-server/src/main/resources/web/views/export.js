@@ -1,7 +1,7 @@
 import {fetchJson, fetchText} from '../api.js';
 import {createCard, createColumnPicker, createField, createHint, createNotice, createSelect, createSubmitButton} from '../components.js';
 import {html} from '../dom.js';
-import {saveToFile, streamToFile} from '../download.js';
+import {formatFileName, saveToFile, streamToFile} from '../download.js';
 import {formatBytes, formatCount, formatLink} from '../format.js';
 import {createActionListener, formatError, showError} from '../tasks.js';
 
@@ -24,6 +24,9 @@ const FILE_EXTENSIONS = {
 
 const SAMPLE_ITEM_COUNT = 100;
 
+/** A list of columns, up to a semicolon that is outside a name quoted as in CSV. */
+const KEY_PATTERN = /(?:(?<=(?:^|[,;])\s*)"(?:[^"]|"")*"|[^;])+/g;
+
 /**
  * Creates a button that saves the result with the parameters that `readQuery` returns at the click,
  * unless it returns null.
@@ -36,11 +39,10 @@ export function createDownloadButton(job, label, readQuery) {
     }
     const segments = ['jobs', job.id, 'result'];
     const {format, ...filter} = query;
-    const fileName = `${job.snapshot}${job.state === 'complete' ? '' : '-partial'}-${format}.${FILE_EXTENSIONS[format]}`;
+    const fileName = formatFileName(job, format, FILE_EXTENSIONS[format]);
     if (RANKED_FORMATS.some(([name]) => name === format)) {
       await saveToFile(segments, query, fileName);
     } else {
-      // The download manager would not show why a filter is refused.
       await fetchJson(['jobs', job.id, 'items'], {query: {...filter, limit: 0}});
       await streamToFile(segments, query, fileName);
     }
@@ -66,7 +68,7 @@ export async function createExportPanel(job, query, signal) {
     options.format = 'sql';
   }
   const isDecomposition = options.format === 'decomposition';
-  const readChoices = (extract, keep) => ({extract: (extract ?? '').split(';').map((key) => key.trim()).filter(Boolean), keep});
+  const readChoices = (extract, keep) => ({extract: (extract?.match(KEY_PATTERN) ?? []).map((key) => key.trim()).filter(Boolean), keep});
   const choices = isDecomposition ? readChoices(query.get('extract'), query.getAll('keep')) : {};
   const {columns} = isDecomposition ? await fetchJson(['jobs', job.id, 'items'], {query: {limit: 0}, signal}) : {columns: []};
   const kept = createColumnPicker('keep', 'Keep in the main table', columns, choices.keep);
@@ -93,7 +95,7 @@ export async function createExportPanel(job, query, signal) {
       createField('Table name', html('input', {name: 'table', value: options.table, placeholder: job.snapshot})),
       createField('Top', html('input', {name: 'top', type: 'number', min: 1, max: 1000, value: options.top, placeholder: 'default'})),
       isDecomposition && [
-        createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c'})),
+        createField('Extract only these keys', html('input', {name: 'extract', value: query.get('extract'), placeholder: 'a,b; c; "d;e"'})),
         kept.element],
       createSubmitButton('Preview'));
   const readQuery = () => {

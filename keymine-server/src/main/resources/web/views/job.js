@@ -56,6 +56,8 @@ export async function showJob({container, segments: [id, tabName], query, signal
 
 function createStatus(job, user) {
   const counts = job.progress ?? job;
+  // A new driver counts from level 0 again, but the saved levels stay.
+  const checkedLevels = job.interim_levels.length > counts.levels_checked.length ? job.interim_levels : counts.levels_checked;
   const suffix = isActive(job) ? ' so far' : '';
   return [
     createHeading(
@@ -71,7 +73,7 @@ function createStatus(job, user) {
       ...(!isSearch(job) ? [] : [
         [`Keys${suffix}`, formatCount(counts.key_count)],
         [`Dependencies${suffix}`, formatDependencyCount(job)],
-        ['Levels checked', job.state === 'complete' && job.kind === 'profile' ? 'all' : formatLevels(counts.levels_checked)]]),
+        ['Levels checked', job.state === 'complete' && job.kind === 'profile' ? 'all' : formatLevels(checkedLevels)]]),
       ['Time', formatDuration(job.stats.elapsed_seconds)],
       ...(isActive(job) ? [] : [['Shuffled', formatBytes(job.stats.shuffled_bytes)]])]),
   ];
@@ -89,7 +91,7 @@ function describeOptions({options, previous, no_previous_reason: noPreviousReaso
     others.length > 0 && `with ${others.map(({name}) => name).join(', ')}`,
     options.max_error && `up to ${options.max_error} of the rows removed`,
     options.max_lhs != null && `largest LHS ${options.max_lhs}`,
-    options.timeout_millis && `timeout ${formatDuration(options.timeout_millis / 1000)}`,
+    options.timeout_millis && `timeout ${formatDuration(Number(options.timeout_millis) / 1000)}`,
     options.columns.length > 0 && `${formatQuantity(options.columns.length, 'column')} selected`,
     options.exclude_columns.length > 0 && `${formatQuantity(options.exclude_columns.length, 'column')} excluded`,
     options.nulls === 'distinct' && 'NULLs distinct',

@@ -17,7 +17,7 @@ const COMMON_COLUMNS = [
   ['Job', ({id}) => html('a', {href: formatLink(['jobs', id])}, id)],
   ['State', (job) => [createJobBadge(job), ' ', html('span', {class: 'hint'}, job.verdict ? job.message : describeReason(job.reason))]],
   ['Kind', (job) => job.kind],
-  ['Snapshot', (job) => job.snapshot],
+  ['Snapshot', (job) => job.snapshot, 'name'],
   ['Owner', (job) => job.owner],
   ['Submitted', (job) => formatTime(job.submitted_at)],
 ];

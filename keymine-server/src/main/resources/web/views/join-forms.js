@@ -74,6 +74,17 @@ function createColumnPair(index, leftSnapshot, rightSnapshot) {
   return html('div', {class: 'fields', onchange}, createField('Left column', left), createField('equals right column', right));
 }
 
+/**
+ * Returns [table name, snapshot name] pairs. An export must not name a version, or later checks would
+ * read that one. Only a snapshot whose table name is empty or ambiguous keeps its own.
+ */
+function bindTables(snapshots) {
+  return snapshots.map(({name, table_name: tableName}) => {
+    const isAmbiguous = snapshots.some((other) => other.name !== name && [other.name, other.table_name].includes(tableName));
+    return [tableName === '' || isAmbiguous ? name : tableName, name];
+  });
+}
+
 function createSearchCard(snapshots, firstName) {
   const first = createSnapshotSelect('first', snapshots, firstName);
   const others = createColumnPicker('others', 'Other snapshots', snapshots.map(({name}) => name), [], 'Add a snapshot…');
@@ -81,8 +92,11 @@ function createSearchCard(snapshots, firstName) {
   const submitJob = createJobSubmitter();
   const onsubmit = createActionListener(() => {
     const {name, id} = first.getSnapshot();
+    const otherNames = others.getSelection().filter((otherName) => otherName !== name);
+    const bindings = bindTables([first.getSnapshot(), ...snapshots.filter((snapshot) => otherNames.includes(snapshot.name))]);
     return submitJob({snapshot: name, snapshot_id: id, options: {
-      foreign_keys: {tables: [name, ...others.getSelection()], max_error: maxError.value.trim() || null},
+      tables: Object.fromEntries(bindings),
+      foreign_keys: {tables: bindings.map(([tableName]) => tableName), max_error: maxError.value.trim() || null},
     }});
   });
   return createCard('Find foreign keys',

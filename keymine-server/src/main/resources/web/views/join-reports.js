@@ -1,11 +1,11 @@
 // The results of a join, and of a search for foreign keys.
 
-import {fetchJson, fetchText} from '../api.js';
+import {fetchJson} from '../api.js';
 import {
   createCard, createColumnList, createFigures, createHint, createLinks, createNotice, createPagedTable, createTable, createTableColumns,
 } from '../components.js';
 import {html} from '../dom.js';
-import {createDownloads} from '../download.js';
+import {createReportDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {createBox, drawTrees} from './diagram.js';
 import {createListingButton} from './rule-forms.js';
@@ -31,12 +31,10 @@ const VERDICTS = new Map([
 ]);
 
 export async function createJoinPanel(job, _query, signal) {
-  // The result can have more rows than a Number counts exactly.
-  const report = JSON.parse(await fetchText(['jobs', job.id, 'report'], {signal}),
-      (name, value, context) => name === 'result_row_count' ? BigInt(context?.source ?? value) : value);
+  const report = await fetchJson(['jobs', job.id, 'report'], {signal});
   const {left, right, result_row_count: innerCount} = report;
   const formatJoinCount = (...outerSides) =>
-    formatCount(outerSides.reduce((count, side) => count + BigInt(side.row_count - side.matched_row_count), innerCount));
+    formatCount(outerSides.reduce((count, side) => count + BigInt(side.row_count - side.matched_row_count), BigInt(innerCount)));
   const valueColumn = ['Value', ({values}) => values.map((value) => [createValue(value, value), ' '])];
   const createOrphanCard = (title, side, otherSide) => side.orphan_row_count > 0 && createCard(title,
       createTable([valueColumn, ['Rows', (value) => formatCount(value.left_row_count + value.right_row_count), 'number']], side.heaviest_orphans),
@@ -50,7 +48,7 @@ export async function createJoinPanel(job, _query, signal) {
           ['Right', ([, field]) => formatCount(right[field]), 'number'],
         ], SIDE_COUNTS),
         createHint('A row with a NULL matches nothing, and is no orphan. The fan-out of a row is the number of rows that it matches.'),
-        createDownloads(job, 'report', [['JSON', 'json', 'json']])),
+        createReportDownloads(job, [['JSON', 'json', 'json']])),
     createFigures([
       ['Inner join', formatJoinCount()],
       ['Left join', formatJoinCount(left)],
@@ -88,8 +86,8 @@ export async function createForeignKeyPanel(job, query, signal) {
     createCard(null,
         createHint(VERDICTS.get(verdict).hint, ` That verdict is a heuristic. The counts are exact, and the limit on orphan rows is ${report.max_error}.`),
         createPagedTable(query, (offset) => formatLink(['jobs', job.id], {verdict, offset}), [
-          ['From', (item) => createTableColumns(item.table, item.columns)],
-          ['To', (item) => createTableColumns(item.referenced_table, item.referenced_columns)],
+          ['From', (item) => createTableColumns(item.table, item.columns), 'name'],
+          ['To', (item) => createTableColumns(item.referenced_table, item.referenced_columns), 'name'],
           ['Checked rows', (item) => formatCount(item.checked_row_count), 'number'],
           ['Orphan rows', (item) => formatCount(item.orphan_row_count), 'number'],
           ['Duplicates in the key', (item) => formatCount(item.referenced_duplicate_count), 'number'],
@@ -98,7 +96,7 @@ export async function createForeignKeyPanel(job, query, signal) {
         ], items, 'No inclusion has this verdict.', 'stacked'),
         report.tables.filter((table) => table.omitted_columns.length > 0).map((table) =>
           createHint(`Not compared in ${escapeInvisible(table.name)}, because of their type: `, createColumnList(table.omitted_columns))),
-        createDownloads(job, 'report',
+        createReportDownloads(job,
             [['CSV', 'csv', 'csv'], ['SQL', 'sql', 'sql'], ['dbt', 'dbt', 'yml'], ['Contract', 'contract', 'yml'], ['Mermaid', 'mermaid', 'mmd']])),
     verdict === 'reference' && items.length > 0 && createCard('Tables',
         createHint('A box names the columns that reference its table. A reference with orphans is dashed.'),

@@ -3,7 +3,7 @@
 import {fetchJson} from '../api.js';
 import {createBadge, createCard, createHint, createItemLabel, createNotice, createPagedTable, createRuleLabel, createTable} from '../components.js';
 import {html} from '../dom.js';
-import {createDownloads} from '../download.js';
+import {createReportDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {createForeignKeyPanel, createJoinPanel} from './join-reports.js';
 import {createListingButton, createListRowsButton} from './rule-forms.js';
@@ -26,29 +26,36 @@ async function createCheckPanel(job, _query, signal) {
   const checks = report.checks
       .map((check) => addMissingFields(check, job.options.nulls))
       .sort((left, right) => VERDICTS.indexOf(left.verdict) - VERDICTS.indexOf(right.verdict));
-  const [failedCount, warnedCount] = VERDICTS.map((verdict) => checks.filter((check) => check.verdict === verdict).length);
-  const rules = formatQuantity(checks.length, 'rule') + (warnedCount > 0 ? `, with ${formatQuantity(warnedCount, 'warning')}.` : '.');
+  const [failedCount, warnedCount, skippedCount] = VERDICTS.map((verdict) => checks.filter((check) => check.verdict === verdict).length);
+  const warningCount = warnedCount + skippedCount;
+  const emptyCount = checks.filter(selectsNoRow).length;
+  const rules = formatQuantity(checks.length, 'rule') + (warningCount > 0 ? `, with ${formatQuantity(warningCount, 'warning')}.` : '.') +
+      (emptyCount > 0 ? ` ${formatQuantity(emptyCount, 'rule selects', 'rules select')} no row.` : '');
   return [
     failedCount > 0
       ? createNotice('error', `Failed: ${failedCount} of ${rules}`)
-      : createNotice(warnedCount > 0 ? 'warning' : 'success', `Passed: ${rules}`),
+      : createNotice(warningCount + emptyCount > 0 ? 'warning' : 'success', `Passed: ${rules}`),
     createCard('Rules',
         createTable([
           ['Rule', (check) => [check.name && html('div', {}, html('strong', {}, escapeInvisible(check.name))), describeRule(report, check)]],
           ['Verdict', (check) => createBadge(check.verdict)],
           ['Violations', (check) => formatCount(check.violation_count), 'number'],
           ['Allowed', (check) => formatCount(check.max_violations), 'number'],
-          ['Example', describeWitness],
+          ['Example', (check) => selectsNoRow(check) ? html('mark', {}, 'The condition selects no row') : describeWitness(check)],
           ['', (check) => check.listing && createListingButton(job, check.listing), 'number'],
         ], checks, '', 'stacked'),
-        createDownloads(job, 'report', [['JSON', 'json', 'json'], ['JUnit XML', 'junit', 'xml']])),
+        createReportDownloads(job, [['JSON', 'json', 'json'], ['JUnit XML', 'junit', 'xml']])),
   ];
+}
+
+function selectsNoRow(check) {
+  return check.where != null && check.selected_row_count === 0;
 }
 
 /** The report of an earlier release has neither verdicts nor listings. */
 function addMissingFields(check, nulls) {
   const {passed, witness, lhs, rhs} = check;
-  return {verdict: passed ? 'passed' : 'failed', listing: witness.length > 0 && {violations: {lhs, rhs}, nulls}, ...check};
+  return {verdict: passed ? 'passed' : 'failed', nulls, listing: witness.length > 0 && {violations: {lhs, rhs}, nulls}, ...check};
 }
 
 function describeRule(report, check) {
@@ -85,5 +92,5 @@ async function createApproximatePanel(job, query, signal) {
         ['Rows to remove', (item) => formatCount(item.violation_count), 'number'],
         ['', (item) => (item.rhs !== null || item.lhs.length > 0) && createListRowsButton(job, item, report.nulls), 'number'],
       ], items, 'No item found has a violation.'),
-      createDownloads(job, 'report', [['CSV', 'csv', 'csv'], ['JSON Lines', 'jsonl', 'jsonl'], ['Contract', 'contract', 'yml']]));
+      createReportDownloads(job, [['CSV', 'csv', 'csv'], ['JSON Lines', 'jsonl', 'jsonl'], ['Contract', 'contract', 'yml']]));
 }

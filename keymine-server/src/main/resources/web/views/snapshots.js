@@ -12,7 +12,7 @@ const MAX_LISTED_SHARDS = 500;
 const MAX_LISTED_JOBS = 10;
 
 const SNAPSHOT_COLUMNS = [
-  ['Snapshot', ({name}) => html('a', {href: formatLink(['snapshots', name])}, name)],
+  ['Snapshot', ({name}) => html('a', {href: formatLink(['snapshots', name])}, name), 'name'],
   ['Owner', (snapshot) => snapshot.owner],
   ['Created', (snapshot) => formatTime(snapshot.created_at)],
   ['Rows', (snapshot) => formatCount(snapshot.row_count), 'number'],

@@ -7,19 +7,21 @@ import {createActionListener} from '../tasks.js';
 import {createReadersField, parseReaders} from './snapshot-settings.js';
 
 const MILLIS_PER_DAY = 86_400_000;
+const MAX_NAME_LENGTH = 128;
 
 export function showUploadForm({container, signal}) {
   const fileInput = html('input', {name: 'file', type: 'file', required: true});
-  const nameInput = html('input', {name: 'snapshot', required: true, maxlength: 128});
+  const nameInput = html('input', {name: 'snapshot', required: true, maxlength: MAX_NAME_LENGTH});
   let suggestedName = '';
   fileInput.addEventListener('change', () => {
     const isEdited = ![suggestedName, ''].includes(nameInput.value);
-    suggestedName = fileInput.files[0]?.name.split('.')[0].replace(/[^\w-]+/g, '_') ?? '';
+    suggestedName = suggestName(fileInput.files[0]?.name ?? '');
     nameInput.value = isEdited ? nameInput.value : suggestedName;
   });
   const status = html('div', {'aria-live': 'polite'});
   const onsubmit = createActionListener(async () => {
-    const file = await getReadableFile(fileInput);
+    const [file] = fileInput.files;
+    await checkUnchanged(file, fileInput);
     const query = {
       snapshot: nameInput.value,
       file_name: file.name,
@@ -33,6 +35,13 @@ export function showUploadForm({container, signal}) {
     onProgress(0);
     try {
       const snapshot = await fetchJson(['uploads'], {method: 'POST', query, body: file, signal, onProgress});
+      // A browser checks the file only when it opens it, so it may have sent parts of two versions.
+      await checkUnchanged(file, fileInput).catch(async (error) => {
+        await fetchText(['snapshots', snapshot.name], {method: 'DELETE', query: {id: snapshot.id}}).catch((cause) => {
+          throw new Error(`Delete snapshot '${snapshot.name}', which may mix two versions of '${file.name}' (${cause.message})`);
+        });
+        throw error;
+      });
       location.hash = formatLink(['snapshots', snapshot.name]);
     } finally {
       setChildren(status);
@@ -52,9 +61,14 @@ export function showUploadForm({container, signal}) {
   setChildren(container, createHeading('Upload a file'), createCard(null, form));
 }
 
+/** A snapshot's name has only ASCII, and does not start with a hyphen. */
+function suggestName(fileName) {
+  return fileName.split('.')[0].normalize('NFKD').replace(/\p{M}/gu, '').replaceAll('\u00df', 'ss')
+      .replace(/^\W+|\W+$/g, '').replace(/[^\w-]+/g, '_').slice(0, MAX_NAME_LENGTH);
+}
+
 /** A browser refuses to read a file that has changed since the user chose it. */
-async function getReadableFile(fileInput) {
-  const [file] = fileInput.files;
+async function checkUnchanged(file, fileInput) {
   const reader = file.stream().getReader();
   try {
     await reader.read();
@@ -63,7 +77,6 @@ async function getReadableFile(fileInput) {
     fileInput.value = '';
     throw new Error(`'${file.name}' has changed or moved since you chose it. Choose it again; the other fields are kept.`);
   }
-  return file;
 }
 
 function describeProgress(sentBytes, sizeBytes) {
@@ -95,8 +108,9 @@ function readOptions(fields) {
   // Messages quote a value as a shell does, which also distinguishes the empty text from no value.
   const readText = (name) => fields[name].value === '' ? null : fields[name].value.replace(/^\s*(['"])(.*)\1\s*$/, '$2');
   return {
-    ...Object.fromEntries(['encoding', 'quote', 'escape', 'null_value', 'layout_rows'].map((name) => [name, readText(name)])),
+    ...Object.fromEntries(['quote', 'escape', 'null_value', 'layout_rows'].map((name) => [name, readText(name)])),
     ...Object.fromEntries(['skip_lines', 'skip_footer'].map((name) => [name, readText(name) && fields[name].valueAsNumber])),
+    encoding: readText('encoding')?.trim() || null,
     header: JSON.parse(readText('header')),
     delimiter: readText('delimiter') === 'tab' ? '\t' : readText('delimiter'),
     readers: parseReaders(fields.readers.value),

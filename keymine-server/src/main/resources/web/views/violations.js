@@ -6,7 +6,7 @@ import {
   createSelect, createSubmitButton, createTable,
 } from '../components.js';
 import {html} from '../dom.js';
-import {createDownloads} from '../download.js';
+import {createListingDownloads} from '../download.js';
 import {escapeInvisible, formatCount, formatLink, formatQuantity} from '../format.js';
 import {OPTION_LABELS} from '../labels.js';
 import {createActionListener} from '../tasks.js';
@@ -18,9 +18,15 @@ const PAGE_SIZE = 100;
 export async function createViolationsPanel(job, query, signal) {
   const fetchListing = (keep) => fetchJson(['jobs', job.id, 'violations'], {query: {format: 'json', limit: PAGE_SIZE, keep}, signal});
   const listing = await fetchListing(null);
-  const rule = job.options.violations;
+  const rule = {...job.options.violations, nulls: job.options.nulls};
   if (listing.listed_row_count === 0) {
-    return createNotice('success', createRuleLabel(rule), html('strong', {}, ' holds'), ' on all rows.');
+    return [
+      rule.where && listing.selected_row_count === 0
+        ? createNotice('warning', createRuleLabel(rule), ': ', html('strong', {}, 'the condition selects no row'), '.')
+        : createNotice('success', createRuleLabel(rule), html('strong', {}, ' holds'),
+            rule.nulls === 'skip' && hasGroups(rule) ? ' on all other rows.' : ' on all rows.'),
+      createListingForm(job, listing.columns),
+    ];
   }
   // The first rows of a large group may all be correct ones.
   const hasTwoViews = listing.rows.length < listing.listed_row_count && listing.rows.some((row) => row.keep);
@@ -35,7 +41,7 @@ export async function createViolationsPanel(job, query, signal) {
           ['Whole groups', formatLink(['jobs', job.id], {rows: 'all'}), !showsRemovals]])),
         html('div', {class: 'pager'},
             html('span', {}, rows.length < totalCount && `The first ${rows.length} of `, formatQuantity(totalCount, 'row')),
-            createDownloads(job, 'violations', [['Download all as CSV', 'csv', 'csv'], ['Parquet', 'parquet', 'parquet']])),
+            createListingDownloads(job, showsRemovals)),
         createRowTable(rule, listing.columns, rows),
         listing.omitted_columns.length > 0 && createHint('Not listed, because of their type: ', createColumnList(listing.omitted_columns))),
     createListingForm(job, listing.columns),

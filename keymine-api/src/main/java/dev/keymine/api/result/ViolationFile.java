@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * version, the {@link Header}, and the rows by group. Integers are big-endian. A value is its
  * length in bytes, or -1 for NULL, and then its {@link RawValues raw form}. Version 1 has only
  * text, and its header only the first three counts and the column names. Version 2 lacks the
- * traits' {@code storedForms}.
+ * traits' {@code storedForms} and the {@code selectedRowCount}.
  */
 public final class ViolationFile {
   private static final int VERSION_1_MAGIC = 0x4b4d5631;
@@ -40,6 +40,7 @@ public final class ViolationFile {
    *
    * @param rowCount the rows of the file
    * @param unlistedRowCount the further rows that the limit has cut off
+   * @param selectedRowCount the rows that the rule's condition selects; null before version 3
    * @param types by column, the name of its {@link ValueType}
    * @param omittedColumns the lists and maps, whose values cannot be read
    */
@@ -48,6 +49,7 @@ public final class ViolationFile {
       long removalRowCount,
       long rowCount,
       long unlistedRowCount,
+      @Nullable Long selectedRowCount,
       List<String> columns,
       List<String> types,
       List<Traits> traits,
@@ -97,6 +99,7 @@ public final class ViolationFile {
     long removalRowCount = input.readLong();
     long rowCount = input.readLong();
     long unlistedRowCount = magic == VERSION_1_MAGIC ? 0 : input.readLong();
+    Long selectedRowCount = magic == MAGIC ? input.readLong() : null;
     List<String> columns = readStrings();
     header =
         magic == VERSION_1_MAGIC
@@ -105,6 +108,7 @@ public final class ViolationFile {
                 removalRowCount,
                 rowCount,
                 unlistedRowCount,
+                selectedRowCount,
                 columns,
                 Collections.nCopies(columns.size(), "text"),
                 Collections.nCopies(columns.size(), Traits.NONE),
@@ -114,6 +118,7 @@ public final class ViolationFile {
                 removalRowCount,
                 rowCount,
                 unlistedRowCount,
+                selectedRowCount,
                 columns,
                 readStrings(),
                 readTraits(columns.size(), magic == MAGIC),
@@ -155,6 +160,7 @@ public final class ViolationFile {
     output.writeLong(header.removalRowCount);
     output.writeLong(header.rowCount);
     output.writeLong(header.unlistedRowCount);
+    output.writeLong(Objects.requireNonNull(header.selectedRowCount));
     writeStrings(header.columns, output);
     writeStrings(header.types, output);
     for (Traits traits : header.traits) {

@@ -32,6 +32,7 @@ public final class RuleReportJson {
         .set("removal_row_count", header.removalRowCount())
         .set("listed_row_count", header.rowCount())
         .set("unlisted_row_count", header.unlistedRowCount())
+        .set("selected_row_count", header.selectedRowCount())
         .set("columns", header.columns())
         .set("types", header.types())
         .set("omitted_columns", header.omittedColumns());

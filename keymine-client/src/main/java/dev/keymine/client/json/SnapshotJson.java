@@ -1,5 +1,6 @@
 package dev.keymine.client.json;
 
+import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.api.snapshot.SnapshotDefinition.ManifestShard;
@@ -41,6 +42,7 @@ public final class SnapshotJson {
     return new JsonObject()
         .set("id", snapshot.id())
         .set("name", snapshot.name())
+        .set("table_name", SeriesName.parseName(snapshot.name()).tableName())
         .set("owner", view.owner())
         .set("readers", view.readers())
         .set("created_at", JobJson.formatTime(view.createTimeMillis()))

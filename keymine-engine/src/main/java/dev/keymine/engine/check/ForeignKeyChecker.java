@@ -65,7 +65,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
    *
    * @param checkTally is given those counts before any row is looked for, and may throw
    */
-  CountViolations.Tally selectOrphans(
+  TableJoiner.OrphanCounts selectOrphans(
       Rule rule,
       ListingOptions listing,
       long memoryBytes,
@@ -75,7 +75,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
     RowOrder order = new RowOrder(session.snapshot);
     try (ExternalSorter rows =
         new ExternalSorter(session.context.config().cacheDirectory(), memoryBytes)) {
-      long orphanCount =
+      TableJoiner.OrphanCounts counts =
           joiner.findOrphans(
               rule,
               listing.applyLimit(Long.MAX_VALUE),
@@ -91,11 +91,11 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
         firstPosition = Math.min(firstPosition, position);
         consumer.accept(new ListedRow(firstPosition, position, false));
       }
-      return createTally(orphanCount);
+      return counts;
     }
   }
 
-  private static CountViolations.Tally createTally(long orphanCount) {
+  static CountViolations.Tally createTally(long orphanCount) {
     return new CountViolations.Tally(Math.min(1, orphanCount), orphanCount, orphanCount, List.of());
   }
 }

@@ -10,6 +10,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.join.driver.TableJoiner;
 import dev.keymine.engine.scope.RowScope;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
@@ -61,6 +62,9 @@ final class ViolationLister {
 
   /** The stored size of a row without its values, at the mean length of a shard id. */
   private final long rowHeaderBytes;
+
+  /** The rows that the rule's condition selects, once {@link #selectRows} has run. */
+  private long selectedRowCount;
 
   ViolationLister(
       ClusterSession session,
@@ -140,8 +144,12 @@ final class ViolationLister {
 
   private Tally selectRows(Consumer<ListedRow> consumer) throws IOException {
     if (rule.references() != null) {
-      return foreignKeys.selectOrphans(rule, listing, shareBytes, this::checkMinSize, consumer);
+      TableJoiner.OrphanCounts counts =
+          foreignKeys.selectOrphans(rule, listing, shareBytes, this::checkMinSize, consumer);
+      selectedRowCount = counts.selectedRowCount();
+      return ForeignKeyChecker.createTally(counts.orphanRowCount());
     }
+    selectedRowCount = plan.countSelectedRows(rule);
     if (listing.listsNulls()) {
       // The rows with a NULL are one group, of which none is kept.
       Tally tally =
@@ -296,6 +304,7 @@ final class ViolationLister {
         tally.removalRowCount(),
         rowCount,
         countListableRows(tally) - rowCount,
+        selectedRowCount,
         columns.stream().map(TableColumn::name).toList(),
         columns.stream().map(ReadRow::getTypeName).toList(),
         traits,

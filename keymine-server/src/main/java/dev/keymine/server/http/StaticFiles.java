@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
 /** Serves the web page from the class path directory {@code web}, and the OpenAPI description. */
@@ -25,9 +26,16 @@ final class StaticFiles {
 
   private StaticFiles() {}
 
-  /** Sends the file at {@code path}. The page of a follower is redirected to the leader's. */
+  /**
+   * Sends the file at {@code path}. The page of a follower is redirected to the leader's, unless
+   * the query parameter {@code failed_url} says that the browser has just lost that coordinator.
+   */
   static void sendWebFile(String path, NodeStatus node, Response response) throws IOException {
-    if (path.equals("/") && !node.leader() && node.leaderUrl() != null) {
+    if (path.equals("/")
+        && !node.leader()
+        && node.leaderUrl() != null
+        && !node.leaderUrl()
+            .equals(Request.extractQueryParameters(response.getRequest()).getValue("failed_url"))) {
       response.setStatus(HttpStatus.TEMPORARY_REDIRECT_307);
       response.getHeaders().put(HttpHeader.LOCATION, node.leaderUrl() + "/");
       return;

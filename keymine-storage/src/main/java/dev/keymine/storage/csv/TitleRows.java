@@ -55,9 +55,11 @@ final class TitleRows {
     Row first = sample.rows().getFirst();
     Row header = table.rows().getFirst();
     int laterIndex = findLaterHeader(table);
-    laterIndex += findLastHeaderRow(table.dropRows(laterIndex));
-    if (laterIndex > 0) {
-      throw createAmbiguityError(file, header, table.dropRows(laterIndex));
+    int continuationCount = findLastHeaderRow(table.dropRows(laterIndex));
+    if (laterIndex + continuationCount > 0) {
+      CsvSample lower = table.dropRows(laterIndex + continuationCount);
+      throw createAmbiguityError(
+          file, header, lower, continuationCount > 0 ? describeContinuation(lower) : "");
     }
     if (headerIndex == 0) {
       return 0;
@@ -87,7 +89,7 @@ final class TitleRows {
       return headerIndex;
     }
     if (padded || evidence.suggestsHeader()) {
-      throw createAmbiguityError(file, first, table);
+      throw createAmbiguityError(file, first, table, "");
     }
     // The rows differ in their field count, which is reported as such.
     return 0;
@@ -201,8 +203,15 @@ final class TitleRows {
     return rows.getFirst().findFirstValue() > 0;
   }
 
+  /** Returns the advice for the case that the first row of {@code table} only ends the header. */
+  private static String describeContinuation(CsvSample table) {
+    return "; if line %d has units or subheadings, delete it to keep the names above it, or pass --skip-lines %d --no-header to read the data without names"
+        .formatted(table.rows().getFirst().lineIndex() + 1, table.rows().get(1).lineIndex());
+  }
+
   /** Either {@code upper} or the first row of {@code table} is the header. */
-  private static KeymineException createAmbiguityError(DataFile file, Row upper, CsvSample table) {
+  private static KeymineException createAmbiguityError(
+      DataFile file, Row upper, CsvSample table, String furtherAdvice) {
     Row lower = table.rows().getFirst();
     String widths =
         lower.fieldCount() == upper.fieldCount()
@@ -211,7 +220,7 @@ final class TitleRows {
                 .formatted(lower.lineIndex() + 1, lower.fieldCount(), upper.fieldCount());
     return InputErrors.createInvalidInput(
         file,
-        "%sline %d could be a title or the header; pass --skip-lines %d%s if the data starts below line %d, or --skip-lines %d if it starts below line %d"
+        "%sline %d could be a title or the header; pass --skip-lines %d%s if the data starts below line %d, or --skip-lines %d if it starts below line %d%s"
             .formatted(
                 widths,
                 upper.lineIndex() + 1,
@@ -219,6 +228,7 @@ final class TitleRows {
                 HeaderEvidence.collectEvidence(table).suggestsData() ? " --header" : "",
                 lower.lineIndex() + 1,
                 upper.lineIndex(),
-                upper.lineIndex() + 1));
+                upper.lineIndex() + 1,
+                furtherAdvice));
   }
 }

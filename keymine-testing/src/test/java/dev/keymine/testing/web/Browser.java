@@ -146,6 +146,20 @@ final class Browser implements AutoCloseable {
     return String.valueOf(driver.executeScript(script));
   }
 
+  /** Until the next reload, replaces the first match of {@code regex} in each API response. */
+  void replaceInResponses(String regex, String replacement) {
+    driver.executeScript(
+        """
+        const [regex, replacement] = arguments;
+        const {get} = Object.getOwnPropertyDescriptor(XMLHttpRequest.prototype, 'responseText');
+        Object.defineProperty(XMLHttpRequest.prototype, 'responseText', {
+          get() { return get.call(this).replace(new RegExp(regex), replacement); },
+        });
+        """,
+        regex,
+        replacement);
+  }
+
   void runInNewTab(String url, Runnable actions) {
     String previousTab = driver.getWindowHandle();
     driver.switchTo().newWindow(WindowType.TAB).get(url);
@@ -184,6 +198,16 @@ final class Browser implements AutoCloseable {
         _ -> {
           String text = getText();
           return text.contains(expected) ? text : null;
+        });
+  }
+
+  /** Returns the text of the page's error message once it is visible. */
+  String waitForAlert() {
+    return waitUntil(
+        "an error",
+        page -> {
+          String text = page.findElement(By.id("alert")).getText();
+          return text.isEmpty() ? null : text;
         });
   }
 

@@ -148,6 +148,42 @@ class WebFailoverTest {
     cluster.startNodes();
   }
 
+  @Test
+  void continuesOnAFollowerThatStillNamesTheFailedLeader() {
+    String leaderUrl = getLeader().getString("url");
+    signIn(leaderUrl);
+    // Only the page loses the leader, so the followers name it for as long as the test takes.
+    browser.runScript(
+        """
+        window.isFormerPage = true;
+        XMLHttpRequest.prototype.send = function() { this.dispatchEvent(new Event('error')); };
+        """);
+    browser.click(By.cssSelector("#alert a"));
+    browser.waitUntil(
+        "another page", _ -> browser.runScript("return window.isFormerPage").equals("null"));
+    assertThat(browser.getUrl()).doesNotStartWith(leaderUrl);
+    browser.waitForText("Sign in");
+  }
+
+  @Test
+  void offersNoOtherCoordinatorIfAWorkerFails() throws IOException {
+    signIn(getLeader().getString("url"));
+    browser.clickLabel("Upload");
+    browser.typeText(
+        "file",
+        Files.writeString(downloadDirectory.resolve("lost.csv"), "a,b\n1,5\n2,5\n").toString());
+    browser.click(By.cssSelector("button[type=submit]"));
+    browser.selectValue("lhs", "a");
+    killNode("worker-0");
+    try {
+      browser.clickLabel("Check");
+      assertThat(browser.waitForAlert()).contains("worker").doesNotContain("Continue on");
+    } finally {
+      browser.clickLabel("Sign out");
+      cluster.startNodes();
+    }
+  }
+
   private static void killNode(String nodeId) {
     ProcessHandle process = cluster.findProcess(nodeId).orElseThrow();
     process.destroyForcibly();

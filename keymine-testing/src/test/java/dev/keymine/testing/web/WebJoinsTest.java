@@ -48,6 +48,8 @@ class WebJoinsTest extends WebTestBase {
     assertThat(browser.listTexts(".rows .value")).containsExactly("C50", "r0");
     browser.typeText("where", "region <> 'r0'\n");
     browser.waitForText("holds on all rows");
+    browser.replaceText("where", "region = 'absent'\n");
+    browser.waitForText("condition selects no row");
   }
 
   @Test
@@ -109,6 +111,49 @@ class WebJoinsTest extends WebTestBase {
 
     browser.clickLabel("List rows");
     assertThat(browser.waitForText("now names another one")).contains("Full join");
+  }
+
+  @Test
+  void exportsAContractThatNamesNoDate() throws IOException {
+    createSnapshot("depots-2027-01-07", "depot_id,area\n" + formatRows(50, i -> "D" + i + ",r"));
+    createSnapshot(
+        "trips-2027-01-07", "trip_id,depot_id\n" + formatRows(200, i -> "T" + i + ",D" + i % 50));
+    browser.clickLabel("Joins");
+    browser.selectValue("first", "trips-2027-01-07");
+    browser.selectValue("others", "depots-2027-01-07");
+    browser.clickLabel("Search");
+    browser.clickLabel("Contract");
+    String contract = Files.readString(waitForDownload("trips-2027-01-07-foreign_keys.yml"));
+    assertThat(contract).contains("depots").doesNotContain("depots-2027");
+
+    createSnapshot("depots-2027-01-08", "depot_id,area\n" + formatRows(49, i -> "D" + i + ",r"));
+    browser.openUrl(config.coordinators().getFirst() + "/#/snapshots/trips-2027-01-07");
+    browser.typeText("contract", contract);
+    browser.typeText("tables", "depots=depots-2027-01-08\n");
+    browser.waitForText("Failed: 1 of 1");
+  }
+
+  @Test
+  void keepsTheVersionsOfTwoSnapshotsOfOneTable() throws IOException {
+    createSnapshot("parts-v1", "part_id,size\n" + formatRows(50, i -> "P" + i + ",s"));
+    createSnapshot("parts-v2", "part_id,size\n" + formatRows(60, i -> "P" + i + ",s"));
+    browser.clickLabel("Joins");
+    browser.selectValue("first", "parts-v1");
+    browser.selectValue("others", "parts-v2");
+    browser.clickLabel("Search");
+    browser.waitForText("References (1)");
+    assertThat(browser.listTexts("tbody bdi")).containsExactly("parts-v1", "parts-v2");
+  }
+
+  @Test
+  void showsAJoinSizeThatNoDoubleEquals() {
+    openJoinForm("customers");
+    browser.replaceInResponses(
+        "\"result_row_count\": ?200", "\"result_row_count\":9007199254740993");
+    browser.clickLabel("Count");
+    assertThat(browser.waitForText("Full join"))
+        .contains("9,007,199,254,740,993", "9,007,199,254,740,995");
+    browser.reloadPage();
   }
 
   private void openJoinForm(String rightName) {

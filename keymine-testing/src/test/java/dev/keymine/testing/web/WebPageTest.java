@@ -154,8 +154,35 @@ class WebPageTest extends WebTestBase {
         .contains(
             "Partial result: limited by the largest LHS",
             "more than 1 LHS column",
+            "Levels checked\n0 to 1",
             "1 column excluded");
     browser.saveScreenshot("partial");
+  }
+
+  @Test
+  void namesTheDownloadOfAPartialApproximateSearch() {
+    browser.clickLabel("New job");
+    browser.selectValue("snapshot", "orders");
+    browser.typeText("max_lhs", "1");
+    browser.replaceInResponses("\"state\": ?\"complete\"", "\"state\":\"partial\"");
+    browser.replaceInResponses("\"reason\": ?null", "\"reason\":\"timeout\"");
+    browser.typeText("max_error", "2\n");
+    assertThat(browser.waitForText("after removing at most 2 rows"))
+        .contains("Partial result", "Levels checked\n0 to 1");
+    browser.clickLabel("CSV");
+    assertThat(waitForDownload("orders-partial-approximate.csv")).content().contains("city");
+    browser.reloadPage();
+  }
+
+  @Test
+  void countsTheSavedLevelsOfARestartedSearchAsChecked() {
+    String jobId = runJob("orders");
+    browser.replaceInResponses("\"state\": ?\"complete\"", "\"state\":\"running\"");
+    browser.replaceInResponses("\"levels_checked\": ?\\[[^\\]]*\\]", "\"levels_checked\":[]");
+    browser.replaceInResponses("\"interim_levels\": ?\\[\\s*\\]", "\"interim_levels\":[0,1]");
+    browser.runScript("location.hash = '#/jobs/%s'".formatted(jobId));
+    assertThat(browser.waitForText("Levels 0 to 1 are whole")).contains("Levels checked\n0 to 1");
+    browser.reloadPage();
   }
 
   @Test
@@ -368,12 +395,6 @@ class WebPageTest extends WebTestBase {
     submitJob();
     browser.waitForText("Top dependencies");
     assertThat(String.join("", browser.listTexts(".diagram text"))).contains(LONG_NAME);
-  }
-
-  private Path waitForDownload(String fileName) {
-    Path file = downloadDirectory.resolve(fileName);
-    browser.waitUntil(fileName, _ -> file.toFile().length() > 0);
-    return file;
   }
 
   private void createSnapshot(String name, String pattern) {

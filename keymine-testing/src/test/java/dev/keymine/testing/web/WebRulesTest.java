@@ -2,6 +2,7 @@ package dev.keymine.testing.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.client.ApiRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -72,8 +73,9 @@ class WebRulesTest extends WebTestBase {
     uploadFile("carriers.csv", "id,carrier,status\n1,,booked\n2,,shipped\n3,x,shipped\n");
     runContract(
         "row_count_change: 10%\nnot_null: [{columns: [carrier], name: Has a carrier, severity: warn, where: \"status = 'shipped'\"}]");
-    assertThat(browser.waitForText("with 1 warning"))
-        .contains("contract warned", "Has a carrier", "status = 'shipped'", "No previous snapshot");
+    assertThat(browser.waitForText("Passed: 2 rules"))
+        .contains("with 2 warnings", "contract warned", "Has a carrier", "status = 'shipped'")
+        .contains("No previous snapshot", "skipped");
     browser.saveScreenshot("check-warning");
     browser.clickLabel("List rows");
     browser.waitForText("is violated by 1 row");
@@ -111,6 +113,125 @@ class WebRulesTest extends WebTestBase {
     assertThat(browser.listTexts(".diagram .real .title")).containsExactly("postcode");
     assertThat(browser.listTexts(".diagram .accidental .title")).contains("note");
     browser.saveScreenshot("diagram-accidental");
+  }
+
+  @Test
+  void namesACheckedRuleWhoseConditionSelectsNoRow() throws IOException {
+    uploadFile("typo.csv", "id,status\n1,shipped\n1,shipped\n2,booked\n");
+    runContract(
+        "keys: [{columns: [id], where: \"status = 'shiped'\"}, {columns: [id], where: \"status = 'booked'\"}]");
+    assertThat(browser.waitForText("Passed: 2 rules")).contains("1 rule selects no row");
+    assertThat(browser.listTexts(".notice.success")).isEmpty();
+    assertThat(browser.listTexts("tbody tr"))
+        .filteredOn(row -> row.contains("The condition selects no row"))
+        .singleElement()
+        .asString()
+        .contains("shiped");
+  }
+
+  @Test
+  void namesAListingWhoseConditionSelectsNoRow() throws IOException {
+    uploadFile("listed-typo.csv", "id,status\n1,shipped\n1,shipped\n2,booked\n");
+    listDuplicates("id");
+    browser.typeText("where", "status = 'shiped'\n");
+    assertThat(browser.waitForText("where status = 'shiped'"))
+        .contains("condition selects no row")
+        .doesNotContain("holds");
+    browser.replaceText("where", "status = 'booked'\n");
+    assertThat(browser.waitForText("holds on all rows")).doesNotContain("selects no row");
+  }
+
+  @Test
+  void showsTheNullModeOfARule() throws IOException {
+    uploadFile("null-keys.csv", "vat,size\n,1\n,2\nDE1,3\n");
+    browser.selectValue("lhs", "vat");
+    browser.selectValue("nulls", "distinct");
+    browser.clickLabel("Check");
+    assertThat(browser.waitForText("holds on all 3 rows")).contains("(NULLs distinct)");
+    runContract("keys: [{columns: [vat], nulls: skip}, {columns: [vat]}]");
+    assertThat(browser.waitForText("Failed: 1 of 2"))
+        .containsOnlyOnce("(skipping rows with a NULL in the LHS)");
+    browser.clickLabel("List rows");
+    browser.selectValue("nulls", "skip");
+    browser.clickLabel("List again");
+    assertThat(browser.waitForText("holds on all"))
+        .contains("(skipping rows with a NULL in the LHS) holds on all other rows");
+  }
+
+  @Test
+  void downloadsOnlyTheRowsToRemoveFromTheirTab() throws IOException {
+    uploadFile("currencies.csv", "country,currency\n" + "NL,EUR\n".repeat(300) + "NL,USD\n");
+    browser.selectValue("rhs", "currency");
+    listDuplicates("country");
+    browser.clickLabel("Download all as CSV");
+    assertThat(waitForDownload("currencies-violations-to-remove.csv"))
+        .content()
+        .hasLineCount(2)
+        .contains("USD");
+    browser.clickLabel("Whole groups");
+    browser.waitForText("The first 100 of 301 rows");
+    browser.clickLabel("Download all as CSV");
+    assertThat(waitForDownload("currencies-violations.csv")).content().hasLineCount(302);
+  }
+
+  @Test
+  void showsCountsThatNoDoubleEquals() throws IOException {
+    uploadFile("tiny.csv", "a,b\n1,5\n2,5\n");
+    runContract("min_rows: 9007199254740995");
+    assertThat(browser.waitForText("Failed: 1 of 1"))
+        .contains("At least 9,007,199,254,740,995 rows", "9,007,199,254,740,993");
+  }
+
+  @Test
+  void showsWhyADownloadIsRefused() throws IOException {
+    uploadFile("deleted-jobs.csv", "a,b\n1,5\n1,6\n");
+    runContract("keys: [{columns: [a]}]");
+    browser.waitForText("Failed: 1 of 1");
+    String checkId = deleteShownJob();
+    browser.clickLabel("JUnit XML");
+    assertThat(waitForAlert(404)).contains(checkId);
+    browser.clickLabel("List rows");
+    browser.waitForText("Download all as CSV");
+    String listingId = deleteShownJob();
+    browser.clickLabel("Parquet");
+    assertThat(waitForAlert(404)).contains(listingId);
+  }
+
+  @Test
+  void extractsATableWhoseKeyHasASemicolon() throws IOException {
+    uploadFile(
+        "semicolon.csv",
+        IntStream.range(0, 400)
+            .mapToObj(row -> "%d,p%d,c%d\n".formatted(row, row % 40, row % 4))
+            .collect(Collectors.joining("", "id,post;code,city\n", "")));
+    browser.clickLabel("Profile");
+    browser.clickLabel("Submit");
+    browser.clickLabel("Export");
+    browser.selectValue("format", "decomposition");
+    browser.typeText("extract", "\"post;code\"");
+    browser.clickLabel("Download");
+    assertThat(waitForDownload("semicolon-decomposition.sql"))
+        .content()
+        .contains("PRIMARY KEY (\"post;code\")");
+  }
+
+  private void listDuplicates(String columnName) {
+    browser.selectValue("lhs", columnName);
+    browser.clickLabel("Check");
+    browser.clickLabel("List rows");
+    browser.waitForText("Download all as CSV");
+  }
+
+  private String deleteShownJob() {
+    String jobId = browser.getUrl().replaceFirst(".*/", "");
+    sendRequest(ApiRequest.create("DELETE", "jobs", jobId));
+    return jobId;
+  }
+
+  private String waitForAlert(int status) {
+    String text = browser.waitForAlert();
+    assertThat(browser.takeConsoleErrors()).singleElement().asString().contains("" + status);
+    return text;
   }
 
   private void runContract(String appendedText) {

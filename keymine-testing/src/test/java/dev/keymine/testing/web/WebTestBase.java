@@ -91,6 +91,12 @@ abstract class WebTestBase {
     return text;
   }
 
+  Path waitForDownload(String fileName) {
+    Path file = downloadDirectory.resolve(fileName);
+    browser.waitUntil(fileName, _ -> file.toFile().length() > 0);
+    return file;
+  }
+
   /** Writes a file, and chooses it in the upload form, which must be open. */
   Path chooseFile(String fileName, String content) throws IOException {
     Path file = Files.writeString(downloadDirectory.resolveSibling(fileName), content);

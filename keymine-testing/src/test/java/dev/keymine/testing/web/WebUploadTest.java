@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -155,6 +156,93 @@ class WebUploadTest extends WebTestBase {
         .contains(jobId)
         .doesNotContain(otherJobId);
     browser.saveScreenshot("jobs-filtered");
+  }
+
+  @Test
+  void keepsNoSnapshotOfAFileThatChangesDuringItsUpload() throws IOException {
+    browser.clickLabel("Upload");
+    Path file = chooseFile("overwritten.csv", "a,b\n" + "1,2\n".repeat(1 << 22));
+    browser.limitUploadRate(100_000);
+    try {
+      submitUpload();
+      browser.waitForText(" KiB of 16.0 MiB");
+      Files.writeString(file, "a,b\n" + "3,4\n".repeat(1 << 22), StandardOpenOption.WRITE);
+    } finally {
+      browser.limitUploadRate(-1);
+    }
+    browser.waitForText("Choose it again");
+    assertThat(sendRequest(ApiRequest.create("GET", "snapshots")).getObjects("snapshots"))
+        .noneMatch(snapshot -> snapshot.getString("name").equals("overwritten"));
+  }
+
+  @Test
+  void explainsHowToUploadATableWithARowOfUnits() throws IOException {
+    browser.clickLabel("Upload");
+    chooseFile("units.csv", "id,weight,length\n,kg,cm\n1,5,20\n2,6,30\n3,7,40\n4,8,50\n");
+    submitUpload();
+    assertThat(waitForRefusal(422, "could be a title"))
+        .contains("units", "\u201cLines to skip at the start\u201d 2 \u201cFirst row: data\u201d");
+    browser.selectValue("header", "false");
+    browser.typeText("skip_lines", "2\n");
+    assertThat(browser.waitForText("No job has used")).contains("Rows\n4\n");
+  }
+
+  @Test
+  void suggestsANameWithoutAccents() throws IOException {
+    browser.clickLabel("Upload");
+    browser.waitForText("CSV options");
+    // The file system's encoding depends on the locale.
+    browser.runScript(
+        """
+        const transfer = new DataTransfer();
+        transfer.items.add(new File([''], '\u00dcbersicht M\u00e4rz.csv'));
+        const input = document.querySelector('[name=file]');
+        input.files = transfer.files;
+        input.dispatchEvent(new Event('change'));
+        """);
+    assertThat(browser.getFieldValue("snapshot")).isEqualTo("Ubersicht_Marz");
+    chooseFile("-draft.csv", PAIRS);
+    assertThat(browser.getFieldValue("snapshot")).isEqualTo("draft");
+  }
+
+  @Test
+  void acceptsSpacesAroundTheEncoding() throws IOException {
+    browser.clickLabel("Upload");
+    chooseFile("spaced.csv", PAIRS);
+    browser.typeText("encoding", "windows-1252 \n");
+    browser.waitForText("No job has used");
+  }
+
+  @Test
+  void wrapsALongSnapshotName() throws IOException {
+    String name = "w".repeat(115);
+    uploadFile(name + ".csv", PAIRS);
+    String jobId = runJob(name);
+    browser.clickLabel("Snapshots");
+    browser.waitForText("Created");
+    assertThat(browser.getRightEdge("thead th:last-child")).isLessThan(1280);
+    browser.clickLabel("Jobs");
+    browser.waitForText(jobId);
+    assertThat(browser.getRightEdge("thead th:last-child")).isLessThan(1280);
+  }
+
+  @Test
+  void showsAnErrorInViewWithoutCoveringAForm() throws IOException {
+    uploadFile("covered.csv", PAIRS);
+    browser.setViewportWidth(375);
+    try {
+      browser.typeText("readers", "nobody\n");
+      waitForRefusal(400, "Reader 'nobody' is not a user");
+      assertThat(
+              browser.runScript(
+                  """
+                  const [alert, view] = ['alert', 'view'].map((id) => document.getElementById(id).getBoundingClientRect());
+                  return `visible=${alert.top > -1}, overlaps=${alert.bottom > view.top}`;
+                  """))
+          .isEqualTo("visible=true, overlaps=false");
+    } finally {
+      browser.setViewportWidth(1280);
+    }
   }
 
   private Optional<Path> findWorkerCopy(Path file) {

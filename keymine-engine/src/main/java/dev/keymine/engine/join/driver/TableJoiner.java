@@ -43,6 +43,9 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
   /** The counts of one rule, and of the rows that its {@code where} selects. */
   public record Outcome(JoinCounts counts, long selectedRowCount) {}
 
+  /** The orphans among the {@code selectedRowCount} rows that a rule's condition selects. */
+  public record OrphanCounts(long orphanRowCount, long selectedRowCount) {}
+
   /** Orphan values in a scratch file. */
   private record Page(long offset, int valueCount, int lengthBytes, int dataBytes) {}
 
@@ -85,11 +88,11 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
 
   /**
    * Passes the orphan rows of {@code rule} to {@code consumer}, in any order, and returns their
-   * number. It may omit rows that {@code rowLimit} orphans precede in their shard.
+   * counts. It may omit rows that {@code rowLimit} orphans precede in their shard.
    *
-   * @param checkCount is given that number before any row is looked for, and may throw
+   * @param checkCount is given their number before any row is looked for, and may throw
    */
-  public long findOrphans(
+  public OrphanCounts findOrphans(
       Rule rule,
       long rowLimit,
       long memoryBytes,
@@ -131,7 +134,7 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
           session.statistics.addCount("orphan_batches", 1);
         }
       }
-      return orphanCount.get();
+      return new OrphanCounts(orphanCount.get(), shuffle.countSelectedRows(0));
     }
   }
 
