@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -255,6 +256,8 @@ class FaultScenarioTest {
     Queue<Message> oldMessages = new ConcurrentLinkedQueue<>();
     // Pivots run concurrently, so few saves may follow the first finished one.
     int minSaveCount = minPivotCount == 0 ? 8 : 2;
+    Queue<Checkpoint.Stored> loadReplies = new ConcurrentLinkedQueue<>();
+    Queue<Checkpoint> newCheckpoints = new ConcurrentLinkedQueue<>();
     AtomicInteger saveCount = new AtomicInteger();
     CompletableFuture<Void> fenced = new CompletableFuture<>();
     Queue<CompletableFuture<?>> replays = new ConcurrentLinkedQueue<>();
@@ -272,6 +275,11 @@ class FaultScenarioTest {
         }
       }
       Object reply = cluster.network.deliverMessage(message);
+      if (reply instanceof Checkpoint.Stored stored) {
+        loadReplies.add(stored);
+      } else if (message.request() instanceof Checkpoint.Save save && !save.tag().equals(TAG)) {
+        newCheckpoints.add(save.checkpoint());
+      }
       saveCount.addAndGet(
           message.request() instanceof Checkpoint.Save save
                   && countFinishedPivots(save.checkpoint()) >= minPivotCount
@@ -290,6 +298,11 @@ class FaultScenarioTest {
     assertThat(outcome.statistics().counters())
         .containsEntry("checkpoints_restored", 1L)
         .doesNotContainKey("retries");
+    Checkpoint.Stored loaded =
+        loadReplies.stream().filter(reply -> reply.checkpoint() != null).findFirst().orElseThrow();
+    assertThat(loadReplies).allMatch(reply -> reply.progress() <= loaded.progress());
+    long loadedProgress = measureProgress(Objects.requireNonNull(loaded.checkpoint()));
+    assertThat(newCheckpoints).allMatch(saved -> measureProgress(saved) >= loadedProgress);
     assertThat(replays.isEmpty()).isEqualTo(!replayOldRequests);
     replays.forEach(replay -> assertFailsWith(replay, ErrorCode.STALE_EPOCH));
     assertFailsWith(oldDriver, ErrorCode.STALE_EPOCH);
@@ -478,6 +491,12 @@ class FaultScenarioTest {
     } catch (KeymineException e) {
       return false;
     }
+  }
+
+  /** Orders checkpoints by their finished level, and then by the finished pivots above it. */
+  private static long measureProgress(Checkpoint checkpoint) {
+    long level = checkpoint.finished() == null ? 0 : checkpoint.finished().level();
+    return (level << Integer.SIZE) + countFinishedPivots(checkpoint);
   }
 
   private static int countFinishedPivots(Checkpoint checkpoint) {

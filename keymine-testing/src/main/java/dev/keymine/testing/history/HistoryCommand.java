@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -164,6 +165,10 @@ public final class HistoryCommand {
               description = "Stop the clients before --duration, as soon as this file exists.")
           Optional<Path> stopFile,
       @Option(
+              names = "--faults",
+              description = "The record of your faults, which is read after the audit.")
+          Optional<Path> faultsFile,
+      @Option(
               names = "--recovery-timeout",
               defaultValue = "3m",
               description = "The limit for the last requests, and again for the audit.")
@@ -188,7 +193,7 @@ public final class HistoryCommand {
       }
       workload.stopAndAudit();
     }
-    return checkHistory(List.of(historyFile));
+    return checkHistory(Stream.concat(Stream.of(historyFile), faultsFile.stream()).toList());
   }
 
   @Command(name = "write-shards", description = "Write one worker's shards for run-clients.")

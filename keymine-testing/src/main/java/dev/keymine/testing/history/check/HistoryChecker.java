@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -84,27 +83,40 @@ public final class HistoryChecker {
             eventsBySnapshot
                 .computeIfAbsent(event.request().getString("snapshot"), _ -> new ArrayList<>())
                 .add(event));
-    SnapshotChecker snapshotChecker = new SnapshotChecker(catalog, faults, violations);
+    List<Event> scans =
+        groupBySubject(Operation.CREATE_SNAPSHOT).values().stream()
+            .map(List::getFirst)
+            .filter(event -> event.status() == Event.OK)
+            .toList();
+    WorkerReachability reachability = new WorkerReachability(catalog, faults, scans);
+    SnapshotChecker snapshotChecker = new SnapshotChecker(catalog, reachability, violations);
     eventsBySnapshot.forEach((name, snapshotEvents) ->
         snapshotChecker.checkSnapshot(SnapshotName.parse(name), snapshotEvents));
     new RecreationChecker(catalog, violations)
         .checkEvents(events.stream().filter(HistoryChecker::isRecreation).toList());
-    Set<SnapshotName> copiedSnapshots =
+    Map<SnapshotName, Long> firstCopyMicros =
         jobs.stream()
             .filter(job -> job.listCounterNames().contains("copied_segments"))
-            .map(JobHistory::getSnapshot)
-            .collect(Collectors.toSet());
+            .collect(
+                Collectors.toMap(
+                    JobHistory::getSnapshot, JobHistory::getSubmitStartMicros, Math::min));
     jobs.forEach(
         new JobChecker(
-                catalog, faults, copiedSnapshots, eventsBySnapshot, auditStartMicros, violations)
+                catalog,
+                faults,
+                reachability,
+                firstCopyMicros,
+                eventsBySnapshot,
+                auditStartMicros,
+                violations)
             ::checkJob);
     for (JobHistory job : jobs) {
-      if (!faults.isEmpty()
-          && job.getSnapshot().isUploaded()
-          && job.getSubmitStartMicros() >= auditStartMicros) {
-        new UploadChecker(faults, violations)
-            .checkUpload(
-                job, Objects.requireNonNull(eventsBySnapshot.get(job.getSnapshot().toString())));
+      if (job.getSnapshot().isUploaded() && job.getSubmitStartMicros() >= auditStartMicros) {
+        new UploadChecker(
+                Objects.requireNonNull(eventsBySnapshot.get(job.getSnapshot().toString())),
+                faults,
+                catalog.getWorkerIds())
+            .checkUpload(job, violations);
       }
     }
     streamEvents(Operation.LIST_JOBS)

@@ -16,13 +16,14 @@ import java.util.stream.Stream;
 /**
  * Checks the events of one job.
  *
- * @param faults empty if another program injected them
- * @param copiedSnapshots those whose codes a long job has copied to other workers
+ * @param firstCopyMicros by snapshot, the submit time of its first job that copied codes to other
+ *     workers
  */
 record JobChecker(
     TableCatalog catalog,
     List<Event> faults,
-    Set<SnapshotName> copiedSnapshots,
+    WorkerReachability reachability,
+    Map<SnapshotName, Long> firstCopyMicros,
     Map<String, List<Event>> eventsBySnapshot,
     long auditStartMicros,
     Violations violations) {
@@ -33,8 +34,8 @@ record JobChecker(
   /** The service stores submit times in milliseconds. */
   private static final long CLOCK_RESOLUTION_MICROS = 2000;
 
-  /** The files change before their worker restarts, and only then is the fault recorded. */
-  private static final long CHANGED_FILES_MARGIN_MICROS = 60_000_000;
+  /** A job may fail once this many of its drivers have lost their worker, one for each fault. */
+  private static final int MAX_LOST_HOST_COUNT = 20;
 
   void checkJob(JobHistory job) {
     List<Event> statuses = job.listStatuses();
@@ -202,14 +203,13 @@ record JobChecker(
                 >= options.getLong("timeout_millis") * 1000;
     boolean justified =
         switch (outcome.strip()) {
-          case "complete", "failed driver_lost" -> true;
+          case "complete" -> true;
+          case "failed driver_lost" ->
+              reachability.countWorkerFaults(job.getSubmitStartMicros(), status.endMicros())
+                  >= MAX_LOST_HOST_COUNT;
           case "partial max_lhs" -> job.getOptions().hasValue("max_lhs");
           case "partial timeout" -> expired && hasLevels;
           case "failed limit_exceeded" -> expired && !hasLevels;
-          case "failed invalid_input" ->
-              job.isJoinJob()
-                  && job.listSnapshots().stream().anyMatch(SnapshotName::isUploaded)
-                  && overlapsChangedFiles(job, status);
           case "failed shard_unavailable" -> !hasLevels && mayHaveLostUpload(job, status);
           case "partial result_too_large" ->
               job.getSnapshot().tableIndex() == catalog.getFlagTableIndex();
@@ -227,32 +227,27 @@ record JobChecker(
 
   private boolean mayHaveLostUpload(JobHistory job, Event status) {
     return job.getSnapshot().isUploaded()
-        && new UploadChecker(faults, violations)
-            .mayBeLost(
+        && new UploadChecker(
                 eventsBySnapshot.getOrDefault(job.getSnapshot().toString(), List.of()),
-                status.endMicros());
-  }
-
-  private boolean overlapsChangedFiles(JobHistory job, Event status) {
-    return faults.stream()
-        .anyMatch(fault ->
-            fault.subject().startsWith("changed source files")
-                && fault.startMicros() - CHANGED_FILES_MARGIN_MICROS < status.endMicros()
-                && fault.endMicros() + CHANGED_FILES_MARGIN_MICROS > job.getSubmitStartMicros());
+                faults,
+                catalog.getWorkerIds())
+            .mayBeLost(status.endMicros());
   }
 
   /** No level can be checked while the only copy of a shard is on a worker that does not run. */
   private void checkShardsWereReachable(JobHistory job, SnapshotName snapshot, Event status) {
     if (!status.showsState("complete")
         || status.response().hasValue("reused_job")
-        || (job.hasLevels() && copiedSnapshots.contains(snapshot))
         || snapshot.isUploaded()) {
       return;
     }
+    // A search needs no worker that stopped after its codes may have been copied.
+    long copyMicros =
+        job.hasLevels() ? firstCopyMicros.getOrDefault(snapshot, Long.MAX_VALUE) : Long.MAX_VALUE;
     Set<String> stoppedNodes =
         faults.stream()
             .filter(fault ->
-                fault.startMicros() < job.getSubmitStartMicros()
+                fault.startMicros() < Math.min(job.getSubmitStartMicros(), copyMicros)
                     && fault.endMicros() > status.endMicros())
             .flatMap(fault -> fault.request().getStrings("stopped_nodes").stream())
             .collect(Collectors.toSet());

@@ -16,13 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks the events of one snapshot name. */
-record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations violations) {
-  /** A fault's interval starts once it is in effect. */
-  private static final long FAULT_ONSET_MICROS = 3_000_000;
-
-  /** It ends before a process has restarted, and before a broken connection has timed out. */
-  private static final long FAULT_RECOVERY_MICROS = 20_000_000;
-
+record SnapshotChecker(
+    TableCatalog catalog, WorkerReachability reachability, Violations violations) {
   /** {@code events} also has the submits that did not find the snapshot. */
   void checkSnapshot(SnapshotName name, List<Event> events) {
     List<Event> responses = events.stream().filter(event -> event.status() == Event.OK).toList();
@@ -39,7 +34,6 @@ record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations viol
             ? Lifetime.findFirstPossibleEffect(deletes.stream())
             : Long.MAX_VALUE;
     List<Event> presences = new ArrayList<>();
-    long firstRequestMicros = events.stream().mapToLong(Event::startMicros).min().orElseThrow();
     Map<String, Long> creationMicrosById =
         responses.stream()
             .collect(
@@ -52,8 +46,7 @@ record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations viol
       checkManifest(
           name,
           event,
-          workerId ->
-              hasExpectedCount && mayBeUnreachable(workerId, firstRequestMicros, creationMicros));
+          workerId -> hasExpectedCount && mayBeUnreachable(workerId, events, creationMicros));
       if (event.response().getString("id").equals(id)) {
         presences.add(event);
       } else {
@@ -71,23 +64,13 @@ record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations viol
         .checkOrder(violations);
   }
 
-  /**
-   * Returns whether a fault may have separated the worker from the leader between the two times. A
-   * history without faults does not say.
-   */
-  private boolean mayBeUnreachable(String workerId, long startMicros, long endMicros) {
-    return faults.isEmpty()
-        || faults.stream()
-            .filter(fault ->
-                fault.startMicros() - FAULT_ONSET_MICROS < endMicros
-                    && fault.endMicros() + FAULT_RECOVERY_MICROS > startMicros)
-            .anyMatch(fault ->
-                fault.request().getStrings("stopped_nodes").contains(workerId)
-                    // The calls of a leader that resumes have timed out.
-                    || fault.subject().equals("pause of a coordinator")
-                    || fault.request().getStrings("cut_nodes").stream()
-                        .anyMatch(
-                            id -> id.equals(workerId) || !catalog.getWorkerIds().contains(id)));
+  /** Any attempt that was not refused may be the one that created the snapshot. */
+  private boolean mayBeUnreachable(String workerId, List<Event> events, long creationMicros) {
+    return events.stream()
+        .filter(
+            event -> event.operation().createsSnapshot() && event.startMicros() < creationMicros)
+        .filter(event -> event.status() == Event.OK || event.isIndeterminate())
+        .anyMatch(attempt -> reachability.mayBeUnreachable(workerId, attempt, creationMicros));
   }
 
   /**
@@ -115,11 +98,7 @@ record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations viol
         event.response().getObjects("shards").stream()
             .map(SnapshotChecker::parseLocations)
             .collect(Collectors.toSet());
-    Set<String> workerIds =
-        shards.stream()
-            .flatMap(Set::stream)
-            .map(TableCatalog.Location::workerId)
-            .collect(Collectors.toSet());
+    Set<String> workerIds = listWorkerIds(event);
     violations.requireEqual(
         IntStream.range(0, table.getShardCount())
             .mapToObj(index ->
@@ -135,7 +114,15 @@ record SnapshotChecker(TableCatalog catalog, List<Event> faults, Violations viol
         "shards");
   }
 
-  static Set<TableCatalog.Location> parseLocations(JsonObject shard) {
+  /** Returns the workers in the manifest that {@code event} was answered with. */
+  static Set<String> listWorkerIds(Event event) {
+    return event.response().getObjects("shards").stream()
+        .flatMap(shard -> parseLocations(shard).stream())
+        .map(TableCatalog.Location::workerId)
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<TableCatalog.Location> parseLocations(JsonObject shard) {
     return shard.getObjects("locations").stream()
         .map(location ->
             new TableCatalog.Location(location.getString("worker"), location.getString("path")))

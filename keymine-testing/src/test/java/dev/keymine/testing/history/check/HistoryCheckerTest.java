@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -243,37 +244,110 @@ class HistoryCheckerTest {
   @ParameterizedTest
   @CsvSource({"b, 0, true", "a, 0, false", "b, -60, false", "b, 60, false"})
   void acceptsAnOmittedWorkerOnlyIfItWasDown(String stoppedId, long faultSeconds, boolean isValid) {
-    long faultMicros = faultSeconds * 1_000_000;
-    events.add(
-        new Event(
-            Operation.INJECT_FAULT,
-            "test",
-            "kill of a worker",
-            faultMicros,
-            faultMicros + 1,
-            Event.OK,
-            new JsonObject().set("stopped_nodes", List.of(stoppedId)),
-            EMPTY));
-    List<JsonObject> shards =
-        IntStream.range(0, TABLE.getShardCount())
-            .boxed()
-            .flatMap(index -> CATALOG.listLocations(0, index, true).stream())
-            .filter(location -> location.workerId().equals("a"))
-            .map(location -> new JsonObject().set("worker", "a").set("path", location.path()))
-            .map(location -> new JsonObject().set("locations", List.of(location)))
-            .toList();
-    addEvent(
-        Operation.CREATE_SNAPSHOT,
-        new SnapshotName("run", 1, 0, true).toString(),
-        Event.OK,
-        new JsonObject().set("expect_shards", shards.size()),
-        new JsonObject()
-            .set("id", "1")
-            .set("row_count", TABLE.getRowCount())
-            .set("shard_count", shards.size())
-            .set("shards", shards));
+    addFault("kill of a worker", "stopped_nodes", stoppedId, faultSeconds, faultSeconds);
+    addReplicatedSnapshot(1, 0, List.of("a"));
     assertThat(auditJob(createStatus("complete")))
         .isEqualTo(isValid ? List.of() : List.of(Promise.WHOLE_SNAPSHOT));
+  }
+
+  @Test
+  void findsAnOmittedWorkerWithoutAnyFault() {
+    addReplicatedSnapshot(1, 0, List.of("a"));
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.WHOLE_SNAPSHOT);
+  }
+
+  /** Coordinator 0 creates the snapshot. */
+  @ParameterizedTest
+  @CsvSource({
+    "partition, cut_nodes, b, true",
+    "partition, cut_nodes, coordinator-0, true",
+    "partition, cut_nodes, coordinator-1, false",
+    "partition, cut_nodes, coordinator-0 b, false",
+    "pause of a coordinator, stopped_nodes, coordinator-0, true",
+    "pause of a coordinator, stopped_nodes, coordinator-1, false"
+  })
+  void acceptsAnOmittedWorkerOnlyIfTheCreatorLostIt(
+      String subject, String field, String nodeIds, boolean isValid) {
+    addFault(subject, field, nodeIds, -1, 1);
+    addReplicatedSnapshot(1, 0, List.of("a"));
+    assertThat(auditJob(createStatus("complete")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.WHOLE_SNAPSHOT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-12, true", "-5, false"})
+  void findsAnOmittedWorkerThatHasAnsweredSinceItsFault(long answerSeconds, boolean isValid) {
+    addFault("kill of a worker", "stopped_nodes", "b", -11, -10);
+    addReplicatedSnapshot(1, answerSeconds, List.of("a", "b"));
+    addReplicatedSnapshot(2, 0, List.of("a"));
+    assertThat(auditJob(createStatus("complete")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.WHOLE_SNAPSHOT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20, a, 0, true",
+    "19, a, 0, false",
+    "0, a, 0, false",
+    "20, coordinator-0, 0, false",
+    "20, a, -60, false"
+  })
+  void acceptsLostDriversOnlyAfterTwentyFaultsOfWorkers(
+      int faultCount, String nodeId, long faultSeconds, boolean isValid) {
+    for (int i = 0; i < faultCount; i++) {
+      addFault("kill", "stopped_nodes", nodeId, faultSeconds, faultSeconds);
+    }
+    assertThat(auditJob(createStatus("failed").set("reason", "driver_lost")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.TRUE_STATUS));
+  }
+
+  /** The upload starts on both workers, 100 s before the job. */
+  @ParameterizedTest
+  @CsvSource({
+    "-2, -1, a b, true",
+    "-90, -85, a b, true",
+    // The second fault follows the failure, or the first precedes the upload.
+    "-2, 60, a b, false",
+    "-110, -95, a b, false",
+    // A repair has made an undamaged copy, or had a minute to do so.
+    "-2, -1, b c, false",
+    "-62, -1, a b, false"
+  })
+  void acceptsALostUploadOnlyIfNoCopyCanBeLeft(
+      long firstFaultSeconds, long secondFaultSeconds, String lastHolderIds, boolean isValid) {
+    options.set("violations", new JsonObject().set("lhs", List.of("c0", "c1")));
+    useUpload(lastHolderIds);
+    addFault("empty_disk of a worker", "stopped_nodes", "a", firstFaultSeconds, firstFaultSeconds);
+    addFault(
+        "corrupt_cache of a worker", "stopped_nodes", "b", secondFaultSeconds, secondFaultSeconds);
+    assertThat(auditJob(createStatus("failed").set("reason", "shard_unavailable")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.TRUE_STATUS));
+  }
+
+  @Test
+  void findsAJoinThatFailsForChangedSourceFiles() {
+    JsonObject reference = new JsonObject().set("table", SNAPSHOT);
+    options.set("join", new JsonObject().set("references", reference));
+    useUpload("a b");
+    addFault("changed source files", "stopped_nodes", "a", -1, 1);
+    assertThat(auditJob(createStatus("failed").set("reason", "invalid_input")))
+        .containsExactly(Promise.TRUE_STATUS);
+  }
+
+  /** Worker a stops 10 s before the search. */
+  @ParameterizedTest
+  @CsvSource({"-20, true", "-5, false", "60, false"})
+  void acceptsASearchOnCopiesOnlyIfTheyPrecedeTheFault(long copySeconds, boolean isValid) {
+    addFault("kill of a worker", "stopped_nodes", "a", -10, 10);
+    JsonObject status =
+        createStatus("cancelled")
+            .set("id", "copier")
+            .set("counter_names", List.of("copied_segments"));
+    addEventAt(copySeconds, Operation.SUBMIT_JOB, "copier-request", submit, status);
+    addEventAt(copySeconds, Operation.CANCEL_JOB, "copier", EMPTY, status);
+    addEventAt(100, Operation.GET_JOB, "copier", EMPTY, status);
+    assertThat(auditJob(createStatus("complete")))
+        .isEqualTo(isValid ? List.of() : List.of(Promise.NO_SUBSET));
   }
 
   /** Columns 0 and 1 are a key but for one row. */
@@ -296,6 +370,84 @@ class HistoryCheckerTest {
             .set("result_row_count", TABLE.getRowCount() + extraRowCount);
     assertThat(auditJob(createStatus("complete"), report))
         .isEqualTo(isValid ? List.of() : List.of(Promise.EXACT_REPORT));
+  }
+
+  /** {@code nodeIds} are separated by spaces. */
+  private void addFault(
+      String subject, String field, String nodeIds, long startSeconds, long endSeconds) {
+    events.add(
+        new Event(
+            Operation.INJECT_FAULT,
+            "test",
+            subject,
+            startSeconds * 1_000_000,
+            endSeconds * 1_000_000 + 1,
+            Event.OK,
+            new JsonObject().set(field, List.of(nodeIds.split(" "))),
+            EMPTY));
+  }
+
+  /** Adds a snapshot with {@code expect_shards} that lists only the copies on {@code workerIds}. */
+  private void addReplicatedSnapshot(int sequenceNumber, long seconds, List<String> workerIds) {
+    List<JsonObject> shards =
+        IntStream.range(0, TABLE.getShardCount())
+            .mapToObj(index ->
+                createShard(
+                    CATALOG.listLocations(0, index, true).stream()
+                        .filter(location -> workerIds.contains(location.workerId()))))
+            .toList();
+    addEventAt(
+        seconds,
+        Operation.CREATE_SNAPSHOT,
+        new SnapshotName("run", sequenceNumber, 0, true).toString(),
+        new JsonObject().set("expect_shards", shards.size()),
+        createManifest(shards));
+  }
+
+  /**
+   * Moves the job to an upload, whose last manifest has the space-separated {@code lastHolderIds}.
+   */
+  private void useUpload(String lastHolderIds) {
+    String name = new SnapshotName("run", 0, 0, SnapshotName.Layout.UPLOADED).toString();
+    submit.set("snapshot", name);
+    events.getLast().response().set("snapshot", name);
+    addEventAt(-100, Operation.UPLOAD_FILE, name, EMPTY, createUploadManifest("a b"));
+    addEventAt(100, Operation.GET_SNAPSHOT, name, EMPTY, createUploadManifest(lastHolderIds));
+  }
+
+  private static JsonObject createUploadManifest(String holderIds) {
+    return createManifest(
+        List.of(
+            createShard(
+                Stream.of(holderIds.split(" ")).map(id -> new TableCatalog.Location(id, "file")))));
+  }
+
+  private static JsonObject createManifest(List<JsonObject> shards) {
+    return new JsonObject()
+        .set("id", "1")
+        .set("row_count", TABLE.getRowCount())
+        .set("shard_count", shards.size())
+        .set("shards", shards)
+        .set("coordinator_index", 0);
+  }
+
+  private static JsonObject createShard(Stream<TableCatalog.Location> locations) {
+    return new JsonObject()
+        .set(
+            "locations",
+            locations
+                .map(location ->
+                    new JsonObject()
+                        .set("worker", location.workerId())
+                        .set("path", location.path()))
+                .toList());
+  }
+
+  private void addEventAt(
+      long seconds, Operation operation, String subject, JsonObject request, JsonObject response) {
+    long micros = seconds * 1_000_000;
+    events.add(
+        new Event(operation, "client", subject, micros, micros + 5, Event.OK, request, response));
   }
 
   private void addRecreation(String snapshotId, String jobSnapshotId) {
@@ -325,7 +477,7 @@ class HistoryCheckerTest {
     long keyCount = items.stream().filter(Item::isKey).count();
     return new JsonObject()
         .set("id", "job")
-        .set("snapshot", SNAPSHOT)
+        .set("snapshot", submit.getString("snapshot"))
         .set("state", state)
         .set("key_count", keyCount)
         .set("dependency_count", items.size() - keyCount)
