@@ -56,6 +56,42 @@ class LocalListingTest {
         .assertSuccess();
   }
 
+  @Test
+  void readsBothSidesOfASelfJoinInThePartitionTimeZone() throws IOException {
+    Path table = directory.resolve("hourly");
+    Path file = Files.createDirectories(table.resolve("_delta_log")).resolveSibling("0.parquet");
+    Files.copy(TABLES.resolve("edge-values.parquet"), file);
+    Files.writeString(
+        table.resolve("_delta_log/00000000000000000000.json"),
+        """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"hourly","format":{"provider":"parquet"},"partitionColumns":["hour"],\
+        "configuration":{},"schemaString":"{'type':'struct','fields':[\
+        {'name':'ratio','type':'double','nullable':true,'metadata':{}},\
+        {'name':'hour','type':'timestamp','nullable':true,'metadata':{}}]}"}}
+        {"add":{"path":"0.parquet","partitionValues":{"hour":"2027-01-01 10:00:00"},"size":%d,\
+        "modificationTime":1,"dataChange":true}}
+        """
+            .formatted(Files.size(file))
+            .replace("'", "\\\""));
+    for (String secondPath : List.of(table.toString(), table + "/", table + "/../hourly")) {
+      JsonObject report =
+          runCommand(
+                  "join",
+                  table,
+                  secondPath,
+                  "--on=hour",
+                  "--json",
+                  "--partition-time-zone=Europe/Oslo")
+              .parseOutput();
+      long rowCount = report.getObject("left").getLong("row_count");
+      assertThat(report.getLong("result_row_count"))
+          .as(secondPath)
+          .isPositive()
+          .isEqualTo(rowCount * rowCount);
+    }
+  }
+
   /** DuckDB wrote the table, whose first row has -0.0 and whose second has 0.0. */
   @Test
   void keepsNegativeZeroAndTheEndOfTheDay() {

@@ -21,6 +21,8 @@ import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
+import java.io.File;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,21 +64,11 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
   RuleReport runTask(List<String> patterns, JobOptions options, OutputStream rowOutput) {
     RuleTask task = Objects.requireNonNull(options.task());
     InputOptions given = inputOptions.toInputOptions();
-    // A version or a filter on partitions belongs to one table.
-    TableOptions table = given.table();
-    InputOptions shared =
-        given.withTable(
-            new TableOptions(
-                table.partitionColumns(),
-                table.unionByName(),
-                null,
-                null,
-                table.s3Endpoint(),
-                null));
     // A reference to the same path means all of that table.
     String name =
         getName(patterns)
-            + (!shared.equals(given) && referencesPath(task, getName(patterns))
+            + (!selectOptions(given, /* isSameTable= */ true).equals(given)
+                    && referencesPath(task, getName(patterns))
                 ? " (selection)"
                 : "");
     List<String> paths = task.listSnapshotNames(name);
@@ -94,7 +86,8 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
                     scanFiles(
                         path,
                         List.of(path),
-                        fitFormat(shared, List.of(path)),
+                        fitFormat(
+                            selectOptions(given, containsPath(patterns, path)), List.of(path)),
                         schema -> task.projectReferencedSchema(path, schema)))
                 .toList());
     long startNanos = System.nanoTime();
@@ -115,6 +108,37 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
             SearchConfig.DEFAULT,
             rowOutput)
         .report();
+  }
+
+  /**
+   * Returns the options of a referenced table. A version or a filter selects rows of the first
+   * table, and the time zone is a property of its files.
+   */
+  private static InputOptions selectOptions(InputOptions given, boolean isSameTable) {
+    TableOptions table = given.table();
+    return given.withTable(
+        new TableOptions(
+            table.partitionColumns(),
+            table.unionByName(),
+            null,
+            null,
+            table.s3Endpoint(),
+            isSameTable ? table.partitionTimeZone() : null));
+  }
+
+  /** Returns whether one of {@code patterns} is {@code path}, in any spelling. */
+  private static boolean containsPath(List<String> patterns, String path) {
+    return patterns.stream().map(LocalTables::resolvePath).anyMatch(resolvePath(path)::equals);
+  }
+
+  /** Resolves links, dots and redundant slashes. {@code path} need not exist, as a URL does not. */
+  private static String resolvePath(String path) {
+    try {
+      return new File(path).getCanonicalPath();
+    } catch (IOException e) {
+      // The scan reports why this path cannot be read.
+      return path;
+    }
   }
 
   private static boolean referencesPath(RuleTask task, String path) {
