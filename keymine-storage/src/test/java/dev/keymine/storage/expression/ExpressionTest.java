@@ -21,13 +21,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares conditions and orderings with DuckDB, on one table as Parquet and as CSV. */
@@ -145,6 +150,18 @@ class ExpressionTest {
         "Thu Sep 30 10:00:00 CEST 2027",
         "30SEP2027",
         "30okt27",
+        "30SEP2027T100000",
+        "30SEP2027T1000CEST",
+        "30DEC2027100000123456",
+        "2027DEC30100000",
+        "01SEP2027T100000123456789Z",
+        "Thursday30September2027",
+        "September302027",
+        "30Sep2027at10h00",
+        "Okt302027T10:00",
+        "Donnerstagabend 2027",
+        "FY2027Quarter4",
+        "P1Y2M3DT4H5M6S",
         "30-okt-2027",
         "30_09_2027",
         "1. Oktober 2027",
@@ -185,6 +202,32 @@ class ExpressionTest {
       })
   void ordersZonedTimesAndIdentifiers(String ascendingValues) throws IOException {
     assertThat(sortRows(writeColumn(ascendingValues), "value desc").reversed()).isSorted();
+  }
+
+  /** Each {@code ?} is a random character of {@code alphabet}. */
+  @ParameterizedTest
+  @CsvSource({
+    "????????????????????????????????, 0123456789abcdef",
+    "sha1:????????????????????????????????????????, 0123456789abcdef",
+    "{????????-????-4???-8???-????????????}, 0123456789ABCDEF",
+    "01MFG7Q2ZK????????????????, 0123456789ABCDEFGHJKMNPQRSTVWXYZ",
+    "01MAR?????????????????????, 0123456789ABCDEFGHJKMNPQRSTVWXYZ",
+    "evt_01K???????????????????????, 0123456789ABCDEFGHJKMNPQRSTVWXYZ",
+    "??????????????????????==, 0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ+/"
+  })
+  void ordersRandomCodesAsBytes(String template, String alphabet) throws IOException {
+    Random random = new Random(1);
+    Pattern placeholder = Pattern.compile("\\?");
+    String values =
+        Stream.generate(() ->
+                placeholder
+                    .matcher(template)
+                    .replaceAll(_ ->
+                        Character.toString(alphabet.charAt(random.nextInt(alphabet.length())))))
+            .limit(20_000)
+            .sorted()
+            .collect(Collectors.joining(";"));
+    assertThat(sortRows(writeColumn(values), "value desc").reversed()).isSorted();
   }
 
   @ParameterizedTest
