@@ -234,5 +234,14 @@ def test_calls_an_approximate_search_complete_only_with_all_levels(client: keymi
 
 
 def test_lists_a_skipped_rule_among_the_warnings(client: keymine.Client) -> None:
-    report = client.check(ORDERS, {"row_count_change": {"max_decrease": "1%"}})
+    snapshot = client.upload(ORDERS, "first-2027-01-01")
+    report = client.check(snapshot, {"row_count_change": {"max_decrease": "1%"}})
+    client.delete_snapshot(snapshot)
     assert [check.verdict for check in report.warnings] == ["skipped"]
+
+
+def test_refuses_a_row_count_change_of_a_local_table(client: keymine.Client) -> None:
+    with pytest.raises(KeymineError, match="previous_rows"):
+        client.check(ORDERS, {"row_count_change": {"max_decrease": "1%"}})
+    rule = {"max_decrease": "1%", "previous_rows": 2 * len(ORDERS)}
+    assert not client.check(ORDERS, {"row_count_change": rule}).passed

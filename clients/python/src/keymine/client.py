@@ -333,6 +333,7 @@ class Client:
         if isinstance(table, Snapshot):
             yield table
             return
+        # The server knows by this name that row_count_change has no previous snapshot.
         name = f"python-{uuid.uuid4().hex[:12]}"
         if isinstance(table, str) and table.startswith(_SOURCE_SCHEMES):
             snapshot = self._create_temporary_snapshot(name, table)

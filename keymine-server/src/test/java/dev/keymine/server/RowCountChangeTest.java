@@ -15,10 +15,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which snapshot {@code row_count_change} compares with, and who may learn its row count. */
 class RowCountChangeTest {
   private static final String CONTRACT = "{'row_count_change': '10%'}";
+
+  private static final String KEY_CONTRACT = "{'keys': [{'columns': ['id']}]}";
+  private static final String DECREASE_CONTRACT = "{'row_count_change': {'max_decrease': '10%'}}";
+
+  /** Every snapshot of more than 150 rows fails its key. */
+  private static final String COMBINED_CONTRACT =
+      "{'row_count_change': {'max_decrease': '10%'}, 'keys': [{'columns': ['id'], 'max_violations': 149}]}";
 
   @TempDir static Path directory;
   private static TestApi api;
@@ -69,6 +77,9 @@ class RowCountChangeTest {
   @CsvSource({
     "store-12, store-47",
     "site-2027-01-07-12, site-2027-01-07-13",
+    "rerun-2027-01-01, rerun-2027-01-02-2",
+    "retry-2027-01-01.csv, retry-2027-01-02_v2.csv",
+    "again-2027-01-01-2, again-2027-01-02",
     "export-06-01-2027, export-07-01-2027",
     "range-2027-01-01-2027-01-02, range-2027-01-02-2027-01-03"
   })
@@ -122,6 +133,86 @@ class RowCountChangeTest {
     }
     assertThat(checkNewSnapshot(series + "-2027-01-04", 70))
         .isEqualTo("failed " + series + "-2027-01-01");
+  }
+
+  @Test
+  void ignoresALoadThatFailedAnotherRule() throws Exception {
+    createSnapshot("doubled-2027-01-01", 100);
+    checkNewSnapshot("doubled-2027-01-02", 200, COMBINED_CONTRACT);
+    assertThat(checkNewSnapshot("doubled-2027-01-03", 100, COMBINED_CONTRACT))
+        .isEqualTo("passed doubled-2027-01-01");
+  }
+
+  @Test
+  void ignoresALoadThatFailedBeforeTheRuleWasAdded() throws Exception {
+    createSnapshot("added-2027-01-01", 100);
+    createSnapshot("added-2027-01-02", 200);
+    runCheck("added-2027-01-02", KEY_CONTRACT, nightly);
+    createSnapshot("added-2027-01-03", 101);
+    assertThat(checkNewSnapshot("added-2027-01-04", 100, DECREASE_CONTRACT))
+        .isEqualTo("passed added-2027-01-03");
+  }
+
+  @Test
+  void comparesWithAFailedLoadIfNoOtherExists() throws Exception {
+    checkNewSnapshot("broken-2027-01-01", 200, COMBINED_CONTRACT);
+    assertThat(checkNewSnapshot("broken-2027-01-02", 140, COMBINED_CONTRACT))
+        .isEqualTo("failed broken-2027-01-01");
+  }
+
+  @Test
+  void ignoresALoadWhoseCheckDidNotFinish() throws Exception {
+    checkNewSnapshot("cancelled-2027-01-01", 100, COMBINED_CONTRACT);
+    createSnapshot("cancelled-2027-01-02", 200);
+    api.getCluster().stopWorker("worker-0");
+    try {
+      String job = getJobPath(sendCheck("cancelled-2027-01-02", COMBINED_CONTRACT, nightly));
+      TestApi.requireBody(api.sendJson("POST", job + "/cancel", "", nightly));
+    } finally {
+      api.getCluster().startWorker("worker-0");
+    }
+    // The snapshot's files are listed only by a live worker, and a check waits for one.
+    runCheck("cancelled-2027-01-01", KEY_CONTRACT, nightly);
+    assertThat(checkNewSnapshot("cancelled-2027-01-03", 100, COMBINED_CONTRACT))
+        .isEqualTo("passed cancelled-2027-01-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAReplacedLoad(boolean isChecked) throws Exception {
+    String series = "replaced-" + isChecked;
+    createSnapshot(series + "-2027-01-01", 150);
+    if (isChecked) {
+      runCheck(series + "-2027-01-01", CONTRACT, nightly);
+    }
+    deleteObject("/snapshots/" + series + "-2027-01-01");
+    createSnapshot(series + "-2027-01-01", 100);
+    assertThat(checkNewSnapshot(series + "-2027-01-02", 100))
+        .isEqualTo("passed " + series + "-2027-01-01");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stricter, 5%", "looser, 50%"})
+  void followsGrowthThatPassedOtherLimits(String series, String limit) throws Exception {
+    checkNewSnapshot(series + "-2027-01-01", 100, DECREASE_CONTRACT);
+    String otherContract = DECREASE_CONTRACT.replace("10%", limit);
+    checkNewSnapshot(series + "-2027-02-01", 150, otherContract);
+    createSnapshot(series + "-2027-03-01", 200);
+    deleteObject(runCheck(series + "-2027-03-01", otherContract, nightly));
+    assertThat(checkNewSnapshot(series + "-2027-03-02", 100, DECREASE_CONTRACT))
+        .isEqualTo("failed " + series + "-2027-03-01");
+  }
+
+  @Test
+  void refusesATemporarySnapshotWithoutAPreviousOne() throws Exception {
+    String name = "python-0123456789ab";
+    createSnapshot(name, 70);
+    HttpResponse<String> refusal = sendCheck(name, CONTRACT, nightly);
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("previous_rows");
+    createSnapshot("named", 100);
+    assertThat(describeCheck(runCheck(name, createContract("named"), nightly)))
+        .isEqualTo("failed named");
   }
 
   @Test
@@ -237,8 +328,13 @@ class RowCountChangeTest {
   }
 
   private static String checkNewSnapshot(String name, int rowCount) throws Exception {
+    return checkNewSnapshot(name, rowCount, CONTRACT);
+  }
+
+  private static String checkNewSnapshot(String name, int rowCount, String contract)
+      throws Exception {
     createSnapshot(name, rowCount);
-    return describeCheck(runCheck(name, CONTRACT, nightly));
+    return describeCheck(runCheck(name, contract, nightly));
   }
 
   /** Returns the verdict of the first rule, and the snapshot that it compared with. */

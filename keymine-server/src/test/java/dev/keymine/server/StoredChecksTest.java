@@ -3,6 +3,7 @@ package dev.keymine.server;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import java.nio.file.Files;
@@ -59,6 +60,27 @@ class StoredChecksTest {
       for (String limit : List.of("10%", "5%")) {
         assertThat(findPreviousSnapshot(api, "shipments-2027-01-05", limit, token))
             .isEqualTo("shipments-2027-01-02");
+      }
+    }
+  }
+
+  @Test
+  void keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot() throws Exception {
+    try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
+      String token = api.getCluster().getAdminToken();
+      byte[] backup =
+          Files.readAllBytes(Path.of("src/test/fixtures/failed-row-count-change/backup.zip"));
+      TestApi.requireBody(api.sendBytes("POST", "/restore", backup, token));
+      Path dataRoot = Files.createDirectories(api.getCluster().getDataRoot("worker-0"));
+      Files.writeString(dataRoot.resolve("table.csv"), "id,note\n" + "1,x\n".repeat(70));
+      for (String name : List.of("shipments-2027-01-03", "shipments-2027-01-04")) {
+        String body = "{'name': '%s', 'path': 'table.csv', 'expect_shards': 1}".formatted(name);
+        TestApi.requireBody(api.sendJson("POST", "/snapshots", body, token));
+        assertThat(findPreviousSnapshot(api, name, "10%", token)).isEqualTo("shipments-2027-01-01");
+        for (JsonNode job : api.getJson("/jobs").get("jobs")) {
+          assertThat(job.get("verdict").asText()).isNotEqualTo("passed");
+          TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + job.get("id").asText(), "", token));
+        }
       }
     }
   }

@@ -27,6 +27,12 @@ public record SeriesName(String tableName, Notation notation, List<Long> version
 
   private static final Pattern DATE_PATTERN = Pattern.compile(DATE);
 
+  /** The last number of a name, with the word or with all the text before it. */
+  private static final List<Pattern> FINAL_NUMBER_PATTERNS =
+      List.of(
+          Pattern.compile("[-_.@]*+[a-zA-Z]*+\\d++(?=\\D*+\\z)"),
+          Pattern.compile("\\D++\\d++(?=\\D*+\\z)"));
+
   /** Versions of different notations have no common order, and belong to different series. */
   public enum Notation {
     TIME(DATE + TIME_OF_DAY),
@@ -73,6 +79,18 @@ public record SeriesName(String tableName, Notation notation, List<Long> version
         && other.notation == Notation.NONE
         && !tableName.equals(other.tableName)
         && tableName.replaceAll("\\d+", "0").equals(other.tableName.replaceAll("\\d+", "0"));
+  }
+
+  /**
+   * Returns whether this name is one of the series of {@code other} with a further number, as in
+   * {@code sales-2027-01-07-2}, which may be a repeated load or another table.
+   */
+  public boolean extendsSeriesOf(SeriesName other) {
+    return notation == Notation.NONE
+        && other.notation != Notation.NONE
+        && FINAL_NUMBER_PATTERNS.stream()
+            .map(pattern -> parseName(pattern.matcher(tableName).replaceFirst("")))
+            .anyMatch(other::hasSameSeries);
   }
 
   public boolean hasSameSeries(SeriesName other) {

@@ -10,6 +10,7 @@ import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.RowCountBaseline;
+import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.Snapshot;
 import java.util.Comparator;
@@ -27,14 +28,14 @@ final class PreviousSnapshots {
   private PreviousSnapshots() {}
 
   /** Returns the job's options, with the row count that its contract compares with. */
-  static JobOptions addPreviousRowCount(ClusterState state, JobSubmission job) {
+  static JobOptions addPreviousRowCount(ClusterState state, TermLog log, JobSubmission job) {
     RowCountBaseline baseline = job.baseline();
     if (baseline == null) {
       // Release 0.3.0 queued checks without one. A revoked owner keeps the access of its name.
       User owner =
           Objects.requireNonNullElse(
               findOwner(state, job), new User(job.owner(), false, false, List.of()));
-      baseline = BaselineSelector.selectBaseline(state, owner, job);
+      baseline = BaselineSelector.selectBaseline(state, log, owner, job);
     }
     return baseline == null ? job.options() : baseline.resolveOptions(job.options());
   }

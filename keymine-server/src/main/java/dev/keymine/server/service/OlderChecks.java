@@ -12,12 +12,9 @@ import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.TermLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from the report of a check what the release that ran it did not store with the job. */
@@ -50,7 +47,7 @@ record OlderChecks(ClusterState state, TermLog log) {
         || job.submission().options().findUnresolvedChange() == null) {
       return null;
     }
-    return readReport(job).getObjects("checks").stream()
+    return log.readReport(job).getObjects("checks").stream()
         .filter(check -> check.hasValue("previous_row_count"))
         .map(check ->
             state.listSnapshots().stream()
@@ -75,7 +72,7 @@ record OlderChecks(ClusterState state, TermLog log) {
           && job.state() == JobState.COMPLETE
           && job.listVerdicts().isEmpty()) {
         try {
-          List<RuleVerdict> verdicts = CheckText.listVerdicts(readReport(job));
+          List<RuleVerdict> verdicts = CheckText.listVerdicts(log.readReport(job));
           log.submitCommand(new Command.AddVerdicts(job.getId(), verdicts));
         } catch (RuntimeException e) {
           isDone = false;
@@ -86,17 +83,5 @@ record OlderChecks(ClusterState state, TermLog log) {
       }
     }
     return isDone;
-  }
-
-  private JsonObject readReport(JobRecord job) {
-    try {
-      return JsonObject.parse(
-          log.store()
-              .getFiles()
-              .getVerifiedContent(Objects.requireNonNull(job.result()).file())
-              .readAllBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -258,7 +258,8 @@ public final class ReplicatedClusterService implements ClusterService {
                 submitTimeMillis)
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
     submission =
-        submission.withBaseline(BaselineSelector.selectBaseline(state, caller, submission));
+        submission.withBaseline(
+            BaselineSelector.selectBaseline(state, term.log(), caller, submission));
     Command command = new Command.SubmitJob(submission, findUnreadableResults(submission));
     String jobId = term.log().quota().admitJob(submission, () -> term.log().submitCommand(command));
     LOGGER.log(

@@ -5,6 +5,7 @@ import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SeriesName;
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
@@ -12,32 +13,40 @@ import dev.keymine.server.state.SeriesHistory.Approval;
 import dev.keymine.server.state.SeriesHistory.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the snapshot that a check's {@code row_count_change} compares with: the latest earlier
- * one of the series that has passed the same limits or was accepted, in a check of the same user or
- * of the series' creator.
+ * one of the series that was accepted, or has passed a whole check and is within the rule's limits.
+ * Only the checks of the same user and of the series' creator count.
  */
 public final class BaselineSelector {
+  /** What the Python client names the snapshot that it creates for a single job. */
+  private static final Pattern TEMPORARY_NAME = Pattern.compile("python-[0-9a-f]{12}");
+
   private final ClusterState state;
+  private final TermLog log;
   private final User user;
   private final RowCountChange rule;
   private final Member current;
+  private final SeriesName name;
 
-  private BaselineSelector(ClusterState state, User user, RowCountChange rule, Member current) {
+  private BaselineSelector(
+      ClusterState state, TermLog log, User user, RowCountChange rule, Member current) {
     this.state = state;
+    this.log = log;
     this.user = user;
     this.rule = rule;
     this.current = current;
+    name = SeriesName.parseName(current.name());
   }
 
   /**
@@ -45,115 +54,145 @@ public final class BaselineSelector {
    * user} may not read the previous snapshot.
    */
   public static @Nullable RowCountBaseline selectBaseline(
-      ClusterState state, User user, JobSubmission job) {
+      ClusterState state, TermLog log, User user, JobSubmission job) {
     RowCountChange rule = job.options().findRowCountChange();
     if (rule == null) {
       return null;
     }
     Member current = Member.of(state.getSnapshot(job.snapshotName(), job.snapshotId()));
-    return new BaselineSelector(state, user, rule, current).createBaseline();
+    return new BaselineSelector(state, log, user, rule, current).createBaseline();
   }
 
   private RowCountBaseline createBaseline() {
-    List<Approval> approvals = new ArrayList<>();
     Member previous = null;
-    Long rowCount = rule.previousRowCount();
-    if (rowCount == null) {
+    if (rule.previousRowCount() == null) {
       previous =
           rule.previousSnapshot() == null
               ? findPreviousSnapshot()
               : Member.of(state.getSnapshot(rule.previousSnapshot()));
     }
-    if (previous != null) {
-      Permissions.checkReader(
-          user,
-          "the previous snapshot of '%s'; pass --previous-snapshot or --previous-rows"
-              .formatted(current.name()),
-          previous.access());
-      rowCount = previous.rowCount();
-      if (rule.previousSnapshot() == null) {
-        approvals.add(Approval.ofPass(previous.id(), user.name(), rule));
-      }
+    if (previous == null) {
+      return new RowCountBaseline(null, rule.previousRowCount(), List.of());
     }
-    if (previous != null && previous.id().equals(current.id())) {
+    Permissions.checkReader(
+        user,
+        "the previous snapshot of '%s'; pass --previous-snapshot or --previous-rows"
+            .formatted(current.name()),
+        previous.access());
+    List<Approval> approvals = new ArrayList<>();
+    if (rule.previousSnapshot() == null) {
+      approvals.add(Approval.ofPass(previous.id(), user.name(), rule));
+    }
+    if (previous.id().equals(current.id())) {
       approvals.add(Approval.ofAcceptance(current.id(), user.name()));
-    } else if (rowCount == null || rule.allowsChange(rowCount, current.rowCount())) {
-      approvals.add(Approval.ofPass(current.id(), user.name(), rule));
     }
     return new RowCountBaseline(
-        previous == null ? null : new SnapshotBinding(previous.name(), previous.id()),
-        rowCount,
-        approvals);
+        new SnapshotBinding(previous.name(), previous.id()), previous.rowCount(), approvals);
   }
 
   /** Returns null for the first snapshot of a series, and an accepted snapshot itself. */
   private @Nullable Member findPreviousSnapshot() {
-    // Before the history, so that a concurrent deletion leaves a snapshot in one of the two.
-    List<Member> existing = state.listSnapshots().stream().map(Member::of).toList();
-    SeriesHistory.Image history = state.getSeriesHistory();
-    Set<Approval> approvals =
-        Stream.concat(history.approvals().stream(), listApprovalsOfOlderChecks())
-            .filter(approval -> listApprovers().contains(approval.userName()))
-            .collect(Collectors.toSet());
-    Set<String> acceptedIds = new HashSet<>();
-    Set<String> passedIds = new HashSet<>();
-    for (Approval approval : approvals) {
-      String id = approval.snapshotId();
-      if (approval.equals(Approval.ofAcceptance(id, approval.userName()))) {
-        acceptedIds.add(id);
-      } else if (approval.equals(Approval.ofPass(id, approval.userName(), rule))) {
-        passedIds.add(id);
-      }
-    }
-    if (acceptedIds.contains(current.id())) {
-      return current;
-    }
-    Map<String, Member> membersById = new LinkedHashMap<>();
-    Stream.concat(history.deletedSnapshots().stream(), existing.stream())
-        .filter(member -> member.access().owner().equals(current.access().owner()))
-        .forEach(member -> membersById.put(member.id(), member));
-    List<Member> earlier = listEarlierSnapshots(List.copyOf(membersById.values()));
-    if (earlier.stream().map(Member::id).anyMatch(passedIds::contains)) {
-      return earlier.get(
-          findLastIndex(earlier, id -> passedIds.contains(id) || acceptedIds.contains(id)));
-    }
-    // These limits are new to the series. They are applied to what no check has approved yet.
-    Set<String> approvedIds =
-        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
-    return earlier.stream()
-        .skip(findLastIndex(earlier, approvedIds::contains))
-        .reduce((baseline, next) ->
-            rule.allowsChange(baseline.rowCount(), next.rowCount()) ? next : baseline)
-        .orElse(null);
-  }
-
-  private List<String> listApprovers() {
-    return List.of(user.name(), current.access().owner());
-  }
-
-  /** Returns the series before the current snapshot, in its order. */
-  private List<Member> listEarlierSnapshots(List<Member> members) {
-    record Entry(Member member, SeriesName name) {}
-    SeriesName name = SeriesName.parseName(current.name());
-    List<Entry> entries =
-        members.stream()
-            .map(member -> new Entry(member, SeriesName.parseName(member.name())))
-            .toList();
-    if (entries.stream().map(Entry::name).anyMatch(name::isAmbiguousWith)) {
+    if (TEMPORARY_NAME.matcher(current.name()).matches()) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,
-          ("row_count_change: the numbers in '%s' may tell tables or versions apart. Pass"
-                  + " --previous-snapshot or --previous-rows, or end the names with a date or a"
-                  + " version, such as -2027-01-31, -2027-01-31T14 or -v7")
-              .formatted(current.name()));
+          "row_count_change: a table without a named snapshot has no previous one; set previous_rows or previous_snapshot in the rule");
     }
-    return entries.stream()
+    // Before the history, so that a concurrent deletion leaves a snapshot or a pass in one of them.
+    List<Member> existing = state.listSnapshots().stream().map(Member::of).toList();
+    List<JobRecord> checks =
+        state.readJobs(JobTable::listJobs).stream()
+            .filter(job -> job.findVerdict() != null && isApprover(job.submission().owner()))
+            .toList();
+    SeriesHistory.Image history = state.getSeriesHistory();
+    List<Approval> recorded =
+        history.approvals().stream().filter(approval -> isApprover(approval.userName())).toList();
+    // Release 0.3.0 recorded no approvals, so the stored checks count too.
+    List<Approval> approvals = new ArrayList<>(recorded);
+    checks.stream()
+        .flatMap(job -> Stream.ofNullable(Approval.findApproval(job)))
+        .forEach(approvals::add);
+    if (approvals.stream()
+        .filter(BaselineSelector::isAcceptance)
+        .map(Approval::snapshotId)
+        .anyMatch(current.id()::equals)) {
+      return current;
+    }
+    List<Member> members =
+        Stream.concat(history.deletedSnapshots().stream(), existing.stream())
+            .filter(member -> member.access().owner().equals(current.access().owner()))
+            .toList();
+    List<Member> earlier = listEarlierSnapshots(members);
+    if (findLastIndex(earlier, recorded, _ -> true) < 0) {
+      Member lost = findBaselineOfOlderFailure(checks, members);
+      if (lost != null) {
+        approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
+        earlier = listEarlierSnapshots(Stream.concat(Stream.of(lost), members.stream()).toList());
+      }
+    }
+    checkUnambiguous(members, earlier.isEmpty());
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, checks);
+  }
+
+  private Member selectSnapshot(
+      List<Member> earlier, List<Approval> approvals, List<JobRecord> checks) {
+    int start =
+        findLastIndex(earlier, approvals, this::hasSameLimits) < 0
+            ? findLastIndex(earlier, approvals, _ -> true)
+            : findLastIndex(earlier, approvals, each -> hasSameLimits(each) || isAcceptance(each));
+    Stream<Member> candidates;
+    if (start >= 0) {
+      Set<String> approvedIds =
+          approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
+      candidates = earlier.stream().skip(start).filter(member -> approvedIds.contains(member.id()));
+    } else {
+      // The rule is new to the series, so no snapshot can have passed it yet.
+      Set<String> failedIds =
+          new LatestChecks(checks)
+              .listChecks().stream()
+                  .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
+                  .map(job -> job.submission().snapshotId())
+                  .collect(Collectors.toSet());
+      boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
+      candidates =
+          earlier.stream().filter(member -> hasOnlyFailures || !failedIds.contains(member.id()));
+    }
+    // A loss that only more lenient limits have passed must not become the baseline of these.
+    return candidates
+        .reduce((baseline, next) ->
+            rule.allowsChange(baseline.rowCount(), next.rowCount()) ? next : baseline)
+        .orElseThrow();
+  }
+
+  private boolean isApprover(String userName) {
+    return userName.equals(user.name()) || userName.equals(current.access().owner());
+  }
+
+  private boolean hasSameLimits(Approval approval) {
+    return approval.equals(Approval.ofPass(approval.snapshotId(), approval.userName(), rule));
+  }
+
+  private static boolean isAcceptance(Approval approval) {
+    return approval.equals(Approval.ofAcceptance(approval.snapshotId(), approval.userName()));
+  }
+
+  /**
+   * Returns the series before the current snapshot, in its order.
+   *
+   * @param members with the latest snapshot of each name last
+   */
+  private List<Member> listEarlierSnapshots(List<Member> members) {
+    record Entry(Member member, SeriesName name) {}
+    // A snapshot replaces the deleted one of its name. Without a version, it succeeds that one.
+    boolean hasVersion = !name.version().isEmpty();
+    Map<String, Member> membersByKey = new LinkedHashMap<>();
+    members.forEach(member -> membersByKey.put(hasVersion ? member.name() : member.id(), member));
+    return membersByKey.values().stream()
+        .map(member -> new Entry(member, SeriesName.parseName(member.name())))
         .filter(entry -> entry.name.hasSameSeries(name))
-        // Without a version, the series is the deleted snapshots of the same name.
         .filter(entry ->
-            name.version().isEmpty()
-                ? !entry.member.id().equals(current.id())
-                : entry.name.compareVersions(name) < 0)
+            hasVersion
+                ? entry.name.compareVersions(name) < 0
+                : !entry.member.id().equals(current.id()))
         .sorted(
             Comparator.comparing(Entry::name, SeriesName::compareVersions)
                 .thenComparingLong(entry -> entry.member.createTimeMillis()))
@@ -161,32 +200,72 @@ public final class BaselineSelector {
         .toList();
   }
 
-  /** Release 0.3.0 recorded no approvals, so its stored checks stand for them. */
-  private Stream<Approval> listApprovalsOfOlderChecks() {
-    return state.readJobs(JobTable::listJobs).stream()
-        .filter(job -> job.submission().baseline() == null)
-        .flatMap(job -> Stream.ofNullable(findApproval(job)));
+  /**
+   * @param isFirst whether the current snapshot would start a series, and so skip the rule
+   */
+  private void checkUnambiguous(List<Member> members, boolean isFirst) {
+    if (members.stream()
+        .map(member -> SeriesName.parseName(member.name()))
+        .anyMatch(other ->
+            name.isAmbiguousWith(other)
+                || (isFirst && (name.extendsSeriesOf(other) || other.extendsSeriesOf(name))))) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("row_count_change: the numbers in '%s' and in another snapshot's name may tell tables"
+                  + " or versions apart. Pass --previous-snapshot or --previous-rows, or end the"
+                  + " names with a date or a version, such as -2027-01-31, -2027-01-31T14 or -v7")
+              .formatted(current.name()));
+    }
   }
 
-  private static @Nullable Approval findApproval(JobRecord job) {
-    JobSubmission check = job.submission();
-    RowCountChange checkedRule = check.options().findRowCountChange();
-    if (checkedRule == null
-        || job.listVerdicts().stream()
-            .noneMatch(verdict ->
-                verdict.kind().equals(RuleVerdict.ROW_COUNT_CHANGE_KIND)
-                    && verdict.status() == RuleVerdict.Status.PASSED)) {
+  /**
+   * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one against which the series last
+   * broke the rule under that release, from the check's report, unless {@code members} has it.
+   */
+  private @Nullable Member findBaselineOfOlderFailure(
+      List<JobRecord> checks, List<Member> members) {
+    JobRecord failure =
+        checks.stream()
+            .filter(this::isOlderFailureOfSeries)
+            .max(Comparator.comparingLong(JobRecord::finishTimeMillis))
+            .orElse(null);
+    if (failure == null) {
       return null;
     }
-    return check.snapshotName().equals(checkedRule.previousSnapshot())
-        ? Approval.ofAcceptance(check.snapshotId(), check.owner())
-        : Approval.ofPass(check.snapshotId(), check.owner(), checkedRule);
+    for (JsonObject check : log.readReport(failure).getObjects("checks")) {
+      String previousName = check.findString("previous_snapshot");
+      if (previousName != null
+          && members.stream().map(Member::name).noneMatch(previousName::equals)) {
+        return Member.ofUnrecorded(
+            new SnapshotBinding(previousName, "previous-" + failure.getId()),
+            check.getLong("previous_row_count"),
+            current.access().owner(),
+            failure.submission().owner());
+      }
+    }
+    return null;
   }
 
-  /** Returns 0 if no snapshot matches. */
-  private static int findLastIndex(List<Member> members, Predicate<String> matchesId) {
-    int index = Math.max(0, members.size() - 1);
-    while (index > 0 && !matchesId.test(members.get(index).id())) {
+  private boolean isOlderFailureOfSeries(JobRecord job) {
+    JobSubmission check = job.submission();
+    RuleVerdict.Status status = SeriesHistory.findChangeStatus(job);
+    return check.baseline() == null
+        && (status == RuleVerdict.Status.FAILED || status == RuleVerdict.Status.WARNED)
+        && check.options().findUnresolvedChange() != null
+        && state.getAccess(check).owner().equals(current.access().owner())
+        && SeriesName.parseName(check.snapshotName()).hasSameSeries(name);
+  }
+
+  /** Returns the index of the last member that has a matching approval, or -1. */
+  private static int findLastIndex(
+      List<Member> members, List<Approval> approvals, Predicate<Approval> matchesApproval) {
+    Set<String> ids =
+        approvals.stream()
+            .filter(matchesApproval)
+            .map(Approval::snapshotId)
+            .collect(Collectors.toSet());
+    int index = members.size() - 1;
+    while (index >= 0 && !ids.contains(members.get(index).id())) {
       index--;
     }
     return index;

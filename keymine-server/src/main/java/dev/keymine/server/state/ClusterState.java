@@ -482,13 +482,12 @@ public final class ClusterState implements ReplicatedState {
         withdrawals.forEach(withdrawal -> jobs.withdrawDriver(withdrawal, timeMillis));
         starts.forEach(start -> jobs.startDriver(start.queued(), start.placement()));
       }
-      case Command.CommitResult(var driver, var result, var timeMillis, var keepsSavedLevels) ->
-          jobs.commitResult(
-              driver,
-              Objects.requireNonNullElse(keepsSavedLevels, false)
-                  ? result.keepSavedLevels(jobs.getCurrentJob(driver).result())
-                  : result,
-              timeMillis);
+      case Command.CommitResult(var driver, var result, var timeMillis, var keepsSavedLevels) -> {
+        StoredResult saved = jobs.getCurrentJob(driver).result();
+        boolean keepsLevels = Objects.requireNonNullElse(keepsSavedLevels, false);
+        jobs.commitResult(driver, keepsLevels ? result.keepSavedLevels(saved) : result, timeMillis);
+        seriesHistory.addPass(jobs.getJob(driver.jobId()));
+      }
       case Command.AddVerdicts(var jobId, var verdicts) -> jobs.addVerdicts(jobId, verdicts);
       case Command.FailJob(var driver, var reason, var message, var timeMillis) ->
           jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
@@ -591,8 +590,8 @@ public final class ClusterState implements ReplicatedState {
       }
     }
     String jobId = jobs.submitJob(submission, unreadableFileIds);
-    if (submission.baseline() != null && jobId.equals(submission.id())) {
-      submission.baseline().approvals().forEach(seriesHistory::addApproval);
+    if (jobId.equals(submission.id())) {
+      seriesHistory.addSubmittedJob(jobs.getJob(jobId), this);
     }
     return jobId;
   }

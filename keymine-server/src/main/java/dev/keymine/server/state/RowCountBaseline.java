@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot null if the contract states the row count, or if there is none
  * @param rowCount null for the first snapshot of a series
- * @param approvals what the submit adds to the {@link SeriesHistory}
+ * @param approvals what the submit adds to the {@link SeriesHistory}: the use of {@code snapshot}
+ *     as the baseline of these limits, and an acceptance
  */
 public record RowCountBaseline(
     @Nullable SnapshotBinding snapshot,

@@ -2,12 +2,15 @@ package dev.keymine.server.state;
 
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.RowCountChange;
+import dev.keymine.api.RuleVerdict;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.server.auth.SnapshotAccess;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,11 +40,18 @@ public final class SeriesHistory {
           view.createTimeMillis(),
           SnapshotAccess.of(view));
     }
+
+    /** A snapshot that release 0.3.0 deleted, of which {@code reader} has seen the row count. */
+    static Member ofUnrecorded(
+        SnapshotBinding snapshot, long rowCount, String owner, String reader) {
+      return new Member(
+          snapshot.id(), snapshot.name(), rowCount, 0, new SnapshotAccess(owner, List.of(reader)));
+    }
   }
 
   /**
-   * A snapshot's row count has passed these limits in a check of {@code userName}. Without limits,
-   * that user has accepted it, for every contract.
+   * A snapshot has passed a check of {@code userName} with these limits, or was the baseline of
+   * one. Without limits, that user has accepted it, for every contract.
    */
   public record Approval(
       String snapshotId,
@@ -54,6 +64,24 @@ public final class SeriesHistory {
 
     static Approval ofAcceptance(String snapshotId, String userName) {
       return new Approval(snapshotId, userName, null, null);
+    }
+
+    /** Returns null unless {@code job} is a complete check that approves its snapshot. */
+    static @Nullable Approval findApproval(JobRecord job) {
+      JobSubmission check = job.submission();
+      RowCountChange rule = check.options().findRowCountChange();
+      RuleVerdict.Status status = findChangeStatus(job);
+      // Release 0.3.0 also skipped the rule after the first snapshot of a series.
+      boolean isFirst = status == RuleVerdict.Status.SKIPPED && check.baseline() != null;
+      if (rule == null || (status != RuleVerdict.Status.PASSED && !isFirst)) {
+        return null;
+      }
+      if (check.snapshotName().equals(rule.previousSnapshot())) {
+        return ofAcceptance(check.snapshotId(), check.owner());
+      }
+      return job.findVerdict() == RuleVerdict.Status.FAILED
+          ? null
+          : ofPass(check.snapshotId(), check.owner(), rule);
     }
   }
 
@@ -74,6 +102,43 @@ public final class SeriesHistory {
     if (image != null) {
       image.approvals.forEach(this::addApproval);
       image.deletedSnapshots.forEach(this::addDeletedSnapshot);
+    }
+  }
+
+  /** Returns the verdict of {@code row_count_change}, or null if {@code job} has none. */
+  static RuleVerdict.@Nullable Status findChangeStatus(JobRecord job) {
+    return job.listVerdicts().stream()
+        .filter(verdict -> verdict.kind().equals(RuleVerdict.ROW_COUNT_CHANGE_KIND))
+        .map(RuleVerdict::status)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Records the baseline of a check, also if only a report of release 0.3.0 had its row count. */
+  void addSubmittedJob(JobRecord job, ClusterState state) {
+    JobSubmission check = job.submission();
+    RowCountBaseline baseline = check.baseline();
+    if (baseline == null) {
+      return;
+    }
+    baseline.approvals().forEach(this::addApproval);
+    SnapshotBinding previous = baseline.snapshot();
+    if (previous != null
+        && state.findSnapshot(previous) == null
+        && findDeletedSnapshot(previous.id()) == null) {
+      long rowCount = Objects.requireNonNull(baseline.rowCount());
+      addDeletedSnapshot(
+          Member.ofUnrecorded(previous, rowCount, state.getAccess(check).owner(), check.owner()));
+    }
+    // A stored result completes the job at once.
+    addPass(job);
+  }
+
+  /** Jobs of releases before 0.4.0 add nothing, so that their logs replay to the same state. */
+  void addPass(JobRecord job) {
+    Approval approval = job.submission().baseline() == null ? null : Approval.findApproval(job);
+    if (approval != null) {
+      addApproval(approval);
     }
   }
 

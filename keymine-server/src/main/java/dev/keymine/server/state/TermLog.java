@@ -1,10 +1,14 @@
 package dev.keymine.server.state;
 
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.server.protocol.DriverId;
 import dev.keymine.server.protocol.ResultSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** The replicated log as the leader of one term uses it. A refused command throws its error. */
@@ -60,6 +64,19 @@ public record TermLog(ReplicatedStore store, long term, StateQuota quota) {
   /** Returns once the local state has every command that was committed before the call. */
   public void awaitReadBarrier() {
     store.awaitReadBarrier();
+  }
+
+  /** Returns the report of a complete check. */
+  public JsonObject readReport(JobRecord job) {
+    try {
+      return JsonObject.parse(
+          store
+              .getFiles()
+              .getVerifiedContent(Objects.requireNonNull(job.result()).file())
+              .readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String decodeReply(byte[] reply) {
