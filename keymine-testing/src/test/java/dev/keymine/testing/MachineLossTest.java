@@ -26,6 +26,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.lattice.ColumnShape;
+import dev.keymine.lattice.ProfileResult;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -223,27 +224,38 @@ class MachineLossTest {
     }
   }
 
+  /** The lost shard is the largest, and has other values. Each id has two adjacent rows. */
   @Test
-  void keepsTheColumnShapesOfALostLargestShard() throws IOException {
+  void keepsTheInputsOfTheRankingOnSegments() throws IOException {
     RandomTable mixed =
         new RandomTable(
-            2,
-            IntStream.range(0, 601)
-                .mapToObj(row -> List.of("" + row, (row % 3 == 0 ? "word " : "word-") + row))
+            3,
+            IntStream.range(0, 90_001)
+                .mapToObj(row ->
+                    List.of(
+                        row % 3 + "-" + row / 6,
+                        "" + row % 7,
+                        (row % 3 == 0 ? "word " : "word-") + row))
                 .toList());
     try (Scenario scenario = new Scenario(root, 3)) {
       Snapshot snapshot = scenario.createSnapshot(mixed, 1);
-      CompletableFuture<JobOutcome> job = scenario.startJob(DRIVER_ID, 1, snapshot, CONFIG);
+      CompletableFuture<JobOutcome> job =
+          scenario.startJob(DRIVER_ID, 1, snapshot, SearchConfig.DEFAULT);
       scenario.waitUntilRedundant(snapshot, snapshot.countRows());
+      scenario.resumeSearch();
+      ProfileResult expected = Futures.await(job).result();
 
       scenario.destroyWorker(DRIVER_ID);
-      job.cancel(true);
-      job = scenario.startJob(VICTIM_ID, 2, snapshot, CONFIG);
-      scenario.resumeSearch();
+      ProfileResult actual =
+          Futures.await(scenario.startJob(VICTIM_ID, 2, snapshot, SearchConfig.DEFAULT)).result();
 
-      assertExact(job, mixed);
-      assertThat(Futures.await(job).result().columns().getLast().shape().kind())
-          .isEqualTo(ColumnShape.Kind.TEXT);
+      assertThat(actual.columns()).isEqualTo(expected.columns());
+      assertThat(actual.columns().getLast().shape().kind()).isEqualTo(ColumnShape.Kind.TEXT);
+      assertThat(actual.classStatistics())
+          .usingRecursiveComparison()
+          // The default tolerance exceeds the rates.
+          .withComparatorForType(Float::compare, Float.class)
+          .isEqualTo(expected.classStatistics());
     }
   }
 

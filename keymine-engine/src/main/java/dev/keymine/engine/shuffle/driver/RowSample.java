@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -64,8 +66,14 @@ public final class RowSample implements CodeSource {
       rows.addAll(chunk.codes(), chunk.codes()[0].length);
     }
     int rowCount = rows.size();
+    Map<Integer, SetList> adjacentRowsByShard = new TreeMap<>();
     for (SampleRows.ChunkSample chunk : chunks) {
-      rows.addAll(chunk.adjacentCodes(), chunk.adjacentCodes()[0].length);
+      adjacentRowsByShard
+          .computeIfAbsent(chunk.shardIndex(), _ -> new SetList(columnIndexes.length))
+          .addAll(chunk.adjacentCodes(), chunk.adjacentCodes()[0].length);
+    }
+    for (SetList adjacentRows : adjacentRowsByShard.values()) {
+      rows.addAll(adjacentRows.getWords(), adjacentRows.size() / 2 * 2);
     }
     long[][] codes = rows.toArrays();
     long[][] codesByColumn = new long[session.table.getEncoding().columns().size()][];

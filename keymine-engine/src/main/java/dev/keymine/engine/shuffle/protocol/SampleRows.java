@@ -11,7 +11,8 @@ public record SampleRows(
   /**
    * {@code codes[c][i]} is the code of row {@code i} in the c-th requested column.
    *
-   * @param adjacentCodes the rows {@code 2 * i} and {@code 2 * i + 1} are adjacent in a shard
+   * @param adjacentCodes over all chunks of a shard, the rows {@code 2 * i} and {@code 2 * i + 1}
+   *     are adjacent; the last may lack its successor
    */
   public record ChunkSample(
       int shardIndex, long firstRow, long[][] codes, long[][] adjacentCodes) {}

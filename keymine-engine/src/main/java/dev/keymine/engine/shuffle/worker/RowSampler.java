@@ -24,7 +24,9 @@ final class RowSampler {
     compute.runAll(
         chunks.size(), i -> samples[i] = sampleChunk(chunks.get(i), firstRows[i], request));
     return new SampleRows.Reply(
-        Arrays.stream(samples).filter(sample -> sample.codes()[0].length > 0).toList());
+        Arrays.stream(samples)
+            .filter(sample -> sample.codes()[0].length + sample.adjacentCodes()[0].length > 0)
+            .toList());
   }
 
   /** Takes each row with the requested probability, by drawing the gaps between sampled rows. */
@@ -36,20 +38,19 @@ final class RowSampler {
     for (long start = -(firstRow % BLOCK_ROW_COUNT);
         start < chunk.getRowCount();
         start += BLOCK_ROW_COUNT) {
-      SplittableRandom random =
-          new SplittableRandom(
-              (long) chunk.shardIndex() << 32 | (firstRow + start) / BLOCK_ROW_COUNT);
+      long blockIndex = (firstRow + start) / BLOCK_ROW_COUNT;
+      SplittableRandom random = new SplittableRandom((long) chunk.shardIndex() << 32 | blockIndex);
       double end = (double) Math.min(start + BLOCK_ROW_COUNT, chunk.getRowCount());
       for (double row = start - 1.0; row < end; ) {
         row += 1 + Math.floor(Math.log1p(-random.nextDouble()) * gapScale);
-
         if (row >= 0 && row < end) {
           sampled.add((int) row);
-          if (row + 1 < chunk.getRowCount()
-              && (long) row % ROWS_PER_ADJACENT_PAIR
-                  == chunk.chunkIndex() % ROWS_PER_ADJACENT_PAIR) {
-            adjacent.add((int) row).add((int) row + 1);
-          }
+        }
+        if (row >= -1 && row < end && startsPair((int) (row - start), blockIndex)) {
+          // A pair can span two chunks, each of which then sends its own row.
+          IntStream.of((int) row, (int) row + 1)
+              .filter(member -> member >= 0 && member < chunk.getRowCount())
+              .forEach(adjacent);
         }
       }
     }
@@ -58,6 +59,12 @@ final class RowSampler {
         firstRow,
         gatherRows(chunk, request.columnIndexes(), sampled.build().toArray()),
         gatherRows(chunk, request.columnIndexes(), adjacent.build().toArray()));
+  }
+
+  /** Returns whether a sampled row is sent with its successor, which is in the same block. */
+  private static boolean startsPair(int rowInBlock, long blockIndex) {
+    return rowInBlock + 1 < BLOCK_ROW_COUNT
+        && rowInBlock % ROWS_PER_ADJACENT_PAIR == blockIndex % ROWS_PER_ADJACENT_PAIR;
   }
 
   private static long[][] gatherRows(Chunk chunk, int[] columnIndexes, int[] rowIndexes) {
