@@ -44,7 +44,7 @@ final class Handshake {
   private static final byte[] SERVER_LABEL = "server".getBytes(StandardCharsets.US_ASCII);
 
   /** In place of a role: the server sends this byte back, and closes the connection. */
-  private static final byte PROBE = 2;
+  static final byte PROBE = 2;
 
   /** All connections of four other coordinators, should they share one address. */
   private static final int MAX_COORDINATOR_HANDSHAKES_PER_ADDRESS =

@@ -21,7 +21,10 @@ import java.util.function.Consumer;
 final class TcpProxy implements AutoCloseable {
   final Direction upstream = new Direction();
   final Direction downstream = new Direction();
+
+  /** Omits liveness probes, which a client sends whenever a loaded machine delays its peer. */
   final AtomicInteger acceptedCount = new AtomicInteger();
+
   final AtomicInteger openCount = new AtomicInteger();
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -59,7 +62,6 @@ final class TcpProxy implements AutoCloseable {
         Socket client = listener.accept();
         Socket server = new Socket(target.getAddress(), target.getPort());
         sockets.addAll(List.of(client, server));
-        acceptedCount.incrementAndGet();
         openCount.incrementAndGet();
         Thread.ofPlatform().daemon().start(() -> relayBytes(server, client, downstream));
         Thread.ofPlatform()
@@ -74,12 +76,16 @@ final class TcpProxy implements AutoCloseable {
     }
   }
 
-  private static void relayBytes(Socket source, Socket target, Direction direction) {
+  private void relayBytes(Socket source, Socket target, Direction direction) {
     try (source;
         target) {
       InputStream input = source.getInputStream();
       byte[] chunk = new byte[8192];
-      for (int length = input.read(chunk); length > 0; length = input.read(chunk)) {
+      int length = input.read(chunk);
+      if (direction == upstream && (length <= 0 || chunk[0] != Handshake.PROBE)) {
+        acceptedCount.incrementAndGet();
+      }
+      for (; length > 0; length = input.read(chunk)) {
         direction.byteCount.addAndGet(length);
         direction.observer.accept(new String(chunk, 0, length, StandardCharsets.ISO_8859_1));
         if (direction.corruptsNextChunk.getAndSet(false)) {
