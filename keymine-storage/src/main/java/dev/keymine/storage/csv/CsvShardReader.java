@@ -124,7 +124,7 @@ public final class CsvShardReader implements ShardReader {
     finished = true;
     CsvDialect dialect = validation.getDialect();
     if (dialect.refusesAmbiguousRows() && dialect.layoutRows() != CsvDialect.LayoutRows.KEEP) {
-      totalsRow.checkLastRow(file);
+      totalsRow.checkLastRow(file, dialect);
     }
     return null;
   }

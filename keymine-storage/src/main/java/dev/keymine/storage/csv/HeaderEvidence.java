@@ -32,7 +32,8 @@ record HeaderEvidence(int nameCount, int valueCount) {
     }
     int nameCount = 0;
     int valueCount = 0;
-    int weakValueCount = 0;
+    int repeatedOnceCount = 0;
+    int lastWordCount = 0;
     for (int i = 0; i < first.size(); i++) {
       String name = first.get(i);
       List<String> values = new ArrayList<>();
@@ -56,14 +57,17 @@ record HeaderEvidence(int nameCount, int valueCount) {
         valueCount += isName ? 0 : 1;
       } else if (name.equals(NULL_MARKER) || repeatCount > 1 || fitsPattern(name, values)) {
         valueCount++;
-      } else if (repeatCount == 1 || sharesLastWord(name, values)) {
-        weakValueCount++;
+      } else if (repeatCount == 1) {
+        repeatedOnceCount++;
+      } else if (sharesLastWord(name, values)) {
+        lastWordCount++;
       } else if (kind == FieldKind.TEXT && !kindRecurs && !values.isEmpty()) {
         nameCount++;
       }
     }
     // One name that recurs as a value ("name", "type"), or ends like one, is common in tables that
     // have a header.
+    int weakValueCount = repeatedOnceCount + (nameCount == 0 ? lastWordCount : 0);
     return new HeaderEvidence(
         nameCount, valueCount + (2 * weakValueCount > first.size() ? weakValueCount : 0));
   }

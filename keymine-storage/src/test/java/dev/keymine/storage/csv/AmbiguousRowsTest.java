@@ -63,7 +63,14 @@ class AmbiguousRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Total,Paris,14\n", "Total,,5\nShell,,9\n", "Totally,,1\n", "Total,,\n"})
+  @ValueSource(
+      strings = {
+        "Total,Paris,14\n",
+        "Total,,5\nShell,,9\n",
+        "Totally,,1\n",
+        "total,,5\nmen,,2\ntotal,,9\n",
+        "Total,,\n"
+      })
   void readsOtherRowsWithTheWordTotal(String lastRows) throws IOException {
     assertThat(readRows(writeFile("name,city,n\nEsso,Oslo,5\nBP,Moss,9\n" + lastRows)))
         .hasSize(2 + (int) lastRows.lines().count());
@@ -75,6 +82,9 @@ class AmbiguousRowsTest {
     assertThatThrownBy(() -> readRows(writeFile("An Freight,Di Hansen\n" + rows)))
         .hasMessageContainingAll("line 1 resembles data", "--no-header");
     assertThat(readRows(writeFile("Sea Freight,Contact Name\n" + rows))).hasSize(3);
+    String regions =
+        "Sales Region,Head Office,revenue\n" + "North Region,Oslo Office,7\n".repeat(3);
+    assertThat(readRows(writeFile(regions))).hasSize(3);
   }
 
   @Test
