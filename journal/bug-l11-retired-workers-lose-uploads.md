@@ -15,3 +15,4 @@ worker again until the repair has run, or deletes the named snapshots.
 **Cost.** A worker whose disk died with the last copy of an upload can be removed only after that snapshot is deleted.
 
 **Test.** `UploadRecoveryTest.refusesToRemoveAWorkerUntilAnotherLiveOneHasItsUploads`.
+The tester's script waits for uploads with exactly two copies. A copy of it that retires three workers of four lost none of 12 uploads; the repair was quick enough there that no removal was refused.

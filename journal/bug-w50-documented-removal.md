@@ -1,4 +1,4 @@
-# The documented removal did not fit every table
+# W50: the documented removal did not fit every table
 
 **Found by** an independent tester of the fixes to rules, from the manual's text.
 

@@ -1,4 +1,4 @@
-# The page uploaded a mix of two versions of a file
+# W48: the page uploaded a mix of two versions of a file
 
 **Found by** trying [W32](bug-w32-python-upload-mixes-versions.md) on the web page.
 

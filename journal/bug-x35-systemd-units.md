@@ -1,4 +1,4 @@
-# The systemd units disagreed with the manual
+# X35: the systemd units disagreed with the manual
 
 Noticed by an independent tester of the operator's tools, by reading.
 

@@ -1,4 +1,4 @@
-# Python skipped `row_count_change` on a local table
+# W49: Python skipped `row_count_change` on a local table
 
 **Found by** an independent tester of the fixes to rules.
 

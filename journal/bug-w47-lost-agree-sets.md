@@ -1,4 +1,4 @@
-# False items after an `OutOfMemoryError` on the driver
+# W47: false items after an `OutOfMemoryError` on the driver
 
 **Found by** an independent tester of the search, who suspected it from the code. An injected error then confirmed it.
 
