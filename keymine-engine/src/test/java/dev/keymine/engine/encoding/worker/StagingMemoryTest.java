@@ -1,0 +1,54 @@
+package dev.keymine.engine.encoding.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.encoding.worker.TestCluster.Settings;
+import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The heap of many small staged shards counts in the pool, which can reclaim it. */
+class StagingMemoryTest {
+  private static final int COLUMN_COUNT = 60;
+  private static final Settings SETTINGS = new Settings(16 << 20, 1L << 30, true, 64);
+
+  /** The objects of a staged column without values take about this much heap. */
+  private static final int MIN_COLUMN_BYTES = 1000;
+
+  @TempDir Path directory;
+
+  private static TestTable generateTable(int shardCount) {
+    return TestTable.generateTable(
+        1,
+        Collections.nCopies(COLUMN_COUNT, (random, _) -> Integer.toString(random.nextInt(9))),
+        IntStream.generate(() -> 1).limit(shardCount).toArray());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H19", message = "reserved bytes of staged shards")
+  void reservesTheColumnsOfStagedShardsAndReclaimsThem() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS)) {
+      MemoryPool pool = cluster.getWorker("w0").context().memory();
+      cluster.createSnapshot("small", generateTable(50), 1);
+      assertThat(pool.getReservedBytes())
+          .as("reserved bytes of staged shards")
+          .isGreaterThan(50L * COLUMN_COUNT * MIN_COLUMN_BYTES);
+
+      // Its staged shards take twice the pool.
+      cluster.createSnapshot("large", generateTable(500), 1);
+      TestTable table = generateTable(3);
+      Snapshot snapshot = cluster.createSnapshot("other", table, 1);
+      cluster.assertExact(cluster.encode(snapshot), table);
+
+      pool.reserve(pool.getCapacityBytes());
+      pool.release(pool.getCapacityBytes());
+      assertThat(pool.getReservedBytes()).isZero();
+    }
+  }
+}
