@@ -22,6 +22,7 @@ import dev.keymine.engine.runtime.RenewLease;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.worker.ShuffleOperators;
 import dev.keymine.engine.snapshot.SnapshotOperators;
+import dev.keymine.engine.validation.GroupMeasurer;
 import dev.keymine.engine.validation.ValidationOperators;
 import dev.keymine.engine.validation.band.CandidateOperators;
 import dev.keymine.engine.validation.band.DeviantOperators;
@@ -81,6 +82,7 @@ public final class WorkerEngine implements AutoCloseable {
     new WitnessOperators(context, shuffles).registerHandlers(router);
     new CandidateOperators(context).registerHandlers(router);
     new DeviantOperators(context, shuffles).registerHandlers(router);
+    new GroupMeasurer(context, shuffles).registerHandlers(router);
     new CountOperators(context, shuffles).registerHandlers(router);
     new ValidationOperators(context, baselines).registerHandlers(router);
     new IncrementalOperators(context, shuffles).registerHandlers(router);

@@ -207,7 +207,7 @@ class RewrittenFilesTest {
           case IN_UNKNOWN_SHARD -> rowIds[0] = NewRows.createRowId(1000, 0);
         }
         return new RowRequests.UnmatchedRows(
-            rowIds, rows.deletedDigests(), rows.comparedRowCounts());
+            rowIds, rows.deletedDigests(), rows.records(), rows.comparedRowCounts());
       });
       JobStatistics statistics = nights.profileNight();
       assertThat(statistics.reuse()).isNull();

@@ -110,7 +110,12 @@ public final class CoverReader {
    * that removes some.
    */
   public List<Branch> planBranches(PairRegion region, int[] order, List<ColumnSet> closures) {
-    NegativeCover.Contents contents = cover.getContents();
+    return planBranches(cover.getContents(), region, order, closures);
+  }
+
+  /** The same, for the present or earlier {@code contents} of the cover. */
+  public List<Branch> planBranches(
+      NegativeCover.Contents contents, PairRegion region, int[] order, List<ColumnSet> closures) {
     PackedSets packed = contents.getPackedSets();
     long maxCount = getMaxSelectionCount();
     RegionSelector selector = new RegionSelector(region, session.compute);

@@ -184,7 +184,7 @@ final class LatticeSearch {
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;
-    if (!history.loadBaseline()) {
+    if (!history.loadBaseline(sample)) {
       shuffler.retainSmallTable(selectedColumns);
     }
     Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;

@@ -15,6 +15,7 @@ import dev.keymine.engine.incremental.driver.Inheritance;
 import dev.keymine.engine.incremental.driver.ReuseException;
 import dev.keymine.engine.incremental.protocol.ColumnMapping;
 import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
@@ -67,12 +68,13 @@ final class SearchHistory {
   /**
    * Loads an earlier baseline, if there is one, and returns whether the search has inherited it.
    */
-  boolean loadBaseline() {
+  boolean loadBaseline(RowSample sample) {
     if (!loaded
         && (specification.savesBaseline() || !specification.previousSnapshotIds().isEmpty())) {
       try {
         inheritance =
-            session.statistics.measureTime("baseline_load_microseconds", this::inheritBaseline);
+            session.statistics.measureTime(
+                "baseline_load_microseconds", () -> inheritBaseline(sample));
       } catch (RuntimeException e) {
         session.statistics.setNoReuseReason(
             Objects.requireNonNull(ReuseException.unwrapOrThrow(e).getMessage()));
@@ -82,9 +84,10 @@ final class SearchHistory {
     return inheritance != null;
   }
 
-  private Inheritance inheritBaseline() {
+  private Inheritance inheritBaseline(RowSample sample) {
 
-    Inheritance inherited = Inheritance.create(session, specification, selectedColumns, baselines);
+    Inheritance inherited =
+        Inheritance.create(session, specification, selectedColumns, sample, baselines);
     long newRowCount = inherited.newRows().countRows();
     session.statistics.setReuse(
         new JobStatistics.Reuse(

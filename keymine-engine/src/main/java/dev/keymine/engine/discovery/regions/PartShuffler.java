@@ -41,6 +41,12 @@ final class PartShuffler {
   /** Columns that are less selective would need too many splits to balance the load. */
   private static final double MIN_SPREADING_BITS = 0.5;
 
+  /** A column that adds less selectivity on the sampled heavy rows may be constant on them. */
+  private static final double MAX_CONSTANT_BITS = 0.02;
+
+  /** Each further filter leaves about one in {@link #MIN_BUCKET_COUNT} of the light values. */
+  private static final int MAX_REFINEMENT_COUNT = 3;
+
   /** The copies of a heavy value's new rows may take this share of a reducer's capacity. */
   private static final double MAX_COPIED_SHARE = 0.4;
 
@@ -67,6 +73,12 @@ final class PartShuffler {
    * balanced}, a value is heavy only if no reducer could hold it. Thread-safe.
    */
   @Nullable RegionSplit searchPart(RegionPart part, boolean balanced, Shuffler lane) {
+    return searchPart(part, balanced, lane, /* refinementCount= */ 0);
+  }
+
+  /** {@code refinementCount} is the number of the part's filters that are on its own route. */
+  private @Nullable RegionSplit searchPart(
+      RegionPart part, boolean balanced, Shuffler lane, int refinementCount) {
 
     PairScope scope =
         state.pairScope != null && state.pairScope.coversRegions() ? state.pairScope : null;
@@ -92,6 +104,25 @@ final class PartShuffler {
       return null;
     }
     double[] gains = measureSelectivity(heavyPart);
+    // A split by a column that is constant on the heavy rows leaves them together, so such columns
+    // would cost a shuffle for each of their subsets.
+    ColumnSet candidates = selectConstantCandidates(part.region(), gains);
+    if (savesSplits(part.region(), candidates)) {
+      HeavyConstants constants =
+          HeavyConstants.findConstants(session, state.space, heavyPart, candidates);
+      if (!constants.columns().equals(candidates)
+          && constants.hasLightValues()
+          && refinementCount < MAX_REFINEMENT_COUNT) {
+        // The next plan has another seed, and so separates those values from the heavy ones.
+        shuffleRows(part, lightRows, lane);
+        return searchPart(heavyPart, balanced, lane, refinementCount + 1);
+      }
+      if (savesSplits(part.region(), constants.columns())) {
+        session.statistics.addCount("constant_heavy_parts", 1);
+        shuffleRows(part, lightRows, lane);
+        return searchConstantRows(heavyPart, constants.columns(), balanced, lane);
+      }
+    }
     // Senders merge the rows of a narrow check, so it alone copes with a heavy value of a whole
     // LHS.
     if (!state.callExclusively(
@@ -106,12 +137,51 @@ final class PartShuffler {
     if (state.planBranches(rest, order).isEmpty()) {
       return null;
     }
-    if (balanced && Arrays.stream(gains).allMatch(gain -> gain < MIN_SPREADING_BITS)) {
-      return searchPart(part, /* balanced= */ false, lane);
+    if (balanced && Arrays.stream(order).allMatch(bit -> gains[bit] < MIN_SPREADING_BITS)) {
+      return searchPart(part, /* balanced= */ false, lane, refinementCount);
     }
     session.statistics.addCount("heavy_splits", 1);
     shuffleRows(part, lightRows, lane);
     return new RegionSplit(state, new RegionPart(rest, part.route(), heavyPart.scope()), order);
+  }
+
+  private static ColumnSet selectConstantCandidates(PairRegion region, double[] gains) {
+    ColumnSet columns = region.allowed().union(region.excluded());
+    return columns
+        .retainBelow(0)
+        .with(
+            Arrays.stream(columns.toArray())
+                .filter(bit -> gains[bit] < MAX_CONSTANT_BITS)
+                .toArray());
+  }
+
+  private static boolean savesSplits(PairRegion region, ColumnSet constants) {
+    return constants.size() > 1 || !constants.intersect(region.excluded()).isEmpty();
+  }
+
+  /**
+   * Searches a part all of whose pairs agree on {@code constants}. A pair that violates an LHS also
+   * violates that LHS with those columns, so they join the path, at no cost to a limit.
+   */
+  private @Nullable RegionSplit searchConstantRows(
+      RegionPart part, ColumnSet constants, boolean balanced, Shuffler lane) {
+    PairRegion region = part.region();
+    ColumnSet closure = state.space.computeClosure(constants);
+    if (!closure.intersect(region.excluded()).isEmpty() || closure.containsAll(region.rhs())) {
+      return null;
+    }
+    return searchPart(
+        new RegionPart(
+            new PairRegion(
+                region.path().union(closure),
+                region.allowed().minus(closure),
+                region.excluded(),
+                region.rhs().minus(closure),
+                region.extensionLimit()),
+            part.route().union(constants),
+            part.scope()),
+        balanced,
+        lane);
   }
 
   /**
@@ -228,13 +298,15 @@ final class PartShuffler {
                 .searchPart(part, firstWave.getAndSet(false)));
   }
 
-  /** Returns, by bit, the selectivity in bits that an allowed column adds to the route. */
+  /**
+   * Returns, by bit, the selectivity in bits that an allowed or excluded column adds to the route.
+   */
   private double[] measureSelectivity(RegionPart part) {
     RowSample rows = sample.selectRows(part.scope());
     double routeBits =
         rows.countValues(streams.getColumnIndexes(part.route())).getSelectivityBits();
     double[] gains = new double[state.space.getBitCount()];
-    for (int bit : part.region().allowed().toArray()) {
+    for (int bit : part.region().allowed().union(part.region().excluded()).toArray()) {
       int[] columnIndexes = streams.getColumnIndexes(part.route().with(bit));
       gains[bit] = rows.countValues(columnIndexes).getSelectivityBits() - routeBits;
     }

@@ -5,7 +5,6 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ColumnSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,8 @@ public final class WaveSearch {
   /** The first slice is omitted if the largest bucket has over this many times its rows. */
   private static final int MAX_BUCKET_SLICE_RATIO = 2;
 
+  private final ClusterSession session;
+  private final SearchState state;
   private final TaskSender tasks;
   private final Wave wave;
   private final int streamIndex;
@@ -38,6 +39,8 @@ public final class WaveSearch {
       Wave wave,
       int streamIndex,
       ColumnSet sentColumns) {
+    this.session = session;
+    this.state = state;
     tasks = new TaskSender(session, state, wave.getLaneIndex(), sentColumns);
     this.wave = wave;
     this.streamIndex = streamIndex;
@@ -58,6 +61,7 @@ public final class WaveSearch {
    *     so report many that are not maximal while the cover knows little of the region.
    */
   public void searchPart(RegionPart part, boolean sliced) {
+    RoundMonitor monitor = new RoundMonitor(session, state, part.region());
     int start = 0;
     int maxCount = Arrays.stream(partitionCounts).reduce(1, Math::max);
     int firstEnd = Math.ceilDiv(maxCount, SLICE_GROWTH * SLICE_GROWTH);
@@ -71,7 +75,12 @@ public final class WaveSearch {
         end *= SLICE_GROWTH) {
       Map<Integer, boolean[]> pending = selectPartitions(start, end);
       while (!pending.isEmpty()) {
-        runRound(part, pending, /* isLastSlice= */ end >= maxCount);
+        boolean isLastSlice = end >= maxCount;
+        addReplies(
+            part,
+            pending,
+            monitor.monitorRound(
+                listWorkerIds(pending), () -> runRound(part, pending, isLastSlice)));
       }
       start = end;
     }
@@ -81,7 +90,7 @@ public final class WaveSearch {
   public boolean trySearchPart(RegionPart part) {
     Map<Integer, boolean[]> pending = selectPartitions(0, MAX_PARTITION_COUNT);
     if (!pending.isEmpty()) {
-      runRound(part, pending, /* isLastSlice= */ false);
+      addReplies(part, pending, runRound(part, pending, /* isLastSlice= */ false));
     }
     return pending.isEmpty();
   }
@@ -100,22 +109,29 @@ public final class WaveSearch {
     return skippedByReducer;
   }
 
-  /** Searches the {@code pending} partitions once, and removes those that are finished. */
-  private void runRound(RegionPart part, Map<Integer, boolean[]> pending, boolean isLastSlice) {
-    List<Integer> indexes = List.copyOf(pending.keySet());
-    List<String> workerIds = new ArrayList<>();
-    indexes.forEach(index -> workerIds.add(wave.getPart(index).getWorkerId()));
+  private List<String> listWorkerIds(Map<Integer, boolean[]> pending) {
+    return pending.keySet().stream().map(index -> wave.getPart(index).getWorkerId()).toList();
+  }
+
+  /** Searches the {@code pending} partitions once. */
+  private List<ValidateRows.Reply> runRound(
+      RegionPart part, Map<Integer, boolean[]> pending, boolean isLastSlice) {
     TaskSender.SentTask task =
-        tasks.sendTask(part, wave.getPart(0).getInput(streamIndex), workerIds);
-    List<ValidateRows.Reply> replies =
-        wave.callReducers(
-            indexes,
-            (index, rows) ->
-                task.createRequest(
-                    rows.getInput(streamIndex),
-                    rows.getRecordCount(streamIndex),
-                    Objects.requireNonNull(pending.get(index))),
-            reply -> isLastSlice && reply.isFinished());
+        tasks.sendTask(part, wave.getPart(0).getInput(streamIndex), listWorkerIds(pending));
+    return wave.callReducers(
+        List.copyOf(pending.keySet()),
+        (index, rows) ->
+            task.createRequest(
+                rows.getInput(streamIndex),
+                rows.getRecordCount(streamIndex),
+                Objects.requireNonNull(pending.get(index))),
+        reply -> isLastSlice && reply.isFinished());
+  }
+
+  /** Adds the agree sets of a round, and removes from {@code pending} what it has finished. */
+  private void addReplies(
+      RegionPart part, Map<Integer, boolean[]> pending, List<ValidateRows.Reply> replies) {
+    List<Integer> indexes = List.copyOf(pending.keySet());
     tasks.addReplies(part, replies);
     for (int i = 0; i < replies.size(); i++) {
       pending.put(indexes.get(i), replies.get(i).finished());

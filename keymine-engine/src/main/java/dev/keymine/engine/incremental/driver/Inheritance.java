@@ -4,6 +4,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.shuffle.driver.RowSample;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public record Inheritance(
       ClusterSession session,
       JobSpecification specification,
       int[] selectedColumns,
+      RowSample sample,
       BaselineClient client) {
     if (specification.previousSnapshotIds().isEmpty()) {
       throw new ReuseException(explainMissingJob(session.options.previous()));
@@ -47,7 +49,7 @@ public record Inheritance(
         client.loadBaseline(specification.previousSnapshotIds(), memoryBytes);
     Baseline baseline = loaded.baseline();
     RowChanges changes =
-        new RowMatcher(session, selectedColumns, baseline, 2 * memoryBytes).findChanges();
+        new RowMatcher(session, selectedColumns, sample, baseline, 2 * memoryBytes).findChanges();
     WitnessInheritor witnesses = new WitnessInheritor(session, client, loaded);
     List<int[]> digestColumnIndexes =
         loaded.key().equals(client.getKey())

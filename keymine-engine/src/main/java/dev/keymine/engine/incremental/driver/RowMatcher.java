@@ -1,5 +1,7 @@
 package dev.keymine.engine.incremental.driver;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.PartIds;
@@ -7,9 +9,12 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
+import dev.keymine.engine.incremental.worker.RecordMatcher;
+import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.RecordLayout;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
@@ -38,13 +43,26 @@ final class RowMatcher {
   /** A baseline is not worth waiting for, so its shuffle is not retried for as long as others. */
   private static final int MAX_UNFINISHED_DELIVERY_COUNT = 12;
 
+  private static final String REPEATED_FAILURE_REASON =
+      "the comparison of the changed files failed repeatedly";
+
   /**
    * The driver's memory for a digest or a bound of a run, with the copies that collecting makes.
    */
   private static final int BYTES_PER_WORD = 3 * Long.BYTES;
 
+  /** The same for a word of a spread record, with the table that matches it. */
+  private static final int BYTES_PER_SPREAD_WORD = 8 * Long.BYTES;
+
+  /** Equal rows are spread if they would take this share of a wave. */
+  private static final double MAX_EQUAL_ROW_SHARE = 0.125;
+
+  /** Few other rows then share a bucket with frequent ones, and are matched on the driver. */
+  private static final int FILTER_BUCKET_COUNT = 1 << 16;
+
   private final ClusterSession session;
   private final int[] selectedColumns;
+  private final RowSample sample;
   private final Baseline baseline;
   private final List<Integer> removedShards = new ArrayList<>();
 
@@ -56,13 +74,22 @@ final class RowMatcher {
   /** The sums of {@link RowRequests.UnmatchedRows#comparedRowCounts}. */
   private final Map<Integer, Long> comparedRowCounts = new HashMap<>();
 
+  /** What the reducers of spread rows have left unmatched. */
+  private final List<long[]> spreadRecords = new ArrayList<>();
+
   private final AtomicInteger unfinishedDeliveryCount = new AtomicInteger();
   private long addedRowCount;
   private long removedRowCount;
   private long deletedRowCount;
   private long freeBytes;
 
-  RowMatcher(ClusterSession session, int[] selectedColumns, Baseline baseline, long memoryBytes) {
+  RowMatcher(
+      ClusterSession session,
+      int[] selectedColumns,
+      RowSample sample,
+      Baseline baseline,
+      long memoryBytes) {
+    this.sample = sample;
     this.session = session;
     this.selectedColumns = selectedColumns;
     this.baseline = baseline;
@@ -136,8 +163,14 @@ final class RowMatcher {
           "files were rewritten or removed, and a new one has 2^31 rows or more");
     }
     reserveBytes(addedRowCount / Byte.SIZE);
-    Shuffler shuffler = new Shuffler(session, () -> {});
-    shuffler.shuffleRows(planShuffle(shuffler), this::matchWave);
+    try {
+      shuffleRows();
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.MEMORY_EXHAUSTED) {
+        throw e;
+      }
+      throw new ReuseException(REPEATED_FAILURE_REASON);
+    }
     long comparedRowCount = comparedRowCounts.values().stream().mapToLong(Long::longValue).sum();
     checkRowCount("all changed shards", comparedRowCount, addedRowCount + removedRowCount);
     for (int shardIndex : newRowsByShard.keySet()) {
@@ -164,7 +197,12 @@ final class RowMatcher {
     }
   }
 
-  private ShufflePlan planShuffle(Shuffler shuffler) {
+  /**
+   * Frequent rows would all meet on one reducer, so they are spread by their ids. Most still find
+   * an equal row there, and the driver matches the rest.
+   */
+  private void shuffleRows() {
+    Shuffler shuffler = new Shuffler(session, () -> {});
     int[] codeBits = session.table.getCodeBits(selectedColumns);
     Arrays.setAll(codeBits, i -> Math.max(codeBits[i], baseline.codeBits()[selectedColumns[i]]));
     int shardCount = Math.max(session.snapshot.shards().size(), baseline.shardRowsIds().size());
@@ -176,12 +214,56 @@ final class RowMatcher {
     ShuffleKey key =
         new ShuffleKey(selectedColumns, codeBits, session.context.config().hashBits(), 1);
     double rowCount = (double) (addedRowCount + removedRowCount);
-    double totalBytes = rowCount * layout.getPlannedBytes();
+    double maxEqualRowCount =
+        MAX_EQUAL_ROW_SHARE * shuffler.getWaveCapacityBytes() / layout.getPlannedBytes();
+    double[] tableRowCounts = sample.estimateBucketRowCounts(key, List.of(), FILTER_BUCKET_COUNT);
+    double uniformRowCount = Arrays.stream(tableRowCounts).min().orElseThrow();
+    boolean[] heavy = new boolean[FILTER_BUCKET_COUNT];
+    boolean[] light = new boolean[FILTER_BUCKET_COUNT];
+    double heavyRowCount = 0;
+    for (int bucket = 0; bucket < FILTER_BUCKET_COUNT; bucket++) {
+      // At worst, all of these rows are in the added files, and as many in the removed ones.
+      double equalRowCount = Math.min(rowCount, 2 * (tableRowCounts[bucket] - uniformRowCount));
+      heavy[bucket] = equalRowCount > maxEqualRowCount;
+      light[bucket] = !heavy[bucket];
+      heavyRowCount += heavy[bucket] ? equalRowCount : 0;
+    }
+    List<BucketFilter> lightScope =
+        heavyRowCount == 0 ? List.of() : List.of(new BucketFilter(key, light));
+    shuffler.shuffleRows(
+        planShuffle(
+            shuffler,
+            new StreamPlan(key, layout, lightScope, /* nullsDistinct= */ false, null),
+            rowCount),
+        wave -> matchWave(wave, /* spread= */ false));
+    if (heavyRowCount > 0) {
+      session.statistics.addCount("spread_row_matches", 1);
+      ShuffleKey idKey =
+          new ShuffleKey(new int[] {NewRows.ID_COLUMN}, new int[] {idBits}, Long.SIZE, 1);
+      StreamPlan stream =
+          new StreamPlan(
+              idKey,
+              layout,
+              List.of(new BucketFilter(key, heavy)),
+              /* nullsDistinct= */ false,
+              null);
+      shuffler.shuffleRows(
+          planShuffle(shuffler, stream, Math.min(rowCount, heavyRowCount)),
+          wave -> matchWave(wave, /* spread= */ true));
+      addUnmatchedRows(
+          session.compute.call(() ->
+              new RecordMatcher(layout, RecordMatcher.concatenateRecords(spreadRecords))
+                  .findUnmatchedRows(baseline.digestColumnIndexes())));
+    }
+  }
+
+  private ShufflePlan planShuffle(Shuffler shuffler, StreamPlan stream, double rowCount) {
+    double totalBytes = rowCount * stream.layout().getPlannedBytes();
     int reducerCount = shuffler.chooseReducerCount(rowCount, totalBytes);
     double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
     Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
     return new ShufflePlan(
-        List.of(new StreamPlan(key, layout, List.of(), /* nullsDistinct= */ false, null)),
+        List.of(stream),
         bucketBytes,
         reducerCount,
         request -> new RowRequests.SendChangedShards(session.tag, request, baseline.encodingId()),
@@ -191,7 +273,7 @@ final class RowMatcher {
   /** Returns the part ids of {@link RowRequests.SendChangedShards} by sender. Thread-safe. */
   private Map<String, int[]> locateParts() {
     if (unfinishedDeliveryCount.incrementAndGet() > MAX_UNFINISHED_DELIVERY_COUNT) {
-      throw new ReuseException("the comparison of the changed files failed repeatedly");
+      throw new ReuseException(REPEATED_FAILURE_REASON);
     }
     Map<String, int[]> partIdsByWorker =
         new HashMap<>(session.table.holders.getShardIndexesByWorker());
@@ -223,25 +305,32 @@ final class RowMatcher {
     return partIdsByWorker;
   }
 
-  private void matchWave(Wave wave) {
+  private void matchWave(Wave wave, boolean spread) {
     List<RowRequests.UnmatchedRows> replies =
         wave.callAllReducers(part ->
             new RowRequests.MatchRows(
                 session.tag,
                 part.getInput(0),
                 part.getRecordCount(0),
-                baseline.digestColumnIndexes()));
+                baseline.digestColumnIndexes(),
+                spread));
     unfinishedDeliveryCount.set(0);
     for (RowRequests.UnmatchedRows reply : replies) {
       reply
           .comparedRowCounts()
           .forEach((id, count) -> comparedRowCounts.merge(id, count, Long::sum));
-      Arrays.stream(reply.newRowIds()).forEach(this::addNewRow);
-      deletedRowCount += reply.deletedDigests()[0].length;
-      for (int kind = 0; kind < deletedDigests.size(); kind++) {
-        reserveBytes((long) BYTES_PER_WORD * reply.deletedDigests()[kind].length);
-        Arrays.stream(reply.deletedDigests()[kind]).forEach(deletedDigests.get(kind));
-      }
+      reserveBytes((long) BYTES_PER_SPREAD_WORD * reply.records().length);
+      spreadRecords.add(reply.records());
+      addUnmatchedRows(reply);
+    }
+  }
+
+  private void addUnmatchedRows(RowRequests.UnmatchedRows rows) {
+    Arrays.stream(rows.newRowIds()).forEach(this::addNewRow);
+    deletedRowCount += rows.deletedDigests()[0].length;
+    for (int kind = 0; kind < deletedDigests.size(); kind++) {
+      reserveBytes((long) BYTES_PER_WORD * rows.deletedDigests()[kind].length);
+      Arrays.stream(rows.deletedDigests()[kind]).forEach(deletedDigests.get(kind));
     }
   }
 

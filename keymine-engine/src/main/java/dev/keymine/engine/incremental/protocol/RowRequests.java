@@ -32,18 +32,28 @@ public final class RowRequests {
    * codes, using each at most once. The last two fields of a record are its id and its flag.
    *
    * @param digestColumnIndexes the table columns of each kind of digest
+   * @param spread whether equal records may be on other reducers, so that the driver must match the
+   *     rest
    */
   public record MatchRows(
-      JobTag tag, StreamInput input, long recordCount, List<int[]> digestColumnIndexes)
+      JobTag tag,
+      StreamInput input,
+      long recordCount,
+      List<int[]> digestColumnIndexes,
+      boolean spread)
       implements Request<UnmatchedRows> {}
 
   /**
    * The reply to {@link MatchRows}.
    *
    * @param deletedDigests for each kind of digest, those of the unflagged records
+   * @param records of a spread request, the unmatched records in place of their ids and digests
    * @param comparedRowCounts the matched and unmatched records by the shard index in their id,
    *     which is complemented for unflagged records
    */
   public record UnmatchedRows(
-      long[] newRowIds, long[][] deletedDigests, Map<Integer, Long> comparedRowCounts) {}
+      long[] newRowIds,
+      long[][] deletedDigests,
+      long[] records,
+      Map<Integer, Long> comparedRowCounts) {}
 }

@@ -113,10 +113,13 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
     RowRequests.UnmatchedRows[] parts = new RowRequests.UnmatchedRows[partitions.length];
     compute.runAll(
         parts.length,
-        i ->
-            parts[i] =
-                new RecordMatcher(request.input().layout(), partitions[i])
-                    .findUnmatchedRows(request.digestColumnIndexes()));
+        i -> {
+          RecordMatcher matcher = new RecordMatcher(request.input().layout(), partitions[i]);
+          parts[i] =
+              request.spread()
+                  ? matcher.findUnmatchedRecords(request.digestColumnIndexes().size())
+                  : matcher.findUnmatchedRows(request.digestColumnIndexes());
+        });
     long[][] digests = new long[request.digestColumnIndexes().size()][];
     Arrays.setAll(
         digests,
@@ -132,6 +135,16 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
     return new RowRequests.UnmatchedRows(
         Arrays.stream(parts).flatMapToLong(part -> Arrays.stream(part.newRowIds())).toArray(),
         digests,
+        compute.call(() -> matchAcrossPartitions(request, parts)),
         comparedRowCounts);
+  }
+
+  /** Returns the spread records that have no match in any partition of this reducer. */
+  private static long[] matchAcrossPartitions(
+      RowRequests.MatchRows request, RowRequests.UnmatchedRows[] parts) {
+    long[] records =
+        RecordMatcher.concatenateRecords(
+            Arrays.stream(parts).map(RowRequests.UnmatchedRows::records).toList());
+    return new RecordMatcher(request.input().layout(), records).findUnmatchedRecords(0).records();
   }
 }

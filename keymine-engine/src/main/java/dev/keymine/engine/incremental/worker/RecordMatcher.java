@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Executes {@link RowRequests.MatchRows} on one partition. A hash only selects a slot. */
-final class RecordMatcher {
+public final class RecordMatcher {
   private final RecordLayout layout;
   private final long[] records;
   private final int wordCount;
@@ -30,7 +30,7 @@ final class RecordMatcher {
   private final int[] surpluses;
 
   /** {@code records} end in one word of padding. */
-  RecordMatcher(RecordLayout layout, long[] records) {
+  public RecordMatcher(RecordLayout layout, long[] records) {
     this.layout = layout;
     this.records = records;
     wordCount = layout.getWordCount();
@@ -45,37 +45,61 @@ final class RecordMatcher {
     surpluses = new int[slots.length];
   }
 
+  /** Returns the arrays of {@code records}, which have no padding, as one that has. */
+  public static long[] concatenateRecords(List<long[]> records) {
+    return LongStream.concat(records.stream().flatMapToLong(Arrays::stream), LongStream.of(0))
+        .toArray();
+  }
+
+  /** Returns the unmatched records as ids and digests. A matcher serves one call. */
+  public RowRequests.UnmatchedRows findUnmatchedRows(List<int[]> digestColumnIndexes) {
+    int[] offsets = findUnmatchedOffsets();
+    int[] deletedOffsets = Arrays.stream(offsets).filter(offset -> getSign(offset) < 0).toArray();
+    return new RowRequests.UnmatchedRows(
+        Arrays.stream(offsets)
+            .filter(offset -> getSign(offset) > 0)
+            .mapToLong(offset -> layout.readField(records, offset, idField))
+            .toArray(),
+        digestColumnIndexes.stream()
+            .map(columnIndexes -> computeDigests(deletedOffsets, columnIndexes))
+            .toArray(long[][]::new),
+        new long[0],
+        countRowsByShard());
+  }
+
+  /** Returns the unmatched records whole, and {@code digestKindCount} empty lists of digests. */
+  RowRequests.UnmatchedRows findUnmatchedRecords(int digestKindCount) {
+    return new RowRequests.UnmatchedRows(
+        new long[0],
+        new long[digestKindCount][0],
+        Arrays.stream(findUnmatchedOffsets())
+            .boxed()
+            .flatMapToLong(offset -> Arrays.stream(records, offset, offset + wordCount))
+            .toArray(),
+        countRowsByShard());
+  }
+
   /** Records with equal codes are interchangeable, so the surplus of either kind is unmatched. */
-  RowRequests.UnmatchedRows findUnmatchedRows(List<int[]> digestColumnIndexes) {
+  private int[] findUnmatchedOffsets() {
     int[] slotsByRecord = new int[(records.length - 1) / wordCount];
     for (int i = 0; i < slotsByRecord.length; i++) {
       slotsByRecord[i] = assignSlot(i * wordCount);
       surpluses[slotsByRecord[i]] += getSign(i * wordCount);
     }
-    LongStream.Builder newRowIds = LongStream.builder();
-    IntStream.Builder deleted = IntStream.builder();
+    IntStream.Builder offsets = IntStream.builder();
     for (int i = 0; i < slotsByRecord.length; i++) {
       int sign = getSign(i * wordCount);
       if (Integer.signum(surpluses[slotsByRecord[i]]) == sign) {
         surpluses[slotsByRecord[i]] -= sign;
-        if (sign > 0) {
-          newRowIds.add(layout.readField(records, i * wordCount, idField));
-        } else {
-          deleted.add(i * wordCount);
-        }
+        offsets.add(i * wordCount);
       }
     }
-    int[] deletedOffsets = deleted.build().toArray();
-    return new RowRequests.UnmatchedRows(
-        newRowIds.build().toArray(),
-        digestColumnIndexes.stream()
-            .map(columnIndexes -> computeDigests(deletedOffsets, columnIndexes))
-            .toArray(long[][]::new),
-        countRowsByShard(slotsByRecord.length));
+    return offsets.build().toArray();
   }
 
   /** The records of one shard arrive in runs, so few of them update the map. */
-  private Map<Integer, Long> countRowsByShard(int recordCount) {
+  private Map<Integer, Long> countRowsByShard() {
+    int recordCount = (records.length - 1) / wordCount;
     Map<Integer, Long> rowCounts = new HashMap<>();
     for (int start = 0, end = 0; start < recordCount; start = end) {
       int shardId = getShardId(start * wordCount);

@@ -129,6 +129,16 @@ final class PairChecker {
     }
   }
 
+  /** Checks all waiting pairs if they are too many to wait for the end of the step. */
+  void limitPendingPairs() {
+    if (round.hasExcessPendingPairs()) {
+      round.queueWaitingNodes();
+      for (PlanNode node = round.dueNodes.poll(); node != null; node = round.dueNodes.poll()) {
+        checkPendingPairs(node);
+      }
+    }
+  }
+
   /** Reports those of the pairs that wait at {@code node} that refute something new. */
   void checkPendingPairs(PlanNode node) {
     SetBuffer pairs = pairsByDepth.getFirst();
@@ -137,6 +147,9 @@ final class PairChecker {
       return;
     }
     round.countPendingPairs(-pairs.size);
+    if (round.isCancelled()) {
+      return;
+    }
     pendingLimit = getPendingLimit(node);
     PairRegion region = node.plan.region();
     var _ = round.sets.selectSets(region, setsByDepth.getFirst());
@@ -261,7 +274,7 @@ final class PairChecker {
 
   private boolean isPlanKept(PlanNode parent, int branchIndex, SetBuffer pairs, SetBuffer sets) {
     return (pairs.size * KEPT_PLAN_DIVISOR >= pendingLimit || sets.size >= KEPT_PLAN_SET_COUNT)
-        && round.isGrowing(parent.tree)
+        && round.canKeepPlan(parent.tree)
         && !parent.plan.region().isLimited()
         && parent.findChild(branchIndex) == null;
   }
@@ -282,7 +295,7 @@ final class PairChecker {
   private boolean lookUpPairs(PairRegion region, ColumnOrder order, SetBuffer pairs, int depth) {
     SetBuffer sets = setsByDepth.get(depth);
     long startCount = sets.scannedCount;
-    for (int count = 0; pairs.size > 0; count++) {
+    for (int count = 0; pairs.size > 0 && !round.isCancelled(); count++) {
       long meanCost =
           LOOKUP_COST
               + (sets.scannedCount - startCount + sets.size / 4) / (count + TRIAL_LOOKUP_COUNT);

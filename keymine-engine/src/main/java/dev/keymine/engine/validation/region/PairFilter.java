@@ -85,7 +85,10 @@ final class PairFilter {
       checker.addPair(tree.getNode(~stoppedLinks[i]), stoppedPairs, i);
     }
 
-    stoppedPairs.size = 0;
+    if (stoppedPairs.size > 0) {
+      stoppedPairs.size = 0;
+      checker.limitPendingPairs();
+    }
   }
 
   /** Moves each pair one node down, and returns how many remain. */

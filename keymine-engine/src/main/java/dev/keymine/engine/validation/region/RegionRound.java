@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.CallerFirstCompute;
 import dev.keymine.common.Compute;
 import dev.keymine.engine.runtime.Memory;
+import dev.keymine.engine.shuffle.protocol.Witnesses;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.MaximalSetFilter;
@@ -11,6 +12,8 @@ import dev.keymine.lattice.PackedSets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One reducer's search of one region: it divides the work among the threads. */
@@ -44,23 +47,34 @@ public final class RegionRound {
   private volatile boolean idleThread;
 
   private RegionRound(
-      ValidateRows.Task task, long[][] partitions, RoundBudget budget, Compute compute) {
+      ValidateRows.Task task,
+      long[][] partitions,
+      RoundBudget budget,
+      Compute compute,
+      BooleanSupplier stopped) {
     this.budget = budget;
     tasks = compute.createGroup();
-    state = compute.call(() -> new RoundState(task, partitions, budget, tasks::hasFailed));
+    state =
+        compute.call(() ->
+            new RoundState(
+                task, partitions, budget, () -> tasks.hasFailed() || stopped.getAsBoolean()));
     openWorkCounts = new int[partitions.length];
   }
 
   /**
    * Searches the partitions that are not {@code skipped}, within a reservation in {@code memory}.
    * Each partition ends in one word of padding.
+   *
+   * @param stopped once it is true it stays so, and the round ends without witnesses or finished
+   *     partitions
    */
   public static ValidateRows.Reply searchPartitions(
       ValidateRows.Task task,
       long[][] partitions,
       boolean[] skipped,
       Memory memory,
-      Compute pooled) {
+      Compute pooled,
+      BooleanSupplier stopped) {
     int recordWordCount = task.input().layout().getWordCount();
     long rowCount = 0;
     int maxRowCount = 0;
@@ -76,7 +90,7 @@ public final class RegionRound {
 
     memory.reserve(budget.totalBytes());
     try {
-      RegionRound round = new RegionRound(task, partitions, budget, compute);
+      RegionRound round = new RegionRound(task, partitions, budget, compute, stopped);
       int[] newEnds = new int[partitions.length];
       if (task.lostSets() != null) {
         compute.runAll(
@@ -89,7 +103,10 @@ public final class RegionRound {
       }
       round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();
-      return round.createReply(compute);
+      // The witnesses of a stale task are many, and nearly all redundant.
+      return stopped.getAsBoolean()
+          ? createEmptyReply(task, skipped)
+          : round.createReply(skipped, compute);
     } finally {
       memory.release(budget.totalBytes());
     }
@@ -180,10 +197,18 @@ public final class RegionRound {
     startSearches();
   }
 
-  private synchronized ValidateRows.Reply createReply(Compute compute) {
+  private static ValidateRows.Reply createEmptyReply(ValidateRows.Task task, boolean[] skipped) {
+    int wordCount = task.agreeSets().length;
+    return new ValidateRows.Reply(
+        new PackedSets(wordCount, List.of()), skipped, new Witnesses.Builder(wordCount).build(), 0);
+  }
+
+  private synchronized ValidateRows.Reply createReply(boolean[] skipped, Compute compute) {
+    // A cancelled round has dropped pending pairs, which may be of any partition.
+    boolean cancelled = state.isCancelled();
     boolean[] finished = new boolean[openWorkCounts.length];
     for (int i = 0; i < finished.length; i++) {
-      finished[i] = openWorkCounts[i] == 0;
+      finished[i] = cancelled ? skipped[i] : openWorkCounts[i] == 0;
     }
     long workCount = 0;
     for (GroupSearch search : idleSearches) {

@@ -7,6 +7,7 @@ import dev.keymine.engine.validation.protocol.ValidationLimits;
  * The resources of one round. A small memory pool gets smaller chunks, and then fewer threads.
  *
  * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
+ * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
  * @param maxSharedGroupSize the rows of a group of which every thread can hold a copy
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
@@ -15,6 +16,7 @@ record RoundBudget(
     int threadCount,
     long treeBytes,
     long maxPendingPairCount,
+    long maxWitnessCount,
     long maxSharedGroupSize,
     long totalBytes) {
   /**
@@ -52,6 +54,17 @@ record RoundBudget(
   /** The index, and the plan of the whole region or the sort of the index. */
   private static final int SHARED_SET_COPIES = 4;
 
+  /** The round's own witnesses get this fraction of the pool, which few rounds use. */
+  private static final int WITNESS_DIVISOR = 8;
+
+  /**
+   * Growing lists of a witness: the index and its sort, its rows, and each thread's selections and
+   * plans.
+   */
+  private static final int SHARED_WITNESS_COPIES = 8;
+
+  private static final int WITNESS_COPIES_PER_THREAD = 3;
+
   private static final int MAX_TREE_BYTES_PER_ROW = 1 << 14;
 
   static RoundBudget create(
@@ -81,11 +94,14 @@ record RoundBudget(
             BYTES_PER_PARTITION_ROW
                 * Math.min(rowCount, (long) threadCount * maxPartitionRowCount));
     long treeBytes = Math.min(poolBytes / TREE_DIVISOR, MAX_TREE_BYTES_PER_ROW * rowCount);
+    long witnessBytes =
+        setBytes * (SHARED_WITNESS_COPIES + WITNESS_COPIES_PER_THREAD * threadCount);
     return new RoundBudget(
         new ValidationLimits(chunkRowCount, limits.maxPairedGroupSize(), limits.planCost()),
         threadCount,
         treeBytes,
         treeBytes / 2 / (setBytes + Long.BYTES),
+        Math.clamp(poolBytes / WITNESS_DIVISOR / witnessBytes, 1, task.witnessBudget()),
         Math.max(chunkRowCount, shareBytes / threadCount / BYTES_PER_SHARED_ROW),
         threadCount * threadBytes + rowBytes + 2 * treeBytes + SHARED_SET_COPIES * coverBytes);
   }

@@ -20,6 +20,14 @@ final class RoundState {
   /** What twice the agree sets are expected to save of each unit of work, in scanned sets. */
   private static final int REPLAN_GAIN = 4;
 
+  /**
+   * The budgets apply between steps. One step can have millions of pairs, so it may exceed them
+   * only by this factor.
+   */
+  private static final int HARD_LIMIT_FACTOR = 2;
+
+  private static final int MIN_EXCESS_WITNESS_COUNT = 64;
+
   final ValidateRows.Task task;
   final long[][] partitions;
   final RoundBudget budget;
@@ -38,6 +46,7 @@ final class RoundState {
 
   private final AtomicLong pendingPairCount = new AtomicLong();
   private volatile PlanTree tree;
+  private volatile boolean overflowed;
 
   /** The work since {@link #tree} was started. */
   @GuardedBy("this")
@@ -73,9 +82,12 @@ final class RoundState {
     return (partitions[partition].length - 1) / comparator.recordWordCount;
   }
 
-  /** Returns whether the round has failed, so that its result does not matter. */
+  /**
+   * Returns whether the round has failed, is stopped or has overflowed, so that any work may be
+   * left out.
+   */
   boolean isCancelled() {
-    return cancelled.getAsBoolean();
+    return overflowed || cancelled.getAsBoolean();
   }
 
   PlanTree getTree() {
@@ -102,6 +114,11 @@ final class RoundState {
 
   /** Reports the agree set of a located pair of {@code rows} that refutes something new. */
   void reportWitness(long[] agreeSet, long rows) {
+    if (sets.getWitnessCount()
+        >= HARD_LIMIT_FACTOR * budget.maxWitnessCount() + MIN_EXCESS_WITNESS_COUNT) {
+      overflowed = true;
+      return;
+    }
     sets.addWitness(agreeSet);
     if (digestFields != null) {
       witnessRows.addWitness(
@@ -112,7 +129,17 @@ final class RoundState {
   }
 
   boolean isWitnessBudgetSpent() {
-    return sets.getWitnessCount() >= task.witnessBudget();
+    return sets.getWitnessCount() >= budget.maxWitnessCount() || isCancelled();
+  }
+
+  /** Returns whether pairs must be checked now, and not after the current step. */
+  boolean hasExcessPendingPairs() {
+    return pendingPairCount.get() > HARD_LIMIT_FACTOR * budget.maxPendingPairCount();
+  }
+
+  /** Returns whether {@code planTree} may keep a further plan before the current step ends. */
+  boolean canKeepPlan(PlanTree planTree) {
+    return isGrowing(planTree) && planTree.getByteCount() <= HARD_LIMIT_FACTOR * budget.treeBytes();
   }
 
   void countPendingPairs(int count) {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,7 +72,8 @@ class RegionRoundTest {
               partitions.stream().map(stream::packRecords).toArray(long[][]::new),
               new boolean[PARTITION_COUNT],
               memory,
-              compute);
+              compute,
+              () -> false);
 
       String description = "seed " + seed + ", " + limits + ", " + region;
       assertThat(memory.getReservedBytes()).isZero();
@@ -99,6 +101,34 @@ class RegionRoundTest {
       }
     }
     assertThat(checkedRoundCount).as("finished partitions with pairs").isGreaterThan(seedCount);
+  }
+
+  /** One step lists all pairs of the group, and nearly each refutes something new. */
+  @Test
+  void stopsWithinAStepAtTwiceItsWitnessBudget() {
+    int witnessBudget = 1000;
+    RandomStream stream = new RandomStream(1, 200, 3, 56);
+    stream.rows.clear();
+    for (int i = 0; i < 1000; i++) {
+      long[] row = stream.random.longs(stream.columnCount + 1, 0, 2).toArray();
+      row[1] = 1;
+      stream.rows.add(row);
+    }
+    ColumnSet route = stream.empty.with(1);
+    ColumnSet others = stream.sentColumns.minus(route);
+    PairRegion region = new PairRegion(route, others, stream.empty, others, PairRegion.UNLIMITED);
+
+    ValidateRows.Reply reply =
+        RegionRound.searchPartitions(
+            stream.createTask(region, route, List.of(), witnessBudget, ValidationLimits.DEFAULT),
+            new long[][] {stream.packRecords(stream.rows)},
+            new boolean[1],
+            new MemoryPool(1L << 30),
+            compute,
+            () -> false);
+
+    assertThat(reply.isFinished()).isFalse();
+    assertThat(reply.agreeSets().countSets()).isBetween(1L, 3L * witnessBudget);
   }
 
   /** Flags some rows as new, loses some agree sets of the others, and returns the valid sets. */

@@ -1,0 +1,178 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.JobOptions;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.discovery.knowledge.SearchSpace;
+import dev.keymine.engine.discovery.knowledge.SearchState;
+import dev.keymine.engine.discovery.regions.RegionScheduler;
+import dev.keymine.engine.discovery.regions.RegionSearch;
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.JobDriver;
+import dev.keymine.engine.driver.JobKind;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.shuffle.driver.RowSample;
+import dev.keymine.engine.shuffle.driver.Shuffler;
+import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.protocol.ValidateRows;
+import dev.keymine.lattice.ColumnSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The first pivot has a few pairs of rows that refute every candidate. The second pivot starts
+ * without them, on random flags whose pairs have millions of maximal agree sets.
+ */
+class StaleRoundTest {
+  private static final int WORKER_COUNT = 2;
+  private static final int FLAG_COUNT = 100;
+  private static final int COLUMN_COUNT = FLAG_COUNT + 2;
+  private static final int ROW_COUNT = 30_000;
+
+  /** Bit {@code i + 1} stands for column {@code i}. */
+  private static final int FIRST_PIVOT = COLUMN_COUNT;
+
+  /** It sets a witness budget that no round reaches within the timeout. */
+  private static final long MEMORY_BYTES = 64L << 30;
+
+  @Test
+  @Timeout(120)
+  void repeatsARoundOnceOtherLanesHaveRefutedItsCandidates(@TempDir Path root) throws IOException {
+    try (FaultyCluster cluster =
+        new FaultyCluster(
+            root,
+            WORKER_COUNT,
+            new FaultyCluster.Resources(MEMORY_BYTES, Long.MAX_VALUE, MEMORY_BYTES))) {
+      cluster.writeShards(createTable(), 1);
+      CompletableFuture<Boolean> secondPivotStarted = new CompletableFuture<>();
+      RegionJob job = new RegionJob();
+      // The second task is selected before the first pivot ends, and is searched after that.
+      cluster.network.setInterceptor(message -> {
+        if (message.request() instanceof ValidateRows request) {
+          if (request.task() != null && request.task().route().contains(FIRST_PIVOT)) {
+            Futures.await(secondPivotStarted.copy());
+          } else {
+            secondPivotStarted.complete(true);
+            Futures.await(job.firstPivotFinished.copy());
+          }
+        }
+        return cluster.network.deliverMessage(message);
+      });
+      JobOptions options =
+          new JobOptions(
+              -1, 0, List.of(), List.of(), false, false, JobOptions.Priority.NORMAL, WORKER_COUNT);
+
+      SearchState state =
+          JobDriver.runJob(
+              cluster.getContext(DRIVER_ID),
+              new JobSpecification(
+                  FaultyCluster.createTag("job", 1),
+                  cluster.createSnapshot("table"),
+                  options,
+                  0,
+                  MEMORY_BYTES),
+              cluster.createListener(),
+              SearchConfig.DEFAULT,
+              job);
+
+      ColumnSet columns = state.universe.without(0);
+      for (int bit : columns.toArray()) {
+        assertThat(state.cover.findUnrefuted(columns.without(bit)).toArray())
+            .as("unrefuted without bit %d", bit)
+            .isEqualTo(bit == FIRST_PIVOT ? new int[] {bit} : new int[0]);
+      }
+    }
+  }
+
+  /** Searches the regions at once. A whole job would find the close pairs with its probes. */
+  private static final class RegionJob implements JobKind<SearchState>, RegionScheduler.Listener {
+    final CompletableFuture<Boolean> firstPivotFinished = new CompletableFuture<>();
+    private int startedCount;
+
+    @Override
+    public SearchState computeResult(ClusterSession session, JobSpecification specification) {
+      session.table.awaitEncoding();
+      ColumnSet empty = ColumnSet.empty(COLUMN_COUNT + 1);
+      List<int[]> classes = new ArrayList<>(List.of(new int[0]));
+      List<ColumnSet> closures = new ArrayList<>(List.of(empty));
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        classes.add(new int[] {column});
+        closures.add(empty.with(column + 1));
+      }
+      double[] selectivityBits = IntStream.rangeClosed(0, COLUMN_COUNT).asDoubleStream().toArray();
+      SearchState state =
+          new SearchState(
+              session,
+              new SearchSpace(classes, selectivityBits, closures, empty, new int[0]),
+              /* reduced= */ true,
+              MEMORY_BYTES);
+      int[] columnIndexes = IntStream.range(0, COLUMN_COUNT).toArray();
+      RowSample sample = RowSample.collectSample(session, columnIndexes, MEMORY_BYTES);
+      state.addAgreeSets(
+          sample
+              .compareRows(
+                  columnIndexes,
+                  columnIndexes,
+                  IntStream.range(0, 100).toArray(),
+                  IntStream.range(100, 200).toArray(),
+                  100)
+              .agreeSets());
+      // No pair differs in the first pivot alone, so that right-hand side would stay open.
+      PairRegion region =
+          PairRegion.createRoot(
+              state.universe.without(0), state.universe.without(FIRST_PIVOT), PairRegion.UNLIMITED);
+      assertThat(
+              new RegionSearch(session, state, sample, new Shuffler(session, () -> {}))
+                  .searchPivots(() -> region, this))
+          .isTrue();
+      return state;
+    }
+
+    @Override
+    public boolean waitsForShards() {
+      return true;
+    }
+
+    @Override
+    public boolean acceptsNewPivot() {
+      return firstPivotFinished.isDone() || startedCount++ < 2;
+    }
+
+    @Override
+    public void reportPivot(ColumnSet pivot, int remainingCount) {
+      firstPivotFinished.complete(true);
+    }
+  }
+
+  /** The last column repeats only in one pair for each other column, which differs in just that. */
+  private static RandomTable createTable() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int id = 0; id < ROW_COUNT; id++) {
+      List<String> row = new ArrayList<>();
+      random.ints(FLAG_COUNT, 0, 2).forEach(flag -> row.add(Integer.toString(flag)));
+      row.add(Integer.toString(random.nextInt(8)));
+      row.add(Integer.toString(id));
+      rows.add(row);
+    }
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      List<String> copy = new ArrayList<>(rows.get(column));
+      if (column < COLUMN_COUNT - 1) {
+        copy.set(column, "9");
+      }
+      rows.add(copy);
+    }
+    return new RandomTable(COLUMN_COUNT, rows);
+  }
+}
