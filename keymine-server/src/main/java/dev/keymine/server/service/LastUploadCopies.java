@@ -57,7 +57,9 @@ final class LastUploadCopies {
   /** A worker that does not answer gives no evidence of a copy. */
   private static List<StoredUpload> listFiles(Transport transport, String workerId) {
     try {
-      return transport.call(workerId, new ListUploads()).uploads();
+      return UploadTransport.createForListing(transport)
+          .call(workerId, new ListUploads())
+          .uploads();
     } catch (KeymineException silent) {
       return List.of();
     }

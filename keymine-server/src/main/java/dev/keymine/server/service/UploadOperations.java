@@ -298,7 +298,8 @@ final class UploadOperations {
       if (staged == null) {
         return false;
       }
-      transport.call(workerId, new RestoreUploadFile(staged, upload));
+      UploadTransport.createForFile(transport, upload)
+          .call(workerId, new RestoreUploadFile(staged, upload));
       return UploadRepairer.matchesChecksum(transport, workerId, upload, shard);
     } catch (KeymineException failure) {
       LOGGER.log(
@@ -334,6 +335,7 @@ final class UploadOperations {
     MessageDigest digest = Identifiers.createDigest();
     String requestId = Objects.requireNonNullElse(request.requestId(), upload.id());
     digest.update(StateCodec.encodeValue(List.of(caller.name(), requestId, request)));
+    Transport fileTransport = UploadTransport.createForFile(transport, upload);
     Map<String, CompletableFuture<Acknowledgement>> writes = new HashMap<>();
     long offset = 0;
     try {
@@ -346,7 +348,7 @@ final class UploadOperations {
         // The previous chunk was written while this one was received.
         awaitWrites(writes, workerIds, requiredCount);
         WriteUploadChunk chunk = new WriteUploadChunk(upload, offset, data);
-        workerIds.forEach(workerId -> writes.put(workerId, transport.send(workerId, chunk)));
+        workerIds.forEach(workerId -> writes.put(workerId, fileTransport.send(workerId, chunk)));
         offset += data.length;
       } while (offset < request.sizeBytes());
       if (content.read() >= 0) {
@@ -423,7 +425,9 @@ final class UploadOperations {
     try {
       return workerIds.stream()
               .map(workerId ->
-                  transport.call(workerId, new ComputeChecksum(upload.getPath())).checksum())
+                  UploadTransport.createForFile(transport, upload)
+                      .call(workerId, new ComputeChecksum(upload.getPath()))
+                      .checksum())
               .distinct()
               .count()
           == 1;

@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.snapshot.ComputeChecksum;
+import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.DeleteUpload;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
 /**
@@ -45,10 +48,14 @@ final class UploadRepairer {
   private static final Duration ABSENCE_GRACE = Duration.ofSeconds(10);
 
   private static final Duration VERIFICATION_INTERVAL = Duration.ofDays(1);
+
+  /** A copy whose verification has timed out is not read again for this long. */
+  private static final Duration TIMEOUT_RETRY_INTERVAL = Duration.ofMinutes(5);
+
   private static final System.Logger LOGGER = System.getLogger(UploadRepairer.class.getName());
 
   /** A file as one worker process lists it. Any change of these makes it a new copy to verify. */
-  private record Copy(String incarnation, StoredUpload file) {}
+  private record Copy(String workerId, String incarnation, StoredUpload file) {}
 
   /** What a worker has of an upload. {@code UNKNOWN} if it is down, or cannot tell. */
   private enum CopyStatus {
@@ -58,7 +65,7 @@ final class UploadRepairer {
     UNKNOWN
   }
 
-  private record Verification(boolean intact, long timeNanos) {}
+  private record Verification(CopyStatus status, long expireNanos) {}
 
   private final ClusterState state;
   private final TermLog log;
@@ -79,6 +86,9 @@ final class UploadRepairer {
 
   /** The replies of the current round, by worker id and upload id; empty without a reply. */
   private final Map<String, Optional<Map<String, StoredUpload>>> listings = new HashMap<>();
+
+  /** The workers with a timeout in the current round, which waits for none of them again. */
+  private final Set<String> timedOutIds = new HashSet<>();
 
   UploadRepairer(
       ClusterState state,
@@ -129,13 +139,19 @@ final class UploadRepairer {
     }
   }
 
+  private synchronized boolean tryLockUpload(String uploadId) {
+    return lockedIds.add(uploadId);
+  }
+
   private synchronized void unlockUpload(String uploadId) {
     lockedIds.remove(uploadId);
     notifyAll();
   }
 
   private void repairUnlessChanged(Snapshot snapshot, Upload upload) {
-    lockUpload(upload.id());
+    if (!tryLockUpload(upload.id())) {
+      return;
+    }
     try {
       if (!changedIds.contains(upload.id())) {
         repairUpload(snapshot, upload);
@@ -148,9 +164,8 @@ final class UploadRepairer {
   private void runRound() {
     changedIds.clear();
     listings.clear();
-    verifications
-        .values()
-        .removeIf(each -> System.nanoTime() - each.timeNanos() > VERIFICATION_INTERVAL.toNanos());
+    timedOutIds.clear();
+    verifications.values().removeIf(each -> System.nanoTime() - each.expireNanos() > 0);
     for (SnapshotView view : state.listSnapshots()) {
       try {
         if (view.upload() != null && !Thread.currentThread().isInterrupted()) {
@@ -170,10 +185,15 @@ final class UploadRepairer {
     List<String> listedIds = shard.locations().stream().map(ShardLocation::workerId).toList();
     // In the order of the manifest, so that the original copies outlast their substitutes.
     Map<String, CopyStatus> copies = new LinkedHashMap<>();
+    fetchListings(listedIds);
     listedIds.forEach(workerId -> copies.put(workerId, checkCopy(workerId, upload, shard)));
-    if (!copies.containsValue(CopyStatus.INTACT) || !listMissingCopies(copies, upload).isEmpty()) {
+    Set<String> failedIds = new HashSet<>();
+    if (!copies.containsValue(CopyStatus.INTACT)
+        || findMissingCopy(copies, upload, failedIds).isPresent()) {
       // The file may have moved since a restored backup was made, or by the hand of an operator.
-      for (String workerId : placement.listLiveWorkers()) {
+      List<String> liveIds = placement.listLiveWorkers();
+      fetchListings(liveIds);
+      for (String workerId : liveIds) {
         copies.computeIfAbsent(workerId, _ -> checkCopy(workerId, upload, shard));
       }
     }
@@ -186,24 +206,17 @@ final class UploadRepairer {
     driverUploads.restartDriversWithoutCopy(
         snapshot.id(),
         listedIds.stream().filter(id -> sourceIds.contains(id) || !isLost(id)).toList());
-    for (String targetId : listMissingCopies(copies, upload)) {
-      try {
-        copyFile(upload, shard, sourceIds.getFirst(), targetId);
-        // Last in the order of preference.
-        copies.remove(targetId);
-        copies.put(targetId, CopyStatus.INTACT);
-        LOGGER.log(Level.INFO, "snapshot=%s copied to %s".formatted(snapshot.name(), targetId));
-      } catch (KeymineException e) {
-        LOGGER.log(
-            Level.WARNING,
-            "snapshot=%s: cannot copy it to %s: %s"
-                .formatted(snapshot.name(), targetId, e.getMessage()));
-      }
+    // Each attempt adds a copy, or excludes its source or its target.
+    for (Optional<String> targetId = findMissingCopy(copies, upload, failedIds);
+        targetId.isPresent() && !listSources(copies, failedIds).isEmpty();
+        targetId = findMissingCopy(copies, upload, failedIds)) {
+      addCopy(snapshot, upload, targetId.get(), copies, failedIds);
     }
-    List<String> selectedIds = selectWorkers(copies, upload);
+    List<String> selectedIds = selectWorkers(copies, upload, failedIds);
     List<String> surplusIds = new ArrayList<>();
     // A driver may read any copy that the manifest had when the driver started.
     if (listWorkers(copies, CopyStatus.INTACT).containsAll(selectedIds)
+        && failedIds.isEmpty()
         && !isInUse(state, snapshot)) {
       surplusIds.addAll(listWorkers(copies, CopyStatus.INTACT));
       surplusIds.addAll(listWorkers(copies, CopyStatus.DAMAGED));
@@ -211,7 +224,79 @@ final class UploadRepairer {
     }
     copies.keySet().removeAll(surplusIds);
     var _ = updateManifest(snapshot, listedIds, copies);
-    surplusIds.forEach(workerId -> transport.call(workerId, new DeleteUpload(upload.id())));
+    for (String workerId : surplusIds) {
+      callWorker(workerId, upload, new DeleteUpload(upload.id()));
+    }
+  }
+
+  /** Records the new copy in {@code copies}, or the worker that has failed in {@code failedIds}. */
+  private void addCopy(
+      Snapshot snapshot,
+      Upload upload,
+      String targetId,
+      Map<String, CopyStatus> copies,
+      Set<String> failedIds) {
+    Shard shard = snapshot.shards().getFirst();
+    String sourceId = listSources(copies, failedIds).getFirst();
+    String calledId = targetId;
+    try {
+      callWorker(targetId, upload, new DeleteUpload(upload.id()));
+      long offset = 0;
+      do {
+        int length = (int) Math.min(UploadOperations.CHUNK_BYTES, upload.sizeBytes() - offset);
+        calledId = sourceId;
+        byte[] data =
+            callWorker(sourceId, upload, new ReadUploadChunk(upload, offset, length)).data();
+        calledId = targetId;
+        callWorker(targetId, upload, new WriteUploadChunk(upload, offset, data));
+        offset += length;
+      } while (offset < upload.sizeBytes());
+      if (!matchesChecksum(transport, targetId, upload, shard)) {
+        // The source may have been damaged since its verification.
+        discardVerifications(sourceId, upload);
+        calledId = checkCopy(sourceId, upload, shard) == CopyStatus.INTACT ? targetId : sourceId;
+        throw new KeymineException(ErrorCode.STATE_LOST, "The copy has a wrong checksum");
+      }
+      // Last in the order of preference.
+      copies.remove(targetId);
+      copies.put(targetId, CopyStatus.INTACT);
+      LOGGER.log(Level.INFO, "snapshot=%s copied to %s".formatted(snapshot.name(), targetId));
+    } catch (KeymineException e) {
+      Futures.throwIfInterrupted();
+      recordTimeout(calledId, e);
+      failedIds.add(calledId);
+      discardVerifications(calledId, upload);
+      LOGGER.log(
+          Level.WARNING,
+          "snapshot=%s: cannot copy it from %s to %s, because of %s: %s"
+              .formatted(snapshot.name(), sourceId, targetId, calledId, e.getMessage()));
+    }
+  }
+
+  private List<String> listSources(Map<String, CopyStatus> copies, Set<String> failedIds) {
+    return listWorkers(copies, CopyStatus.INTACT).stream()
+        .filter(id -> !failedIds.contains(id) && !timedOutIds.contains(id))
+        .toList();
+  }
+
+  private <R> R callWorker(String workerId, Upload upload, Request<R> request) {
+    return UploadTransport.createForFile(transport, upload).call(workerId, request);
+  }
+
+  private void recordTimeout(String workerId, KeymineException failure) {
+    if (UploadTransport.isTimeout(failure)) {
+      timedOutIds.add(workerId);
+    }
+  }
+
+  /** Keeps the record of a timeout, which delays the next attempt. */
+  private void discardVerifications(String workerId, Upload upload) {
+    verifications
+        .entrySet()
+        .removeIf(entry ->
+            entry.getKey().workerId().equals(workerId)
+                && entry.getKey().file().id().equals(upload.id())
+                && entry.getValue().status() != CopyStatus.UNKNOWN);
   }
 
   /** Returns whether an unfinished job reads {@code snapshot}. */
@@ -236,18 +321,19 @@ final class UploadRepairer {
     return keptIds;
   }
 
-  /** Returns the workers that should have a copy, and have no intact one. */
-  private List<String> listMissingCopies(Map<String, CopyStatus> copies, Upload upload) {
-    return selectWorkers(copies, upload).stream()
+  /** Returns a worker that should have a copy, and has no intact one. */
+  private Optional<String> findMissingCopy(
+      Map<String, CopyStatus> copies, Upload upload, Set<String> failedIds) {
+    return selectWorkers(copies, upload, failedIds).stream()
         .filter(id -> copies.get(id) != CopyStatus.INTACT && copies.get(id) != CopyStatus.UNKNOWN)
-        .toList();
+        .findFirst();
   }
 
-  private List<String> selectWorkers(Map<String, CopyStatus> copies, Upload upload) {
-    Set<String> lostIds =
-        listWorkers(copies, CopyStatus.UNKNOWN).stream()
-            .filter(this::isLost)
-            .collect(Collectors.toSet());
+  private List<String> selectWorkers(
+      Map<String, CopyStatus> copies, Upload upload, Set<String> failedIds) {
+    Set<String> lostIds = new HashSet<>(failedIds);
+    listWorkers(copies, CopyStatus.UNKNOWN).stream().filter(this::isLost).forEach(lostIds::add);
+    timedOutIds.stream().filter(id -> copies.get(id) != CopyStatus.INTACT).forEach(lostIds::add);
     List<String> holderIds =
         copies.keySet().stream()
             .filter(
@@ -262,8 +348,7 @@ final class UploadRepairer {
 
   private CopyStatus checkCopy(String workerId, Upload upload, Shard shard) {
     WorkerRegistration worker = state.findRegistration(workerId);
-    Optional<Map<String, StoredUpload>> files =
-        listings.computeIfAbsent(workerId, this::listUploads);
+    Optional<Map<String, StoredUpload>> files = listings.getOrDefault(workerId, Optional.empty());
     if (worker == null || files.isEmpty()) {
       return CopyStatus.UNKNOWN;
     }
@@ -272,7 +357,7 @@ final class UploadRepairer {
       return CopyStatus.MISSING;
     }
     try {
-      return isIntact(worker, file, upload, shard) ? CopyStatus.INTACT : CopyStatus.DAMAGED;
+      return verifyCopy(worker, file, upload, shard);
     } catch (KeymineException e) {
       LOGGER.log(
           Level.WARNING,
@@ -282,20 +367,34 @@ final class UploadRepairer {
     }
   }
 
-  private Optional<Map<String, StoredUpload>> listUploads(String workerId) {
-    if (directory.isAlive(workerId)) {
-      try {
-        List<StoredUpload> files = transport.call(workerId, new ListUploads()).uploads();
-        absenceStartNanos.remove(workerId);
-        return Optional.of(
-            files.stream().collect(Collectors.toMap(StoredUpload::id, file -> file)));
-      } catch (KeymineException e) {
-        LOGGER.log(
-            Level.DEBUG, "worker=%s lists no uploads: %s".formatted(workerId, e.getMessage()));
+  /** Asks the workers at once, so that their timeouts overlap. */
+  private void fetchListings(List<String> workerIds) {
+    long startNanos = System.nanoTime();
+    Map<String, Future<ListUploads.Reply>> replies = new HashMap<>();
+    for (String workerId : workerIds) {
+      if (listings.putIfAbsent(workerId, Optional.empty()) == null) {
+        absenceStartNanos.putIfAbsent(workerId, startNanos);
+        if (directory.isAlive(workerId)) {
+          replies.put(
+              workerId,
+              UploadTransport.createForListing(transport).send(workerId, new ListUploads()));
+        }
       }
     }
-    absenceStartNanos.putIfAbsent(workerId, System.nanoTime());
-    return Optional.empty();
+    replies.forEach((workerId, reply) -> {
+      try {
+        List<StoredUpload> files = Futures.await(reply).uploads();
+        absenceStartNanos.remove(workerId);
+        listings.put(
+            workerId,
+            Optional.of(files.stream().collect(Collectors.toMap(StoredUpload::id, file -> file))));
+      } catch (KeymineException e) {
+        recordTimeout(workerId, e);
+        LOGGER.log(
+            UploadTransport.isTimeout(e) ? Level.WARNING : Level.DEBUG,
+            "worker=%s lists no uploads: %s".formatted(workerId, e.getMessage()));
+      }
+    });
   }
 
   private boolean isLost(String workerId) {
@@ -306,17 +405,35 @@ final class UploadRepairer {
         || System.nanoTime() - startNanos > ABSENCE_GRACE.toNanos();
   }
 
-  private boolean isIntact(
+  private CopyStatus verifyCopy(
       WorkerRegistration worker, StoredUpload file, Upload upload, Shard shard) {
-    return file.sizeBytes() == upload.sizeBytes()
-        && verifications
-            .computeIfAbsent(
-                new Copy(worker.incarnation(), file),
-                _ ->
-                    new Verification(
-                        matchesChecksum(transport, worker.getWorkerId(), upload, shard),
-                        System.nanoTime()))
-            .intact();
+    if (file.sizeBytes() != upload.sizeBytes()) {
+      return CopyStatus.DAMAGED;
+    }
+    String workerId = worker.getWorkerId();
+    Copy copy = new Copy(workerId, worker.incarnation(), file);
+    Verification known = verifications.get(copy);
+    if (known != null || timedOutIds.contains(workerId)) {
+      return known == null ? CopyStatus.UNKNOWN : known.status();
+    }
+    try {
+      CopyStatus status =
+          matchesChecksum(transport, workerId, upload, shard)
+              ? CopyStatus.INTACT
+              : CopyStatus.DAMAGED;
+      verifications.put(
+          copy, new Verification(status, System.nanoTime() + VERIFICATION_INTERVAL.toNanos()));
+      return status;
+    } catch (KeymineException e) {
+      if (UploadTransport.isTimeout(e)) {
+        timedOutIds.add(workerId);
+        verifications.put(
+            copy,
+            new Verification(
+                CopyStatus.UNKNOWN, System.nanoTime() + TIMEOUT_RETRY_INTERVAL.toNanos()));
+      }
+      throw e;
+    }
   }
 
   static boolean matchesChecksum(Transport transport, String workerId, Upload upload, Shard shard) {
@@ -324,30 +441,15 @@ final class UploadRepairer {
       // A shard's checksum may have a suffix that does not depend on the file's bytes.
       return shard
           .checksum()
-          .startsWith(transport.call(workerId, new ComputeChecksum(upload.getPath())).checksum());
+          .startsWith(
+              UploadTransport.createForFile(transport, upload)
+                  .call(workerId, new ComputeChecksum(upload.getPath()))
+                  .checksum());
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
         throw e;
       }
       return false;
-    }
-  }
-
-  private void copyFile(Upload upload, Shard shard, String sourceId, String targetId) {
-    transport.call(targetId, new DeleteUpload(upload.id()));
-    long offset = 0;
-    do {
-      int length = (int) Math.min(UploadOperations.CHUNK_BYTES, upload.sizeBytes() - offset);
-      byte[] data = transport.call(sourceId, new ReadUploadChunk(upload, offset, length)).data();
-      transport.call(targetId, new WriteUploadChunk(upload, offset, data));
-      offset += length;
-    } while (offset < upload.sizeBytes());
-    if (!matchesChecksum(transport, targetId, upload, shard)) {
-      // The source may have been damaged since its verification.
-      verifications.keySet().removeIf(copy -> copy.file().id().equals(upload.id()));
-      throw new KeymineException(
-          ErrorCode.STATE_LOST,
-          "The copy from %s to %s has a wrong checksum".formatted(sourceId, targetId));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.keymine.server.service;
 
 import static dev.keymine.testsupport.Conditions.TIMEOUT;
+import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.TestCluster;
+import dev.keymine.server.worker.UploadStore;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.ShardLocation;
 import java.io.ByteArrayInputStream;
@@ -36,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -315,6 +318,92 @@ class UploadRecoveryTest {
         .isEqualTo(JobState.COMPLETE);
   }
 
+  @Test
+  void repairsFromAnotherCopyIfTheFirstHasBecomeUnreadable() throws IOException {
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    // This repair leaves a cached verification of the other copies.
+    Files.delete(getFile(listLocationsInOrder("orders").getLast(), upload));
+    waitUntilReplicated("orders", upload);
+    List<String> holderIds = listLocationsInOrder("orders");
+
+    // The link has the same size and time, but a worker reads no file outside its directory.
+    Path unreadable = getFile(holderIds.getFirst(), upload);
+    Path outside =
+        Files.copy(unreadable, directory.resolve("outside"), StandardCopyOption.COPY_ATTRIBUTES);
+    Path link = Files.createSymbolicLink(directory.resolve("link"), outside);
+    Files.move(link, unreadable, StandardCopyOption.ATOMIC_MOVE);
+    Files.delete(getFile(holderIds.getLast(), upload));
+
+    waitUntil(
+        "three readable copies exist",
+        () ->
+            listIntactCopies(upload).stream()
+                    .filter(id -> !Files.isSymbolicLink(getFile(id, upload)))
+                    .count()
+                >= 3);
+  }
+
+  @Test
+  void repairsWhileTheDiskOfAnotherWorkerHangs() throws IOException {
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> holderIds = listLocations("orders");
+    String hungId =
+        WORKER_IDS.stream().filter(id -> !holderIds.contains(id)).findAny().orElseThrow();
+
+    // A thread that hangs in a directory listing holds this monitor.
+    synchronized (captureUploadStore(hungId)) {
+      Files.delete(getFile(holderIds.getFirst(), upload));
+      assertThat(pollCondition(() -> listIntactCopies(upload).size() >= 3, TIMEOUT.multipliedBy(2)))
+          .as("the copy is replaced")
+          .isTrue();
+    }
+  }
+
+  @Test
+  void removesAWorkerWhileTheDiskOfAnotherHolderHangs() {
+    uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> holderIds = listLocationsInOrder("orders");
+    ClusterService service = cluster.getLeader();
+
+    synchronized (captureUploadStore(holderIds.getFirst())) {
+      cluster.stopWorker(holderIds.getLast());
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> service.removeWorker(User.ADMIN, holderIds.getLast()),
+                  Thread::startVirtualThread))
+          .succeedsWithin(TIMEOUT.multipliedBy(2));
+    }
+  }
+
+  @Test
+  void skipsAFailingWorkerThatIsTheOnlyOneOnItsHost() throws IOException {
+    cluster.stopWorker("worker-4");
+    cluster.waitForLiveWorkers(4);
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    Files.createFile(directory.resolve("state/worker-4-uploads"));
+    cluster.startWorker("worker-4", InetAddress.ofLiteral("127.0.0.2"));
+    cluster.waitForLiveWorkers(5);
+
+    Files.delete(getFile(listLocations("orders").getFirst(), upload));
+
+    waitUntil("the copy is replaced", () -> listIntactCopies(upload).size() >= 3);
+  }
+
+  /** Runs a job on "orders" whose driver can only be on {@code workerId}. */
+  private UploadStore captureUploadStore(String workerId) {
+    CompletableFuture<UploadStore> store = new CompletableFuture<>();
+    cluster.setRunner((context, specification, listener) -> {
+      assertThat(context.config().workerId()).isEqualTo(workerId);
+      store.complete((UploadStore) context.dataRoot());
+      return DiscoveryJob.runJob(context, specification, listener);
+    });
+    ClusterService service = cluster.getLeader();
+    WORKER_IDS.forEach(id -> service.setWorkerDraining(User.ADMIN, id, !id.equals(workerId)));
+    assertCompletes("orders");
+    WORKER_IDS.forEach(id -> service.setWorkerDraining(User.ADMIN, id, false));
+    return store.resultNow();
+  }
+
   /** The job's first driver waits for {@code failureLatch}, and then finds no readable copy. */
   private String submitBlockedJob(CountDownLatch failureLatch) {
     AtomicInteger driverCount = new AtomicInteger();
@@ -396,6 +485,10 @@ class UploadRecoveryTest {
   }
 
   private List<String> listLocations(String name) {
+    return listLocationsInOrder(name).stream().sorted().toList();
+  }
+
+  private List<String> listLocationsInOrder(String name) {
     return cluster
         .getLeader()
         .getSnapshot(User.ADMIN, name)
@@ -405,7 +498,6 @@ class UploadRecoveryTest {
         .locations()
         .stream()
         .map(ShardLocation::workerId)
-        .sorted()
         .toList();
   }
 
