@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.logging.Logger;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -17,7 +15,6 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 public final class LeaderStorageMonitor {
   private static final Logger LOGGER = Logger.getLogger(LeaderStorageMonitor.class.getName());
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   private final RaftServer.Division division;
   private final RaftMember member;
@@ -77,15 +74,6 @@ public final class LeaderStorageMonitor {
   private void takeSnapshot() throws IOException {
     // Ratis takes no second snapshot at one index.
     member.commitEmptyEntry();
-    division
-        .getRaftServer()
-        .snapshotManagement(
-            SnapshotManagementRequest.newCreate(
-                ClientId.randomId(),
-                division.getId(),
-                division.getGroup().getGroupId(),
-                /* callId= */ 0,
-                SNAPSHOT_TIMEOUT.toMillis(),
-                /* creationGap= */ 1));
+    RatisStateMachine.requestSnapshot(division);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.raft.ratis;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
@@ -16,17 +17,21 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -51,6 +56,11 @@ public final class RatisStateMachine extends BaseStateMachine {
   /** A log entry is the term in which the command was submitted, followed by the command. */
   private static final int HEADER_BYTES = Long.BYTES;
 
+  /** Ratis counts only entries, of which each may have 16 MiB. */
+  private static final long SNAPSHOT_LOG_BYTES = 32L << 20;
+
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
   /** The result of a command. Commands are submitted on the leader, so it is never serialized. */
   record Outcome(byte[] reply, @Nullable KeymineException failure) implements Message {
     Outcome(KeymineException failure) {
@@ -69,6 +79,12 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final Consumer<Throwable> failureListener;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<Path> installDirectory = new CompletableFuture<>();
+
+  /** The size of the entries that were applied after the latest snapshot. */
+  @GuardedBy("this")
+  private long uncompactedBytes;
+
+  private final AtomicBoolean snapshotRequested = new AtomicBoolean();
 
   public RatisStateMachine(
       ReplicatedState state,
@@ -109,7 +125,37 @@ public final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     Outcome outcome = applyEntry(entry);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    uncompactedBytes += entry.getSerializedSize();
+    if (uncompactedBytes >= SNAPSHOT_LOG_BYTES && snapshotRequested.compareAndSet(false, true)) {
+      // The request takes the server's lock, and waits for the thread that applies entries.
+      Thread.startVirtualThread(this::compactLog);
+    }
     return CompletableFuture.completedFuture(outcome);
+  }
+
+  /** After a failure, the next entry repeats the request. */
+  private void compactLog() {
+    try {
+      requestSnapshot(getServer().join().getDivision(getGroupId()));
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warning("Coordinator " + getId() + " has not compacted its log: " + e.getMessage());
+    } finally {
+      snapshotRequested.set(false);
+    }
+  }
+
+  /** Makes Ratis take a snapshot and purge the log, unless it has one at the applied index. */
+  static void requestSnapshot(RaftServer.Division division) throws IOException {
+    division
+        .getRaftServer()
+        .snapshotManagement(
+            SnapshotManagementRequest.newCreate(
+                ClientId.randomId(),
+                division.getId(),
+                division.getGroup().getGroupId(),
+                /* callId= */ 0,
+                SNAPSHOT_TIMEOUT.toMillis(),
+                /* creationGap= */ 1));
   }
 
   private Outcome applyEntry(LogEntryProto entry) {
@@ -171,6 +217,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   @Override
   public synchronized void reinitialize() throws IOException {
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    uncompactedBytes = 0;
   }
 
   private void loadSnapshot() throws IOException {
@@ -204,6 +251,7 @@ public final class RatisStateMachine extends BaseStateMachine {
     DurableFiles.publishFile(temporaryFile, file);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file, checksum), lastApplied));
+    uncompactedBytes = 0;
     return lastApplied.getIndex();
   }
 
