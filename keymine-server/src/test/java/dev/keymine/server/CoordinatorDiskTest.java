@@ -103,6 +103,40 @@ class CoordinatorDiskTest {
     }
   }
 
+  @Test
+  void stopsDriverOfJobThatARestoredDirectoryLacks() throws Exception {
+    Path state = directory.resolve("state/coordinator-0");
+    AtomicInteger driverCount = new AtomicInteger();
+    try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
+      TestCluster cluster = api.getCluster();
+      createSnapshot(api);
+      cluster.stopCoordinator("coordinator-0");
+      ReleaseFixture.copyTree(state, directory.resolve("copy"));
+      cluster.startCoordinator("coordinator-0");
+      cluster.setRunner((_, _, _) -> {
+        driverCount.incrementAndGet();
+        try {
+          return Futures.await(new CompletableFuture<>());
+        } finally {
+          driverCount.decrementAndGet();
+        }
+      });
+      cluster.waitForLiveWorkers(1);
+      for (int i = 0; i < 20; i++) {
+        cluster.getLeader().setClusterSize(User.ADMIN, 1);
+      }
+      cluster.getLeader().submitJob(User.ADMIN, "table", JobOptions.DEFAULT, null);
+      waitUntil("the driver runs", () -> driverCount.get() == 1);
+
+      cluster.stopCoordinator("coordinator-0");
+      FileUtils.deleteDirectory(state.toFile());
+      Files.move(directory.resolve("copy"), state);
+      cluster.startCoordinator("coordinator-0");
+
+      waitUntil("the driver has stopped", () -> driverCount.get() == 0);
+    }
+  }
+
   private static void createSnapshot(TestApi api) throws Exception {
     Files.writeString(
         api.getCluster().getDataRoot("worker-0").resolve("table.csv"), "id,kind\n1,a\n2,a\n");

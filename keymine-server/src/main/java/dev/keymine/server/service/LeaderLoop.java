@@ -1,5 +1,6 @@
 package dev.keymine.server.service;
 
+import dev.keymine.api.JobState;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.common.Signal;
@@ -9,6 +10,7 @@ import dev.keymine.raft.model.Leadership;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
+import dev.keymine.server.protocol.ConfirmDrivers;
 import dev.keymine.server.protocol.ConfirmLeader;
 import dev.keymine.server.protocol.DeliverResult;
 import dev.keymine.server.protocol.DescribeCoordinator;
@@ -20,6 +22,7 @@ import dev.keymine.server.protocol.ReportFailure;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.scheduler.WorkerRequests;
 import dev.keymine.server.state.ClusterState;
+import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.StateQuota;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
@@ -75,6 +78,7 @@ public final class LeaderLoop implements AutoCloseable {
     router.register(FetchSpecification.class, request -> getRequests().fetchSpecification(request));
     router.register(DeliverResult.class, request -> getRequests().deliverResult(request));
     router.register(ReportFailure.class, request -> getRequests().reportFailure(request));
+    router.register(ConfirmDrivers.class, this::confirmDrivers);
     router.register(FindDeletedSnapshots.class, this::findDeletedSnapshots);
     thread.start();
   }
@@ -104,6 +108,16 @@ public final class LeaderLoop implements AutoCloseable {
 
   private WorkerRequests getRequests() {
     return getTerm().workerRequests();
+  }
+
+  private ConfirmDrivers.Reply confirmDrivers(ConfirmDrivers request) {
+    getTerm().log().awaitReadBarrier();
+    return new ConfirmDrivers.Reply(
+        state.getActiveJobs().jobs().stream()
+            .filter(job -> job.state() == JobState.RUNNING)
+            .filter(job -> job.getPlacement().incarnation().equals(request.incarnation()))
+            .map(JobRecord::getDriverId)
+            .toList());
   }
 
   /** Pending uploads are excluded first, because an upload is stored before it stops pending. */

@@ -31,6 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the drivers that the leader assigns to this worker, and delivers their outcomes. */
@@ -62,18 +63,9 @@ public final class DriverHost implements AutoCloseable {
 
   /** Stops the drivers that {@code assignments} lacks, and starts those that are new. */
   synchronized void applyAssignments(List<DriverId> assignments, StateVersion stateVersion) {
-    List<Thread> stopping = new ArrayList<>(stoppingThreads);
-    stopping.removeIf(thread -> !thread.isAlive());
-    for (Driver driver : List.copyOf(drivers.values())) {
-      // A deposed leader does not know the drivers that its successor has assigned.
-      if (!assignments.contains(driver.id) && !stateVersion.precedes(driver.stateVersion)) {
-        drivers.remove(driver.id);
-        driver.withdrawn = true;
-        driver.thread.interrupt();
-        stopping.add(driver.thread);
-      }
-    }
-    stoppingThreads = List.copyOf(stopping);
+    // A deposed leader does not know the drivers that its successor has assigned.
+    stopDrivers(
+        driver -> !assignments.contains(driver.id) && !stateVersion.precedes(driver.stateVersion));
     for (DriverId id : assignments) {
       if (!drivers.containsKey(id)) {
         Driver driver = new Driver(id, stateVersion, stoppingThreads);
@@ -81,6 +73,29 @@ public final class DriverHost implements AutoCloseable {
         driver.thread.start();
       }
     }
+  }
+
+  synchronized boolean hasUnassignedDriver(List<DriverId> assignments) {
+    return !assignments.containsAll(drivers.keySet());
+  }
+
+  /** Stops the drivers that {@code assignments} lacks, whichever state has assigned them. */
+  void retainDrivers(List<DriverId> assignments) {
+    stopDrivers(driver -> !assignments.contains(driver.id));
+  }
+
+  private synchronized void stopDrivers(Predicate<Driver> isWithdrawn) {
+    List<Thread> stopping = new ArrayList<>(stoppingThreads);
+    stopping.removeIf(thread -> !thread.isAlive());
+    for (Driver driver : List.copyOf(drivers.values())) {
+      if (isWithdrawn.test(driver)) {
+        drivers.remove(driver.id);
+        driver.withdrawn = true;
+        driver.thread.interrupt();
+        stopping.add(driver.thread);
+      }
+    }
+    stoppingThreads = List.copyOf(stopping);
   }
 
   synchronized List<Heartbeat.Driver> listDrivers() {
@@ -103,7 +118,7 @@ public final class DriverHost implements AutoCloseable {
 
   @Override
   public void close() {
-    applyAssignments(List.of(), new StateVersion("", Long.MAX_VALUE, Long.MAX_VALUE));
+    retainDrivers(List.of());
   }
 
   /** A result file that the leader may be fetching. */

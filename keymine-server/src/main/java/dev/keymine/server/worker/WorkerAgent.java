@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.common.Version;
 import dev.keymine.engine.discovery.CheckpointStore;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
+import dev.keymine.server.protocol.ConfirmDrivers;
 import dev.keymine.server.protocol.Heartbeat;
 import dev.keymine.server.protocol.WorkerRegistration;
 import java.lang.System.Logger.Level;
@@ -51,6 +52,11 @@ public record WorkerAgent(
           membership.applyChanges(reply.membership());
         }
         driverHost.applyAssignments(reply.assignments(), reply.stateVersion());
+        if (driverHost.hasUnassignedDriver(reply.assignments())) {
+          // The leader's state is older than that of the assignment: it is deposed, or restored.
+          driverHost.retainDrivers(
+              leader.call(new ConfirmDrivers(registration.incarnation())).assignments());
+        }
         reply.finishedJobIds().forEach(checkpoints::remove);
         if (!replyReceived) {
           LOGGER.log(Level.INFO, "worker=" + registration.getWorkerId() + " reached the leader");
