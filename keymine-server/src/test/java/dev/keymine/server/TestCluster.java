@@ -4,9 +4,11 @@ import static dev.keymine.testsupport.Conditions.waitUntil;
 
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.security.CredentialFiles;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.rpc.security.NodeIdentity;
+import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.rpc.socket.TransportConfig;
 import dev.keymine.server.config.CoordinatorConfig;
 import dev.keymine.server.config.WorkerConfig;
@@ -149,6 +151,20 @@ public final class TestCluster implements AutoCloseable {
         config,
         NodeCredentials.load(credentialsDirectory, new NodeIdentity(id, false)),
         (context, specification, listener) -> runner.runJob(context, specification, listener));
+  }
+
+  /** Starts a node with the credentials of worker {@code id}, which the caller must close. */
+  SocketTransport startTransport(String id, RequestRouter router) {
+    return SocketTransport.start(
+        new TransportConfig(id, new InetSocketAddress(LOOPBACK, 0)),
+        NodeCredentials.load(credentialsDirectory, new NodeIdentity(id, false)),
+        router,
+        nodeId ->
+            members.stream()
+                .filter(member -> member.id().equals(nodeId))
+                .findAny()
+                .orElseThrow()
+                .nodeAddress());
   }
 
   public void stopWorker(String id) {

@@ -20,6 +20,7 @@ import dev.keymine.server.auth.PathGrants;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.UserConcurrencyLimit;
 import dev.keymine.server.membership.HostLimitedTransport;
+import dev.keymine.server.membership.VersionCheckedTransport;
 import dev.keymine.server.membership.WorkerDirectory;
 import dev.keymine.server.protocol.DeleteUpload;
 import dev.keymine.server.protocol.ExplainItem;
@@ -215,7 +216,9 @@ final class SnapshotOperations {
 
   private Transport createTransport(User caller, List<WorkerRegistration> workers) {
     return new UserScopedTransport(
-        new HostLimitedTransport(transport, workers), caller, state.listSnapshots());
+        new VersionCheckedTransport(new HostLimitedTransport(transport, workers), directory),
+        caller,
+        state.listSnapshots());
   }
 
   private List<WorkerRegistration> listRegistrations() {
