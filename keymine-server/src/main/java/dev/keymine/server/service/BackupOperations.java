@@ -15,6 +15,7 @@ import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
@@ -25,12 +26,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -41,6 +44,21 @@ import java.util.zip.ZipOutputStream;
 
 /** Writes and restores backups on the leader. A restore that was interrupted can be repeated. */
 final class BackupOperations {
+  /**
+   * The records of a backup that are not submitted yet. The state machine decodes its own copy of
+   * each, so a restore that kept them all would need twice the heap of the state.
+   */
+  private record PendingRestore(
+      String id, Queue<SnapshotRecord> snapshots, Queue<JobRecord> jobs, Backup.Settings settings) {
+    PendingRestore(Backup backup) {
+      this(
+          backup.id(),
+          new ArrayDeque<>(backup.snapshots()),
+          new ArrayDeque<>(backup.jobs()),
+          backup.settings());
+    }
+  }
+
   private final ClusterState state;
   private final TermLog log;
 
@@ -137,7 +155,7 @@ final class BackupOperations {
     try {
       openEntry(archive, BackupEntries.MANIFEST);
       openEntry(archive, BackupEntries.STATE);
-      Backup backup = StateCodec.readValue(archive, Backup.class);
+      PendingRestore backup = new PendingRestore(StateCodec.readValue(archive, Backup.class));
       // Verifies the CRC of the entry.
       archive.closeEntry();
       restoreState(backup, archive);
@@ -150,7 +168,7 @@ final class BackupOperations {
     }
   }
 
-  private void restoreState(Backup backup, ZipInputStream archive) throws IOException {
+  private void restoreState(PendingRestore backup, ZipInputStream archive) throws IOException {
     restoreLock.lock();
     try {
       if (!state.checkRestore(backup.id())) {
@@ -158,9 +176,9 @@ final class BackupOperations {
         log.submitCommand(new Command.BeginRestore(backup.id()));
       }
       if (!state.checkRestore(backup.id())) {
-        backup
-            .snapshots()
-            .forEach(snapshot -> log.submitCommand(new Command.AddSnapshot(snapshot)));
+        while (!backup.snapshots().isEmpty()) {
+          log.submitCommand(new Command.AddSnapshot(backup.snapshots().remove()));
+        }
         restoreJobs(backup.jobs(), archive);
         log.submitCommand(new Command.FinishRestore(backup.settings(), /* distrustsSize= */ true));
       }
@@ -171,13 +189,14 @@ final class BackupOperations {
   }
 
   /** The archive has each result file once, in the order of the first job that refers to it. */
-  private void restoreJobs(List<JobRecord> jobs, ZipInputStream archive) throws IOException {
+  private void restoreJobs(Queue<JobRecord> jobs, ZipInputStream archive) throws IOException {
     Set<String> restoredIds =
         state.readJobs(JobTable::listJobs).stream()
             .map(JobRecord::getId)
             .collect(Collectors.toSet());
     Map<FileReference, FileReference> copies = new HashMap<>();
-    for (JobRecord job : jobs) {
+    while (!jobs.isEmpty()) {
+      JobRecord job = jobs.remove();
       StoredResult result = job.result();
       boolean isRestored = restoredIds.contains(job.getId());
       if (result != null && !copies.containsKey(result.file())) {
