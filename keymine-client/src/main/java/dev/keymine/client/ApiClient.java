@@ -85,6 +85,29 @@ public final class ApiClient {
     return connector.fetchHealth(coordinatorUrl);
   }
 
+  /** Sends no further request to a coordinator whose {@code /health} has one of {@code ids}. */
+  public void excludeCoordinators(List<String> ids) {
+    List<String> excludedUrls =
+        coordinators.stream().filter(url -> !ids.isEmpty() && hasAnyId(url, ids)).toList();
+    if (excludedUrls.size() == coordinators.size()) {
+      throw new KeymineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The configured coordinators %s are all among %s. Configure the address of another"
+              .formatted(coordinators, ids));
+    }
+    coordinators.removeAll(excludedUrls);
+    coordinatorIndex = 0;
+  }
+
+  private boolean hasAnyId(String url, List<String> ids) {
+    try {
+      return ids.contains(fetchHealth(url).getString("id"));
+    } catch (IOException | KeymineException _) {
+      // The request itself reports or skips a coordinator that does not answer.
+      return false;
+    }
+  }
+
   /** Copies the response to {@code output}. If this returns, the copy is whole. */
   public void downloadResponse(ApiRequest request, OutputStream output) {
     ResumableDownload download = new ResumableDownload(output);

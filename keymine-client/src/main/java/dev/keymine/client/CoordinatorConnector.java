@@ -121,7 +121,6 @@ final class CoordinatorConnector {
     HttpURLConnection connection = createConnection(baseUrl + request.target());
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + config.token());
-    connection.setReadTimeout(streamed ? STREAM_READ_TIMEOUT_MILLIS : 0);
     byte[] requestBody =
         request.body() == null ? null : request.body().format().getBytes(StandardCharsets.UTF_8);
     if (requestBody != null) {
@@ -169,7 +168,10 @@ final class CoordinatorConnector {
             : Objects.requireNonNullElse(
                 connection.getErrorStream(), InputStream.nullInputStream());
     if (streamed) {
-      return new Response(status, connection.getContentType(), body);
+      return new Response(
+          status,
+          connection.getContentType(),
+          new TimeoutInputStream(body, STREAM_READ_TIMEOUT_MILLIS));
     }
     try (body) {
       byte[] content = body.readAllBytes();

@@ -56,7 +56,8 @@ final class ResumableDownload {
           ErrorCode.INTERNAL,
           "The output is truncated: the resumed download differs from the first "
               + writtenBytes
-              + " bytes");
+              + " bytes",
+          new ChangedResponseException());
     }
   }
 }

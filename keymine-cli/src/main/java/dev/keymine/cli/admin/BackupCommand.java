@@ -6,6 +6,7 @@ import dev.keymine.cli.process.ExitStatus;
 import dev.keymine.cli.result.OutputFile;
 import dev.keymine.client.ApiClient;
 import dev.keymine.client.ApiRequest;
+import dev.keymine.client.ChangedResponseException;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -40,6 +41,8 @@ public final class BackupCommand {
       footerHeading = "%nExample:%n",
       footer = "  keymine backup create keymine.zip")
   static final class Create extends ClientCommand {
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
     @Parameters(
         paramLabel = "FILE",
         description = "Is replaced once the backup is whole, with mode 0600.")
@@ -48,6 +51,23 @@ public final class BackupCommand {
     @Override
     protected int execute(ApiClient client) throws IOException {
       OutputFile.checkWritable("FILE", file);
+      for (int attemptCount = 1; ; attemptCount++) {
+        try {
+          writeBackup(client);
+          return ExitStatus.SUCCESS;
+        } catch (KeymineException failure) {
+          // Each response is a new backup, so a download that was cut cannot be resumed.
+          if (!(failure.getCause() instanceof ChangedResponseException)
+              || !OutputFile.isReplacedAtomically(file)
+              || attemptCount == MAX_ATTEMPT_COUNT) {
+            throw failure;
+          }
+          getEnvironment().printMessage("The download was cut; starting a new backup");
+        }
+      }
+    }
+
+    private void writeBackup(ApiClient client) throws IOException {
       List<JsonObject> manifests = new ArrayList<>();
       OutputFile.writePrivateFile(
           file,
@@ -56,7 +76,6 @@ public final class BackupCommand {
       for (JsonObject manifest : manifests) {
         getEnvironment().printLine(describeBackup(manifest));
       }
-      return ExitStatus.SUCCESS;
     }
 
     /** A scheduled backup may reach coordinators that are empty because they await a restore. */

@@ -35,6 +35,8 @@ public final class ForceRejoinCommand extends ClientCommand {
 
   @Override
   protected int execute(ApiClient client) {
+    // One of another version or cluster still answers, and would refuse.
+    client.excludeCoordinators(excludedIds);
     JsonObject body =
         new JsonObject().set("without", excludedIds).set("accept_data_loss", acceptsDataLoss);
     JsonObject reply =

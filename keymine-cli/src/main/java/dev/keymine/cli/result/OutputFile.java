@@ -77,6 +77,11 @@ public final class OutputFile {
     }
   }
 
+  /** Returns whether a failed write leaves {@code file} as it was, unlike a pipe or a device. */
+  public static boolean isReplacedAtomically(Path file) throws IOException {
+    return findReplacedFile(file) != null;
+  }
+
   private static boolean isWritable(Path file) {
     try {
       Path target = findReplacedFile(file);

@@ -32,6 +32,12 @@ public record ForcedRejoin(
           "The coordinators to exclude, %s, are not all among %s"
               .formatted(excludedIds, config.memberIds()));
     }
+    if (excludedIds.contains(config.memberId())) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Coordinator %s is among those to exclude; send the request to another one"
+              .formatted(config.memberId()));
+    }
     List<MemberStatus> replies = peers.collectStatusesWithin(_ -> false, STATUS_TIMEOUT);
     List<MemberStatus> statuses =
         ClusterPoll.create(localStatus.get(), replies, excludedIds).listMembers();
