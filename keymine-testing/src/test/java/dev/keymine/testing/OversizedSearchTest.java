@@ -1,0 +1,221 @@
+package dev.keymine.testing;
+
+import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
+import static dev.keymine.testing.FaultyCluster.createTag;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.engine.discovery.Checkpoint;
+import dev.keymine.engine.discovery.knowledge.FinishedRegions;
+import dev.keymine.engine.discovery.knowledge.SearchSpace;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testing.FaultyCluster.Resources;
+import dev.keymine.testing.FaultyNetwork.Message;
+import dev.keymine.testing.reference.Item;
+import dev.keymine.testing.workload.Shape;
+import dev.keymine.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Searches whose agree sets exceed the driver's memory, or whose result exceeds any disk. */
+@Timeout(300)
+class OversizedSearchTest {
+  /** The number of agree sets of one word that fit {@link #SMALL_DRIVER}. */
+  private static final int MAX_SET_COUNT = 485;
+
+  private static final Resources SMALL_DRIVER = new Resources(64 << 20, Long.MAX_VALUE, 19_400);
+  private static final SearchConfig CONFIG =
+      NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.CHEAPEST, 512).build();
+
+  @TempDir Path directory;
+  private FaultyCluster cluster;
+  private Snapshot snapshot;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  /** No machine finishes this search, so the outcome does not depend on the timeout's value. */
+  @Test
+  @ExpectedFailure(bug = "K29", message = "the reason for a result of 3^30 keys")
+  void endsBeforeItsTimeoutIfNoDiskHoldsTheResult() throws IOException {
+    startCluster(createTableOfTriples(30), Resources.DEFAULT);
+
+    JobOutcome outcome =
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 3000, SearchConfig.DEFAULT);
+
+    assertThat(outcome.formatPartialReason())
+        .as("the reason for a result of 3^30 keys")
+        .isEqualTo("result_too_large");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K31", message = "the reason for trillions of dependencies")
+  void endsBeforeItsTimeoutOnTheEventsShape() throws IOException {
+    cluster = new FaultyCluster(directory, 1, new Resources(1 << 29, Long.MAX_VALUE, 1 << 28));
+    Shape events =
+        Shape.ALL.stream()
+            .filter(shape -> shape.getName().equals("events"))
+            .findFirst()
+            .orElseThrow();
+    events.writeCsv(cluster.getShardFile(DRIVER_ID, 0), events.getDefaultRowCount(), 1);
+    snapshot = cluster.createSnapshot("snapshot");
+
+    JobOutcome outcome =
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 5000, SearchConfig.DEFAULT);
+
+    assertThat(outcome.formatPartialReason())
+        .as("the reason for trillions of dependencies")
+        .isEqualTo("result_too_large");
+  }
+
+  @Test
+  void findsThreeKeysForEachTriple() throws IOException {
+    startCluster(createTableOfTriples(5), Resources.DEFAULT);
+
+    JobOutcome outcome =
+        cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, SearchConfig.DEFAULT);
+
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .filteredOn(line -> Item.parse(line).isKey())
+        .hasSize(Math.powExact(3, 5));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K43", message = "the checked level of the resumed job")
+  void startsAgainIfTheCheckpointExceedsTheDriversMemory() throws IOException {
+    assertResumedJobKeepsLevels(MAX_SET_COUNT + 20);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K43", message = "the checked level of the resumed job")
+  void reachesTheSameLevelFromACheckpointThatFillsTheDriversMemory() throws IOException {
+    assertResumedJobKeepsLevels(MAX_SET_COUNT);
+  }
+
+  /** Compares a job that resumes from {@code setCount} agree sets with one that has no fault. */
+  private void assertResumedJobKeepsLevels(int setCount) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    RandomTable table =
+        new RandomTable(
+            21,
+            Stream.generate(() -> random.ints(21, 0, 3).mapToObj(Integer::toString).toList())
+                .limit(40)
+                .toList());
+    startCluster(table, SMALL_DRIVER);
+    AtomicReference<SearchSpace> space = new AtomicReference<>();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof Checkpoint.Save save
+          && save.checkpoint().finished() != null) {
+        space.set(save.checkpoint().space());
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    JobOutcome expected = cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, 0, CONFIG);
+    assertThat(expected.formatPartialReason()).isEqualTo("result_too_large");
+    FaultyCluster.waitUntil("a checkpoint is saved", () -> space.get() != null);
+    saveCheckpoint(table, Objects.requireNonNull(space.get()), setCount);
+
+    JobOutcome resumed = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 0, CONFIG);
+
+    assertThat(resumed.formatPartialReason()).isEqualTo("result_too_large");
+    int level = resumed.result().checkedLevel();
+    assertThat(EngineScenario.listItems(resumed.result()))
+        .isEqualTo(
+            NearMissTable.listExpectedItems(table).stream()
+                .filter(line -> Item.parse(line).lhs().size() <= level)
+                .toList());
+    assertThat(level)
+        .as("the checked level of the resumed job")
+        .isEqualTo(expected.result().checkedLevel());
+  }
+
+  /** Stores a checkpoint of the main pass with the {@code setCount} smallest maximal agree sets. */
+  private void saveCheckpoint(RandomTable table, SearchSpace space, int setCount) {
+    Set<Long> agreeSets = new TreeSet<>();
+    for (int i = 0; i < table.rows().size(); i++) {
+      for (List<String> other : table.rows().subList(0, i)) {
+        agreeSets.add(computeAgreeSet(space, table.rows().get(i), other));
+      }
+    }
+    long[] maximalSets =
+        agreeSets.stream()
+            .filter(set -> isMaximalForSomeRhs(set, agreeSets))
+            .sorted(Comparator.comparingInt(Long::bitCount))
+            .limit(setCount)
+            .mapToLong(Long::longValue)
+            .toArray();
+    assertThat(maximalSets).hasSize(setCount);
+    Checkpoint checkpoint =
+        new Checkpoint(
+            space,
+            new long[][] {maximalSets},
+            List.of(),
+            List.of(),
+            List.of(),
+            FinishedRegions.LEVEL_ONE,
+            List.of(),
+            List.of());
+    var _ =
+        cluster.network.deliverMessage(
+            new Message(
+                DRIVER_ID,
+                FaultyCluster.getWorkerId(1),
+                new Checkpoint.Save(createTag("resumed", 1), checkpoint)));
+  }
+
+  /** Returns whether all proper supersets of {@code set} share a bit that it lacks. */
+  private static boolean isMaximalForSomeRhs(long set, Set<Long> agreeSets) {
+    return set
+        != agreeSets.stream()
+            .filter(other -> other != set && (set & ~other) == 0)
+            .reduce(-1L, (a, b) -> a & b);
+  }
+
+  private static long computeAgreeSet(SearchSpace space, List<String> row, List<String> other) {
+    long set = 0;
+    for (int bit = 1; bit < space.getBitCount(); bit++) {
+      int column = space.classes().get(bit)[0];
+      set |= row.get(column).equals(other.get(column)) ? 1L << bit : 0;
+    }
+    return set;
+  }
+
+  /** A minimal key has any two columns of each triple, so there are 3^{@code tripleCount}. */
+  private static RandomTable createTableOfTriples(int tripleCount) {
+    int columnCount = 3 * tripleCount;
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(Collections.nCopies(columnCount, "0"));
+    IntStream.range(0, columnCount)
+        .filter(column -> column % 3 < 2)
+        .forEach(column -> {
+          List<String> row = new ArrayList<>(rows.getFirst());
+          Collections.fill(row.subList(column, column + 2), "1");
+          rows.add(row);
+        });
+    return new RandomTable(columnCount, rows);
+  }
+
+  private void startCluster(RandomTable table, Resources resources) throws IOException {
+    cluster = new FaultyCluster(directory, 3, resources);
+    cluster.writeShards(table, 1);
+    snapshot = cluster.createSnapshot("snapshot");
+  }
+}
