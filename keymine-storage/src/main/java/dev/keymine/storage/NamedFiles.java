@@ -85,8 +85,8 @@ public final class NamedFiles {
   private boolean isIntact(String table, String path) {
     try {
       return intactPathsByTable
-          .computeIfAbsent(table, this::listIntactPaths)
-          .contains(tableStore.normalizePath(path));
+          .computeIfAbsent(convertRealPath(table), this::listIntactPaths)
+          .contains(tableStore.normalizePath(convertRealPath(path)));
     } catch (KeymineException e) {
       if (e.getCode() == ErrorCode.CANCELLED) {
         throw e;
@@ -94,6 +94,13 @@ public final class NamedFiles {
       // The current version is unknown, as of a catalog's table or one outside the user's grants.
       return false;
     }
+  }
+
+  /** Returns the path for {@code tableStore}, whose data root may be a symbolic link. */
+  private String convertRealPath(String path) {
+    return tableStore instanceof LocalStore(DataRoot root) && root.isConfined()
+        ? "./" + root.resolvePath(".").relativize(Path.of(path))
+        : path;
   }
 
   private Set<String> listIntactPaths(String table) {

@@ -5,6 +5,7 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.csv.LineEnds;
 import dev.keymine.storage.file.ColumnNames;
+import dev.keymine.storage.parquet.InexactIntegers;
 import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileReference;
@@ -18,9 +19,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,21 @@ import org.jspecify.annotations.Nullable;
  * first appearance.
  *
  * @param firstPath the first file with content, which has decided the format and the CSV dialect
+ * @param lineEnds null while no file has shown what a carriage return is
+ * @param convertedNames the columns that the merge has converted from integers to double. The files
+ *     must be inferred again with this union as the seed, which checks their values.
  */
-public record SchemaUnion(TableSchema schema, String firstPath) {
+public record SchemaUnion(
+    TableSchema schema,
+    String firstPath,
+    LineEnds.@Nullable Evidence lineEnds,
+    List<String> convertedNames) {
   /** Each object costs a few round trips. */
   private static final int MAX_CONCURRENT_OBJECT_COUNT = 16;
+
+  public SchemaUnion(TableSchema schema, String firstPath) {
+    this(schema, firstPath, null, List.of());
+  }
 
   /**
    * Returns the union of {@code seed} and {@code files}, or null if {@code seed} is null and no
@@ -68,22 +80,29 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
   private static Optional<SchemaUnion> readFile(
       @Nullable SchemaUnion known, Storage storage, ShardFile shard, InputOptions options) {
     DataFile file = storage.openFile(shard);
+    String path = shard.getPath();
     TableSchema schema;
+    LineEnds.Evidence lineEnds = null;
     if (known != null && known.schema.format() == TableSchema.Format.CSV) {
       try (var _ = ReaderMemory.reserveForDecoder(file)) {
-        schema = readCsvSchema(file, known.schema, options);
+        lineEnds =
+            LineEnds.mergeEvidence(known.lineEnds, LineEnds.findEvidence(file, path, options));
+        schema = readCsvSchema(file, LineEnds.applyEvidence(known.schema, lineEnds));
       }
     } else {
       schema = ShardReaders.inferSchema(file, options);
+      if (schema != null && schema.csvDialect() != null) {
+        lineEnds = LineEnds.findEvidence(file, path, options, schema.csvDialect());
+      } else if (schema != null && known != null) {
+        schema = InexactIntegers.markColumns(file, shard, schema, known.convertedNames);
+      }
     }
     return schema == null
         ? Optional.empty()
-        : Optional.of(new SchemaUnion(schema, shard.getPath()));
+        : Optional.of(new SchemaUnion(schema, path, lineEnds, List.of()));
   }
 
-  private static @Nullable TableSchema readCsvSchema(
-      DataFile file, TableSchema first, InputOptions options) {
-    LineEnds.checkAgreement(file, options, Objects.requireNonNull(first.csvDialect()));
+  private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
     List<TableColumn> columns = new ArrayList<>();
     for (String name : ShardReaders.readColumnNames(file, first)) {
       columns.add(new TableColumn(name, "text", null));
@@ -93,8 +112,25 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
 
   /** {@code unionByName} is {@code TableOptions.unionByName}. */
   public SchemaUnion merge(SchemaUnion other, boolean unionByName) {
+    LineEnds.Evidence mergedLineEnds = LineEnds.mergeEvidence(lineEnds, other.lineEnds);
+    TableSchema merged = mergeSchemas(other, unionByName);
+    return new SchemaUnion(
+        LineEnds.applyEvidence(merged, mergedLineEnds),
+        firstPath,
+        mergedLineEnds,
+        Stream.of(
+                convertedNames,
+                other.convertedNames,
+                InexactIntegers.listConvertedNames(schema, merged),
+                InexactIntegers.listConvertedNames(other.schema, merged))
+            .flatMap(List::stream)
+            .distinct()
+            .toList());
+  }
+
+  private TableSchema mergeSchemas(SchemaUnion other, boolean unionByName) {
     if (schema.equals(other.schema)) {
-      return this;
+      return schema;
     }
     if (schema.format() != other.schema.format()) {
       throw other.createError("the format is not Parquet, but the first shard's is");
@@ -131,7 +167,7 @@ public record SchemaUnion(TableSchema schema, String firstPath) {
                   : "; all shards need the same format, delimiter and --encoding, and shards without a header need --no-header"));
     }
     InputErrors.checkColumnCount("The union of the files", columns.size());
-    return new SchemaUnion(schema.withColumns(columns), firstPath);
+    return schema.withColumns(columns);
   }
 
   private static boolean hasStructConflict(

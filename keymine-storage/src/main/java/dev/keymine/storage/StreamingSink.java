@@ -8,9 +8,14 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The output directory of a Spark streaming query. A failed batch leaves files whose rows the retry
@@ -21,25 +26,63 @@ record StreamingSink(FileStore store, String directory) {
 
   /**
    * Throws {@code INVALID_INPUT} if one of {@code paths} lies in the directory, but is not in its
-   * log.
+   * log, or if files of the log are missing.
    */
   void checkCommitted(Collection<String> paths) {
-    Set<String> committedNames = readNames();
+    Map<String, String> recordedPathsByName = readPaths();
+    Set<String> relativePaths = new LinkedHashSet<>();
+    String recordedDirectory = null;
     for (String path : paths) {
-      if (path.startsWith(directory + "/") && !committedNames.contains(getName(path))) {
+      if (!path.startsWith(directory + "/")) {
+        continue;
+      }
+      String recordedPath = recordedPathsByName.get(getName(path));
+      if (recordedPath == null) {
         throw InputErrors.createInvalidInput(
             path,
             "the streaming query's _spark_metadata does not list this file, so its batch is running or has failed; delete the file if it failed, or name the shards in a manifest");
       }
+      String relativePath = path.substring(directory.length());
+      relativePaths.add(relativePath);
+      if (recordedPath.endsWith(relativePath)) {
+        recordedDirectory =
+            recordedPath.substring(0, recordedPath.length() - relativePath.length());
+      }
     }
+    List<String> omittedPaths = new ArrayList<>();
+    for (String recordedPath : recordedPathsByName.values()) {
+      if (recordedDirectory != null && recordedPath.startsWith(recordedDirectory + "/")) {
+        omittedPaths.add(recordedPath.substring(recordedDirectory.length()));
+      }
+    }
+    omittedPaths.removeIf(relativePaths::contains);
+    checkOmittedFiles(omittedPaths);
+    Set<String> partitions =
+        relativePaths.stream().map(StreamingSink::getParent).collect(Collectors.toSet());
+    omittedPaths.stream()
+        .filter(path -> partitions.contains(getParent(path)))
+        .collect(Collectors.groupingBy(StreamingSink::getParent))
+        .values()
+        .forEach(this::checkOmittedFiles);
   }
 
   /**
-   * Returns names, which are unique, since the paths are those of the directory before any copy.
+   * Refuses the omitted files of the sink or of one partition unless one of them exists, which
+   * shows that the user's pattern selects a subset.
    */
-  private Set<String> readNames() {
+  private void checkOmittedFiles(List<String> relativePaths) {
+    if (!relativePaths.isEmpty()
+        && relativePaths.stream().allMatch(path -> store.findFile(directory + path) == null)) {
+      throw InputErrors.createInvalidInput(
+          directory + relativePaths.getFirst(),
+          "the file is missing, although the streaming query's _spark_metadata lists it; restore it, or name the other shards in a manifest");
+    }
+  }
+
+  /** Keys by name, which is unique, since the paths are those of the directory before any copy. */
+  private Map<String, String> readPaths() {
     ObjectMapper mapper = new ObjectMapper();
-    Set<String> names = new HashSet<>();
+    Map<String, String> pathsByName = new LinkedHashMap<>();
     for (FileStore.Entry entry : store.listDirectory(directory + LOG, "")) {
       if (!entry.name().matches("\\d+(\\.compact)?")) {
         continue;
@@ -51,7 +94,8 @@ record StreamingSink(FileStore store, String directory) {
         for (String line; (line = lines.readLine()) != null; ) {
           // The first line is the format's version.
           if (line.startsWith("{")) {
-            names.add(getName(URI.create(mapper.readTree(line).path("path").asText()).getPath()));
+            String path = URI.create(mapper.readTree(line).path("path").asText()).getPath();
+            pathsByName.put(getName(path), path);
           }
         }
       } catch (IOException | IllegalArgumentException e) {
@@ -60,7 +104,11 @@ record StreamingSink(FileStore store, String directory) {
             "cannot read the streaming query's log: " + e.getClass().getSimpleName());
       }
     }
-    return names;
+    return pathsByName;
+  }
+
+  private static String getParent(String path) {
+    return path.substring(0, path.lastIndexOf('/'));
   }
 
   private static String getName(String path) {

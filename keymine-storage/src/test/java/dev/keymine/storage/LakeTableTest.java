@@ -234,6 +234,9 @@ class LakeTableTest {
     Path commit = directory.resolve("t/_delta_log/00000000000000000014.json");
     Files.write(commit, Files.readAllLines(commit).subList(0, 1));
     assertThatThrownBy(() -> planTable(directory, "t", null, null))
+        .hasMessageContainingAll("14.json", "numOutputRows");
+    Files.writeString(commit, Files.readString(commit).replace("operationMetrics", "unknown"));
+    assertThatThrownBy(() -> planTable(directory, "t", null, null))
         .hasMessageContainingAll("14.crc", "numFiles");
   }
 

@@ -24,7 +24,12 @@ import java.util.stream.Collectors;
 public final class FileNameEvidence {
   /** As in {@code part-00002-of-00006.csv}, which Beam, TensorFlow and Hugging Face write. */
   private static final Pattern NUMBERED_NAME =
-      Pattern.compile("(.*\\D|)(\\d{1,6})([-_]of[-_](\\d{1,6})(?:\\D.*)?)");
+      Pattern.compile("(.*\\D|)(\\d{1,6})([-_]of[-_](\\d{1,6}))(\\D.*|)");
+
+  /** As in {@code week_1_of_2026} and {@code day_1_of_202603}. */
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])?");
+
+  private static final int MAX_DAY_OF_YEAR = 366;
 
   /** As in {@code a - Copy (2).csv} and {@code a_old.csv}. */
   private static final Pattern MARKED_NAME =
@@ -38,8 +43,29 @@ public final class FileNameEvidence {
    */
   private static final Pattern COPY_SUFFIX = Pattern.compile("(?=[.~_-]).*[~\\p{Alpha}].*");
 
-  /** The files whose names differ only in their index, which counts from 0 or 1. */
-  private record NumberedSet(String prefix, String suffix, int size) {}
+  /** The files whose names differ only in their index, and in the suffix after the size. */
+  private record NumberedSet(String prefix, String sizeText, int size) {}
+
+  private record NumberedName(int index, int digitCount, String suffix) {}
+
+  /** How often each index of a set occurs. Indexes count from 0 or 1. */
+  private static final class IndexCounts {
+    private final NavigableMap<Integer, Integer> counts = new TreeMap<>();
+    private final int firstIndex;
+    private final int endIndex;
+    private final int copyCount;
+
+    IndexCounts(List<NumberedName> names, int size) {
+      names.forEach(name -> counts.merge(name.index(), 1, Integer::sum));
+      firstIndex = counts.lastKey() == size && counts.firstKey() > 0 ? 1 : 0;
+      endIndex = firstIndex + size;
+      copyCount = Collections.max(counts.values());
+    }
+
+    boolean isMissing(int index) {
+      return index >= firstIndex && index < endIndex && counts.getOrDefault(index, 0) < copyCount;
+    }
+  }
 
   private FileNameEvidence() {}
 
@@ -67,45 +93,66 @@ public final class FileNameEvidence {
 
   /** A set may be spread over directories, and several directories may each have a whole set. */
   private static void checkNumberedSets(Set<String> lastSegments, Set<String> paths) {
-    Map<NumberedSet, NavigableMap<Integer, Integer>> countsBySet = new LinkedHashMap<>();
-    Map<NumberedSet, Integer> digitCounts = new LinkedHashMap<>();
+    Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
     for (String path : paths) {
       Matcher name = NUMBERED_NAME.matcher(getName(path));
       if (name.matches()) {
-        NumberedSet set =
-            new NumberedSet(name.group(1), name.group(3), Integer.parseInt(name.group(4)));
-        countsBySet
-            .computeIfAbsent(set, _ -> new TreeMap<>())
-            .merge(Integer.valueOf(name.group(2)), 1, Integer::sum);
-        digitCounts.merge(set, name.group(2).length(), Math::min);
+        namesBySet
+            .computeIfAbsent(
+                new NumberedSet(name.group(1), name.group(3), Integer.parseInt(name.group(4))),
+                _ -> new ArrayList<>())
+            .add(
+                new NumberedName(
+                    Integer.parseInt(name.group(2)), name.group(2).length(), name.group(5)));
       }
     }
-    if (countsBySet.isEmpty()) {
+    if (!namesBySet.isEmpty()) {
+      List<SegmentGlob> globs = listNameGlobs(lastSegments, paths);
+      namesBySet.forEach((set, names) -> checkNumberedSet(set, names, globs));
+    }
+  }
+
+  /**
+   * A suffix may name one of several sets, or one file, as a hash does. So an index is missing only
+   * if both readings lack it.
+   */
+  private static void checkNumberedSet(
+      NumberedSet set, List<NumberedName> names, List<SegmentGlob> globs) {
+    IndexCounts all = new IndexCounts(names, set.size());
+    int digitCount = names.stream().mapToInt(NumberedName::digitCount).min().orElseThrow();
+    String sizeDigits = set.sizeText().substring("-of-".length());
+    boolean isDate =
+        YEAR_OR_MONTH.matcher(sizeDigits).matches()
+            && digitCount < sizeDigits.length()
+            && all.counts.lastKey() <= MAX_DAY_OF_YEAR;
+    if (isDate || all.counts.lastKey() > set.size()) {
       return;
     }
-    List<SegmentGlob> globs = listNameGlobs(lastSegments, paths);
-    countsBySet.forEach((set, counts) -> {
-      if (counts.lastKey() > set.size()) {
-        return;
+    Map<String, IndexCounts> countsBySuffix = new TreeMap<>();
+    names.stream()
+        .collect(Collectors.groupingBy(NumberedName::suffix))
+        .forEach((suffix, group) -> countsBySuffix.put(suffix, new IndexCounts(group, set.size())));
+    // Bounds the work for names that state a large size.
+    int endIndex = Math.min(all.endIndex, all.firstIndex + all.counts.size() + 100);
+    for (int index = all.firstIndex; index < endIndex; index++) {
+      if (!all.isMissing(index)) {
+        continue;
       }
-      int firstIndex = counts.lastKey() == set.size() && counts.firstKey() > 0 ? 1 : 0;
-      int copyCount = Collections.max(counts.values());
-      // Bounds the work for names that state a large size.
-      int endIndex = firstIndex + Math.min(set.size(), counts.size() + 100);
-      for (int index = firstIndex; index < endIndex; index++) {
-        String name =
-            set.prefix()
-                + String.format(Locale.ROOT, "%0" + digitCounts.get(set) + "d", index)
-                + set.suffix();
-        if (counts.getOrDefault(index, 0) < copyCount
+      String stem =
+          set.prefix()
+              + String.format(Locale.ROOT, "%0" + digitCount + "d", index)
+              + set.sizeText();
+      for (Map.Entry<String, IndexCounts> entry : countsBySuffix.entrySet()) {
+        String name = stem + entry.getKey();
+        if (entry.getValue().isMissing(index)
             && globs.stream().anyMatch(glob -> glob.matchesPath(List.of(name)))) {
           throw InputErrors.createInvalidInput(
-              name,
+              countsBySuffix.size() == 1 ? name : stem + "*",
               "the file is missing, although the names of the others state %d files; restore it, or pass each file's path or --expect-shards to read the others"
                   .formatted(set.size()));
         }
       }
-    });
+    }
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the schema of a snapshot from the files of all workers. */
@@ -45,7 +46,11 @@ record SchemaInference(
         seed,
         WorkerCalls.mapWorkers(remainingIds, workerId -> inferOnWorker(workerId, seed)),
         paths,
-        definition);
+        definition,
+        merged ->
+            WorkerCalls.mapWorkers(
+                pathsByWorker.keySet().stream().filter(calls::isLive).toList(),
+                workerId -> inferOnWorker(workerId, merged)));
   }
 
   private InferSchema.Result inferOnWorker(String workerId, @Nullable SchemaUnion seed) {
@@ -61,12 +66,14 @@ record SchemaInference(
    *
    * @param seed of the first files; null if no file has content
    * @param results of the other files, each inferred with {@code seed}
+   * @param inferAllFiles infers every file again with the given seed, to check converted columns
    */
   static TableSchema mergeResults(
       @Nullable SchemaUnion seed,
       List<InferSchema.Result> results,
       List<String> paths,
-      SnapshotDefinition definition) {
+      SnapshotDefinition definition,
+      Function<SchemaUnion, List<InferSchema.Result>> inferAllFiles) {
     InputOptions options = definition.inputOptions();
     if (seed == null) {
       throw new KeymineException(
@@ -78,11 +85,20 @@ record SchemaInference(
                       ? " after --skip-lines " + options.skipLineCount()
                       : ""));
     }
+    SchemaUnion union = mergeUnions(seed, results, options);
+    if (!union.convertedNames().isEmpty()) {
+      union = mergeUnions(union, inferAllFiles.apply(union), options);
+    }
+    return PartitionDirectories.appendColumns(
+        union.schema(), definition.patterns(), paths, options.table());
+  }
+
+  private static SchemaUnion mergeUnions(
+      SchemaUnion seed, List<InferSchema.Result> results, InputOptions options) {
     SchemaUnion union = seed;
     for (InferSchema.Result result : results) {
       union = union.merge(Objects.requireNonNull(result.union()), options.table().unionByName());
     }
-    return PartitionDirectories.appendColumns(
-        union.schema(), definition.patterns(), paths, options.table());
+    return union;
   }
 }

@@ -17,6 +17,7 @@ import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.SnapshotSource;
+import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
@@ -256,7 +257,11 @@ public final class SharedTable {
         workers.mapFiles(
             files.subList(nextIndex, files.size()), run -> new InferSchema(run, options, seed));
     return SchemaInference.mergeResults(
-        first, others, files.stream().map(ShardFile::getPath).toList(), definition);
+        first,
+        others,
+        files.stream().map(ShardFile::getPath).toList(),
+        definition,
+        merged -> workers.mapFiles(files, run -> new InferSchema(run, options, merged)));
   }
 
   private List<ShardFile> divideFiles(TableSchema schema) {
@@ -287,7 +292,8 @@ public final class SharedTable {
       }
     }
     if (!Objects.equals(plan.version(), snapshot.source().version())
-        || (plan.schema() != null && !plan.schema().equals(snapshot.schema()))) {
+        || (plan.schema() != null
+            && !clearPadding(plan.schema()).equals(clearPadding(snapshot.schema())))) {
       throw SnapshotVerifier.createConflict(
           snapshot, String.join(", ", definition.patterns()) + " has changed");
     }
@@ -310,6 +316,24 @@ public final class SharedTable {
             snapshot, file.getPath() + " was added or has changed");
       }
     }
+  }
+
+  /** The snapshots of release 0.3.0 do not record {@link StoredField#padded}. */
+  private static TableSchema clearPadding(TableSchema schema) {
+    List<TableColumn> columns = new ArrayList<>();
+    for (TableColumn column : schema.columns()) {
+      StoredField field = column.field();
+      columns.add(
+          new TableColumn(
+              column.name(),
+              column.type(),
+              column.unsupportedReason(),
+              column.origin(),
+              field == null
+                  ? null
+                  : new StoredField(field.id(), field.paths(), field.defaultText())));
+    }
+    return schema.withColumns(columns);
   }
 
   /**

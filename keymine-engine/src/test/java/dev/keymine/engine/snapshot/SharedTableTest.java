@@ -161,6 +161,58 @@ class SharedTableTest {
     assertThat(refusalCount).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"00000000000000000015.checkpoint.parquet", "_last_checkpoint"})
+  void refusesDeltaCopiesIfOneShowsALaterCheckpoint(String fileName) throws IOException {
+    copyTable("delta_history", "w0", "w1");
+    Files.writeString(
+        directory.resolve("w1/t/_delta_log/" + fileName), "{\"version\":15,\"size\":4}");
+    for (String name : List.of("a", "b")) {
+      assertThatThrownBy(() -> createSnapshot(name, -1)).hasMessageContaining("15");
+    }
+  }
+
+  @Test
+  void readsAnIntactDataFileUnderADataRootThatIsALink() throws IOException {
+    copyTable("delta_history", "w0");
+    Files.createSymbolicLink(
+        directory.resolve("w0"), Files.move(directory.resolve("w0"), directory.resolve("disk")));
+    Shard shard =
+        createSnapshot("a", -1).shards().stream()
+            .filter(candidate -> candidate.file().deletes().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    SnapshotDefinition definition =
+        SnapshotDefinition.ofPatterns("a", List.of(shard.id()), InputOptions.DEFAULT);
+    assertThat(SnapshotBuilder.build(transport, List.of("w0"), TAG, definition).countRows())
+        .isEqualTo(shard.rowCount());
+  }
+
+  /** Release 0.3.0 stored a CHAR column as it stores one without the metadata. */
+  @Test
+  void verifiesASnapshotThatWasStoredWithoutThePaddingOfItsColumns() throws IOException {
+    Path commit =
+        Files.createDirectories(directory.resolve("w0/t/_delta_log"))
+            .resolve("00000000000000000000.json");
+    String actions =
+        "{'protocol':{'minReaderVersion':1,'minWriterVersion':2}}\n{'metaData':{'id':'t','format':{'provider':'parquet','options':{}},'schemaString':'{`type`:`struct`,`fields`:[{`name`:`v`,`type`:`string`,`nullable`:true,`metadata`:{}}]}','partitionColumns':[],'configuration':{}}}\n"
+            .replace('\'', '"')
+            .replace("`", "\\\"");
+    Files.writeString(commit, actions);
+    Snapshot stored = createSnapshot("a", -1);
+    SnapshotDefinition definition =
+        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT);
+    Files.writeString(
+        commit,
+        actions.replace("{}}]}", "{\\\"__CHAR_VARCHAR_TYPE_STRING\\\":\\\"char(4)\\\"}}]}"));
+    assertThat(createSnapshot("a", -1).schema()).isNotEqualTo(stored.schema());
+    SharedTable.findTable(transport, WORKER_IDS, definition).verifySnapshot(stored);
+    Files.writeString(commit, actions.replace("string", "long"));
+    assertThatThrownBy(
+            () -> SharedTable.findTable(transport, WORKER_IDS, definition).verifySnapshot(stored))
+        .hasMessageContaining("has changed");
+  }
+
   private void copyTable(String table, String... workerIds) throws IOException {
     for (String workerId : workerIds) {
       FileUtils.copyDirectory(

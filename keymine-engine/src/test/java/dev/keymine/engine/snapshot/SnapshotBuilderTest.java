@@ -474,6 +474,10 @@ class SnapshotBuilderTest {
         "v1\n{\"path\":\"file:///old/t/a%20b.csv\",\"action\":\"add\"}",
         "t/_spark_metadata/10",
         "v1\n{\"path\":\"file:///old/t/day=1/b.csv\",\"action\":\"add\"}");
+    assertThat(buildPatterns("t/day=1").countRows()).isEqualTo(1);
+    Path movedFile = Files.move(directory.resolve("w0/t/day=1/b.csv"), directory.resolve("b"));
+    assertRefused(() -> buildPatterns("t"), ErrorCode.INVALID_INPUT, "b.csv", "is missing");
+    Files.move(movedFile, directory.resolve("w0/t/day=1/b.csv"));
     assertThat(buildPatterns("t").countRows()).isEqualTo(2);
     Files.writeString(directory.resolve("w0/t/day=1/retried.csv"), HEADER + "2,Bern\n3,Rome\n");
     assertRefused(

@@ -5,6 +5,8 @@ import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.storage.spi.TableSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what an unescaped carriage return is in the text format of PostgreSQL and MySQL. MySQL
@@ -24,24 +26,54 @@ public final class LineEnds {
     CARRIAGE_RETURN
   }
 
+  /** A file whose rows have decided {@link CsvDialect#carriageReturnIsText} for its table. */
+  public record Evidence(String path, boolean carriageReturnIsText) {}
+
   private LineEnds() {}
 
-  /** Returns {@link CsvDialect#carriageReturnIsText} for the first file of a table. */
+  /** Returns {@link CsvDialect#carriageReturnIsText} for a file alone. */
   static boolean isCarriageReturnText(DataFile file, InputOptions options) {
     return isEscapedText(options) && findStyle(file, options) != Style.CARRIAGE_RETURN;
   }
 
-  /** Refuses a further file of a table if its rows end otherwise than {@code dialect} says. */
-  public static void checkAgreement(DataFile file, InputOptions options, CsvDialect dialect) {
-    Style otherStyle = dialect.carriageReturnIsText() ? Style.CARRIAGE_RETURN : Style.LINE_FEED;
-    if (isEscapedText(options) && findStyle(file, options) == otherStyle) {
+  /** Returns null if {@code file} has the same rows under both readings. */
+  public static @Nullable Evidence findEvidence(DataFile file, String path, InputOptions options) {
+    Style style = isEscapedText(options) ? findStyle(file, options) : Style.UNKNOWN;
+    return style == Style.UNKNOWN ? null : new Evidence(path, style == Style.LINE_FEED);
+  }
+
+  /** Like the other overload, but reads no further if the file's own {@code dialect} decides. */
+  public static @Nullable Evidence findEvidence(
+      DataFile file, String path, InputOptions options, CsvDialect dialect) {
+    return isEscapedText(options) && !dialect.carriageReturnIsText()
+        ? new Evidence(path, /* carriageReturnIsText= */ false)
+        : findEvidence(file, path, options);
+  }
+
+  /** Returns the evidence of a table with both files, and throws if their rows end differently. */
+  public static @Nullable Evidence mergeEvidence(
+      @Nullable Evidence first, @Nullable Evidence second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    if (first.carriageReturnIsText() != second.carriageReturnIsText()) {
       throw InputErrors.createInvalidInput(
-          file,
+          second.path(),
           "every row of %s ends with a carriage return, but not every row of %s, so it may be a line end or text; convert the files to one line end, or concatenate them if it is text"
               .formatted(
-                  dialect.carriageReturnIsText() ? "this file" : "the first file",
-                  dialect.carriageReturnIsText() ? "the first file" : "this file"));
+                  first.carriageReturnIsText() ? "this file" : first.path(),
+                  first.carriageReturnIsText() ? first.path() : "this file"));
     }
+    return first;
+  }
+
+  /** Returns {@code schema} with the dialect that {@code evidence} shows. */
+  public static TableSchema applyEvidence(TableSchema schema, @Nullable Evidence evidence) {
+    CsvDialect dialect = schema.csvDialect();
+    return evidence == null || dialect == null
+        ? schema
+        : new TableSchema(
+            schema.columns(), dialect.withCarriageReturnIsText(evidence.carriageReturnIsText()));
   }
 
   private static boolean isEscapedText(InputOptions options) {
@@ -58,6 +90,8 @@ public final class LineEnds {
     long carriageReturnCount = 0;
     boolean titleEndsInCrlf = false;
     boolean escaped = false;
+    boolean lineIsBlank = true;
+    boolean spaceIsDelimiter = " ".equals(options.delimiter());
     boolean afterCarriageReturn = false;
     byte[] buffer = new byte[BUFFER_BYTES];
     try (TextInput input =
@@ -69,7 +103,9 @@ public final class LineEnds {
             0)) {
       for (int end; (end = input.read(buffer, 0, buffer.length)) > 0; ) {
         for (int i = 0; i < end; i++) {
-          if (buffer[i] == '\n' && !escaped) {
+          boolean endsLine = buffer[i] == '\n' && !escaped;
+          // A blank line is no row and no header, but --skip-lines counts it.
+          if (endsLine && (!lineIsBlank || lineFeedCount < options.skipLineCount())) {
             if (++lineFeedCount <= titleLineCount) {
               titleEndsInCrlf = afterCarriageReturn;
               carriageReturnCount = 0;
@@ -77,6 +113,7 @@ public final class LineEnds {
               return Style.LINE_FEED;
             }
           }
+          lineIsBlank = endsLine || (lineIsBlank && buffer[i] == ' ' && !spaceIsDelimiter);
           afterCarriageReturn = buffer[i] == '\r' && !escaped;
           carriageReturnCount += afterCarriageReturn ? 1 : 0;
           escaped = !escaped && buffer[i] == CsvBytes.BACKSLASH;

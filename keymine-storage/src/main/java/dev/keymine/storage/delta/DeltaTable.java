@@ -76,6 +76,8 @@ public final class DeltaTable implements TableSource {
   public Plan planTable(TableOptions options) {
     try {
       Engine engine = new KernelEngine(new KernelFileIo(paths));
+      LogDirectory log = new LogDirectory(paths);
+      long checkpointVersion = options.version() == null ? log.readCheckpointVersion() : -1;
       SnapshotBuilder builder = TableManager.loadSnapshot(KERNEL_LOCATION);
       Snapshot snapshot =
           (options.version() == null ? builder : builder.atVersion(options.version()))
@@ -91,7 +93,8 @@ public final class DeltaTable implements TableSource {
             "it has both a Delta log and Iceberg metadata, and either may be stale; pass its _delta_log directory, or the Iceberg table's iceberg:// name or metadata file");
       }
       if (options.version() == null) {
-        new LogDirectory(paths).checkBackfilled(snapshot.getVersion());
+        log.checkCheckpointVersion(checkpointVersion, snapshot.getVersion());
+        log.checkBackfilled(snapshot.getVersion());
       }
       List<TableColumn> columns = DeltaColumns.listColumns(snapshot);
       List<AddedFile> files = listFiles(engine, snapshot, columns, options);

@@ -3,6 +3,7 @@ package dev.keymine.storage.delta;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.keymine.storage.lake.SeekableStream;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.FileReference;
@@ -17,13 +18,54 @@ import org.jspecify.annotations.Nullable;
 /** The evidence in {@code _delta_log} that a replay has missed commits or actions. */
 record LogDirectory(TablePaths paths) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final String LAST_CHECKPOINT = "/_last_checkpoint";
+  private static final int VERSION_DIGIT_COUNT = 20;
 
+  /** Returns a file of the newest version: its commit, or else its checkpoint or checksum file. */
   @Nullable String findLastCommit() {
-    List<FileStore.Entry> commits =
-        paths.store().listDirectory(getPath(""), "").stream()
-            .filter(entry -> entry.name().matches("\\d{20}\\.json"))
-            .toList();
-    return commits.isEmpty() ? null : paths.store().normalizePath(commits.getLast().file().path());
+    long checkpointVersion = readCheckpointVersion();
+    List<FileStore.Entry> entries = paths.store().listDirectory(getPath(""), "");
+    FileStore.Entry commit = findLastEntry(entries, "\\d{20}\\.json");
+    if (commit == null) {
+      return null;
+    }
+    checkCheckpointVersion(checkpointVersion, parseVersion(commit));
+    FileStore.Entry derived =
+        findLastEntry(entries, "\\d{20}\\.(crc|checkpoint\\..*(parquet|json))");
+    FileStore.Entry last =
+        derived != null && parseVersion(derived) > parseVersion(commit) ? derived : commit;
+    return paths.store().normalizePath(last.file().path());
+  }
+
+  private static FileStore.@Nullable Entry findLastEntry(
+      List<FileStore.Entry> entries, String namePattern) {
+    return entries.reversed().stream()
+        .filter(entry -> entry.name().matches(namePattern))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static long parseVersion(FileStore.Entry entry) {
+    return Long.parseLong(entry.name().substring(0, VERSION_DIGIT_COUNT));
+  }
+
+  /**
+   * Returns the version in {@code _last_checkpoint}, or -1. Call it before the log is listed, since
+   * a writer may advance both.
+   */
+  long readCheckpointVersion() {
+    FileReference file = paths.store().findFile(getPath(LAST_CHECKPOINT));
+    return file == null ? -1 : readOptionalJson(file).path("version").asLong(-1);
+  }
+
+  /** Refuses {@code version} as the current one if it precedes {@code checkpointVersion}. */
+  void checkCheckpointVersion(long checkpointVersion, long version) {
+    if (version < checkpointVersion) {
+      throw InputErrors.createInvalidInput(
+          paths.store().normalizePath(getPath(LAST_CHECKPOINT)),
+          "it records version=%d, but the log ends at version %d; restore the missing log files, or pass --table-version %d"
+              .formatted(checkpointVersion, version, version));
+    }
   }
 
   /** Refuses {@code version} as the current one if a later commit is staged. */
@@ -42,18 +84,12 @@ record LogDirectory(TablePaths paths) {
   }
 
   /** Compares {@code totals}, by field name, with the checksum file of {@code version}, if any. */
-  void checkTotals(long version, Map<String, Long> totals) throws IOException {
+  void checkTotals(long version, Map<String, Long> totals) {
     FileReference file = paths.store().findFile(getPath("/" + formatVersion(version) + ".crc"));
     if (file == null) {
       return;
     }
-    JsonNode recorded;
-    try (SeekableStream input = new SeekableStream(paths.store().openFile(file))) {
-      recorded = MAPPER.readTree(input);
-    } catch (JsonProcessingException e) {
-      // The file is optional, and defines no rows.
-      return;
-    }
+    JsonNode recorded = readOptionalJson(file);
     totals.forEach((name, total) -> {
       if (recorded.path(name).isIntegralNumber() && recorded.path(name).asLong() != total) {
         throw InputErrors.createInvalidInput(
@@ -62,6 +98,17 @@ record LogDirectory(TablePaths paths) {
                 .formatted(name, recorded.path(name), total));
       }
     });
+  }
+
+  /** Returns a missing node for malformed JSON, since such a file defines no rows. */
+  private JsonNode readOptionalJson(FileReference file) {
+    try (SeekableStream input = new SeekableStream(paths.store().openFile(file))) {
+      return MAPPER.readTree(input);
+    } catch (JsonProcessingException e) {
+      return MissingNode.getInstance();
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(file.path(), e);
+    }
   }
 
   private String getPath(String suffix) {

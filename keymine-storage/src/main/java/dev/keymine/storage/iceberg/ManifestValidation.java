@@ -8,25 +8,28 @@ import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 
 /**
- * Refuses a snapshot whose manifest list or manifests are truncated. Avro's reader takes the end of
- * a file for the end of its records, even inside a block.
+ * Refuses a snapshot whose manifest list or manifests are truncated or corrupt. Avro's reader takes
+ * the end of a file for the end of its records, even inside a block.
  */
 record ManifestValidation(TablePaths paths, Snapshot snapshot) {
   private static final int MAX_CONCURRENT_READS = 8;
+  private static final int DELETED_STATUS = 2;
 
   void checkManifests() {
     if (snapshot.manifestListLocation() != null) {
-      var _ = countRecords(getFile(snapshot.manifestListLocation()));
+      var _ = countRecords(getFile(snapshot.manifestListLocation()), _ -> true);
     }
     List<ManifestFile> manifests = snapshot.allManifests(new IcebergFileIo(paths));
     Futures.runForEach(manifests, MAX_CONCURRENT_READS, this::checkManifest);
@@ -37,14 +40,23 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
   /** A tool that rewrites the paths of a copied table changes the length, but not the entries. */
   private void checkManifest(ManifestFile manifest) {
     FileReference file = getFile(manifest.path());
-    if (snapshot.manifestListLocation() == null) {
-      // Format version 1 may name manifests without their lengths.
-      var _ = countRecords(file);
-    } else if (file.sizeBytes() != manifest.length()
-        && (!hasCounts(manifest)
-            || countRecords(file) != countLiveFiles(manifest) + manifest.deletedFilesCount())) {
+    // Format version 1 may name manifests without their lengths.
+    boolean isListed = snapshot.manifestListLocation() != null;
+    if (isListed && !hasCounts(manifest)) {
       TablePaths.checkSize(file, manifest.length());
     }
+    long liveCount = countRecords(file, ManifestValidation::isLiveEntry);
+    if (isListed && hasCounts(manifest) && liveCount < countLiveFiles(manifest)) {
+      TablePaths.checkSize(file, manifest.length());
+      throw InputErrors.createInvalidInput(
+          file.path(),
+          "the manifest is corrupt: it has %d live files, but the manifest list records %d"
+              .formatted(liveCount, countLiveFiles(manifest)));
+    }
+  }
+
+  private static boolean isLiveEntry(GenericRecord entry) {
+    return !Objects.equals(entry.get("status"), DELETED_STATUS);
   }
 
   /** A list that is cut between two blocks is valid Avro. */
@@ -80,14 +92,15 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
   }
 
   /** Throws {@code INVALID_INPUT} unless the last block of the Avro file is complete. */
-  private long countRecords(FileReference file) {
+  private long countRecords(FileReference file, Predicate<GenericRecord> filter) {
     try (SeekableStream input = new SeekableStream(paths.store().openFile(file));
-        DataFileReader<Object> reader =
+        DataFileReader<GenericRecord> reader =
             new DataFileReader<>(
                 new SeekableByteArrayInput(input.readAllBytes()), new GenericDatumReader<>())) {
       long recordCount = 0;
-      for (Object record = null; reader.hasNext(); recordCount++) {
+      for (GenericRecord record = null; reader.hasNext(); ) {
         record = reader.next(record);
+        recordCount += filter.test(record) ? 1 : 0;
       }
       if (reader.previousSync() != file.sizeBytes()) {
         throw new IOException("it ends inside a block");

@@ -188,7 +188,7 @@ final class ColumnConverter {
   private static long convertToDouble(long value) {
     double converted = (double) value;
     if ((long) converted != value || value == Long.MAX_VALUE) {
-      throw createInexactError(value);
+      throw new InexactIntegerException(value);
     }
     return Double.doubleToLongBits(converted);
   }
@@ -196,16 +196,21 @@ final class ColumnConverter {
   private static long convertToDouble(BigInteger value) {
     double converted = value.doubleValue();
     if (Double.isInfinite(converted) || !new BigDecimal(converted).toBigInteger().equals(value)) {
-      throw createInexactError(value);
+      throw new InexactIntegerException(value);
     }
     return Double.doubleToLongBits(converted);
   }
 
-  private static IllegalArgumentException createInexactError(Number value) {
-    return new IllegalArgumentException(
-        "another shard stores it as floating point, which cannot hold the integer "
-            + value
-            + " exactly");
+  /** An integer that no double equals. */
+  static final class InexactIntegerException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    InexactIntegerException(Number value) {
+      super(
+          "another shard stores it as floating point, which cannot hold the integer "
+              + value
+              + " exactly");
+    }
   }
 
   private long convertToLong(byte[] bytes, int start, int end) {

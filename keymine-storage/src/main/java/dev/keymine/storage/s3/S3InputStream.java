@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -20,6 +22,7 @@ final class S3InputStream extends InputStream {
   // A read fails after both limits. Each attempt has the client's own retries, and may time out.
   private static final int MIN_ATTEMPT_COUNT = 4;
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(25);
+  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes .*/(\\d{1,18})");
 
   private final @Nullable String endpoint;
   private final FileReference file;
@@ -80,11 +83,7 @@ final class S3InputStream extends InputStream {
       responseEndOffset = offset + Math.min(nextRequestBytes, endOffset - offset);
       nextRequestBytes = Long.MAX_VALUE;
       response = requestRange();
-      if (!Objects.equals(response.response().contentLength(), responseEndOffset - offset)) {
-        close();
-        throw InputErrors.createUnavailable(
-            file.path(), new IOException("the store did not return the requested range"));
-      }
+      checkHeader(response.response());
     }
     int count = response.read(buffer, bufferOffset, length);
     if (count < 0) {
@@ -97,6 +96,29 @@ final class S3InputStream extends InputStream {
       response = null;
     }
     return count;
+  }
+
+  /** Throws {@code IOException} if a retry may help, since the header may have been cut. */
+  private void checkHeader(GetObjectResponse header) throws IOException {
+    Long length = header.contentLength();
+    if (length == null || length < responseEndOffset - offset) {
+      throw new IOException(
+          "the store did not return the requested range: Content-Length=" + length);
+    }
+    if (length > responseEndOffset - offset) {
+      throw abortResponse("the store did not return the requested range");
+    }
+    Matcher range = CONTENT_RANGE.matcher(Objects.requireNonNullElse(header.contentRange(), ""));
+    // The size may be from a HEAD response that was cut inside its Content-Length.
+    if (range.matches() && Long.parseLong(range.group(1)) > file.sizeBytes()) {
+      throw abortResponse(
+          "the object has %s bytes, expected %d".formatted(range.group(1), file.sizeBytes()));
+    }
+  }
+
+  private KeymineException abortResponse(String cause) {
+    close();
+    return InputErrors.createUnavailable(file.path(), new IOException(cause));
   }
 
   private ResponseInputStream<GetObjectResponse> requestRange() {

@@ -75,6 +75,22 @@ public record CsvDialect(
         /* refusesAmbiguousRows= */ false);
   }
 
+  public CsvDialect withCarriageReturnIsText(boolean isText) {
+    return new CsvDialect(
+        delimiter,
+        header,
+        skipLineCount,
+        nullValue,
+        quote,
+        escape,
+        skipFooterLineCount,
+        encoding,
+        layoutRows,
+        refusesNullMarker,
+        isText,
+        refusesAmbiguousRows);
+  }
+
   /** Returns this dialect with another syntax, empty fields as NULL, and no checks. */
   public CsvDialect createUnchecked(Quote newQuote, Escape newEscape) {
     return new CsvDialect(

@@ -211,6 +211,41 @@ class CsvOptionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b\r\n1,\\N\r\n2,x\r\n\n", "\na,b\n1,\\N\r\n \n2,x\r\n"})
+  void ignoresBlankLinesWhenItDecidesTheLineEnds(String text) throws IOException {
+    assertThat(
+            readRows(
+                writeFile(text),
+                createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP)))
+        .containsExactly(Arrays.asList("1", null), List.of("2", "x"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b\n", "a,b\n0,x"})
+  void takesTheLineEndsFromTheFirstShardThatHasOneInARow(String firstText) throws IOException {
+    Files.writeString(directory.resolve("first"), firstText);
+    Path crlfFile = Files.writeString(directory.resolve("crlf"), "a,b\r\n1,\\N\r\n");
+    Path lfFile = Files.writeString(directory.resolve("lf"), "a,b\n1,x\r\n2,x\n");
+    SchemaUnion seed = inferEscapedSchema(null, "first");
+    SchemaUnion crlfUnion = seed.merge(inferEscapedSchema(seed, "crlf"), false);
+    SchemaUnion lfUnion = seed.merge(inferEscapedSchema(seed, "lf"), false);
+    assertThat(TestTables.readRows(crlfFile, crlfUnion.schema()))
+        .containsExactly(Arrays.asList("1", null));
+    assertThat(TestTables.readRows(lfFile, lfUnion.schema()))
+        .containsExactly(List.of("1", "x\r"), List.of("2", "x"));
+    assertThatThrownBy(() -> crlfUnion.merge(lfUnion, false))
+        .hasMessageContaining("carriage return");
+  }
+
+  private SchemaUnion inferEscapedSchema(SchemaUnion seed, String path) {
+    return SchemaUnion.inferSchema(
+        seed,
+        new Storage(DirectoryDataRoot.createConfined(directory), directory, null),
+        List.of(ShardFile.ofLocalPath(path)),
+        createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP));
+  }
+
   private void checkRandomTables(
       InputOptions options, String nullField, UnaryOperator<String> formatter) throws IOException {
     for (int seed = 0; seed < 500; seed++) {

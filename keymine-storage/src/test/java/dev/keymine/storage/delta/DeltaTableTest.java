@@ -152,12 +152,62 @@ class DeltaTableTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"num_added_files", "num_removed_files"})
-  void refusesACommitWithFewerActionsThanItRecords(String metric) throws Exception {
+  @CsvSource({
+    "WRITE,num_added_files",
+    "WRITE,num_removed_files",
+    "MERGE,num_target_files_added",
+    "MERGE,num_target_files_removed",
+    "OPTIMIZE,numFilesAdded",
+    "OPTIMIZE,numFilesRemoved",
+    "RESTORE,numRestoredFile",
+    "RESTORE,numRemovedFile"
+  })
+  void refusesACommitWithFewerActionsThanItRecords(String operation, String metric)
+      throws Exception {
     createTable("long", "");
     commitActions(
-        "{'commitInfo':{'operation':'WRITE','operationMetrics':{'%s':1}}}".formatted(metric));
+        "{'commitInfo':{'operation':'%s','operationMetrics':{'%s':1}}}"
+            .formatted(operation, metric));
     assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("01.json", metric);
+  }
+
+  /** Spark's {@code numFiles} also counts an empty file, which has no action. */
+  @Test
+  void refusesASparkAppendWithFewerRowsThanItRecords() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    String commitInfo =
+        "{'commitInfo':{'operation':'WRITE','operationParameters':{'mode':'Append'},'operationMetrics':{'numFiles':'2','numOutputRows':'%d'}}}\n";
+    String action = Files.readString(getLogFile(1, "json"));
+    String actionWithStatistics = action.replace("true}", "true,'stats':'{\\'numRecords\\':1}'}");
+    commitActions(commitInfo.formatted(1) + action);
+    commitActions(commitInfo.formatted(1) + actionWithStatistics);
+    assertThat(readLines(null, null)).containsExactly("1,");
+    commitActions(commitInfo.formatted(2) + actionWithStatistics);
+    assertThatThrownBy(() -> readLines(null, null))
+        .hasMessageContainingAll("04.json", "numOutputRows=2");
+  }
+
+  /** The metrics omit the last action, which adds the kept rows of the removed file. */
+  @Test
+  @ExpectedFailure(bug = "W43", message = "Expecting code to raise a throwable")
+  void refusesAnOverwriteWithAPredicateThatLacksItsRewrittenFile() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    commitActions(
+        "{'commitInfo':{'operation':'WRITE','operationParameters':{'mode':'Overwrite','predicate':'id = 0'},'operationMetrics':{'num_added_files':0,'num_removed_files':1}}}\n{'remove':{'path':'1.parquet','dataChange':true}}");
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContaining("truncated");
+  }
+
+  @Test
+  void refusesALogThatEndsBeforeItsLastCheckpoint() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    Files.writeString(
+        directory.resolve("_delta_log/_last_checkpoint"), "{\"version\":2,\"size\":4}");
+    assertThatThrownBy(() -> readLines(null, null))
+        .hasMessageContainingAll("_last_checkpoint", "version=2");
+    assertThat(readLines(1L, null)).containsExactly("1,");
   }
 
   @Test

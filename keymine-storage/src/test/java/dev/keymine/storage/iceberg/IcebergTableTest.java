@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to a table in a JDBC catalog, and reads it by each kind of path. */
@@ -216,6 +217,22 @@ class IcebergTableTest {
     appendRows("'b' w, 2 id");
     assertThatThrownBy(() -> readLines(resolveTable()))
         .hasMessageContaining("schema.name-mapping.default");
+  }
+
+  /** A block starts with a record count of one byte, and a length of two bytes. */
+  @ParameterizedTest
+  @CsvSource({"0,2", "2,64"})
+  void refusesAManifestWithAFlippedBitInItsBlockHeader(int headerOffset, byte mask)
+      throws Exception {
+    appendRows("2 id, 'b' v");
+    Path manifest = Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path());
+    byte[] content = Files.readAllBytes(manifest);
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    String syncMarker = text.substring(text.length() - 16);
+    content[text.indexOf(syncMarker) + syncMarker.length() + headerOffset] ^= mask;
+    Files.write(manifest, content);
+    assertThatThrownBy(() -> readLines(resolveTable()))
+        .hasMessageContainingAll(manifest.getFileName().toString(), "corrupt");
   }
 
   @Test

@@ -189,6 +189,52 @@ class S3StoreTest {
     assertThat(file.readRange(0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
   }
 
+  /** The HTTP client takes the end of a connection for the end of the header. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retriesADownloadWhoseContentLengthIsMissingOrCut(int firstLength) throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          int length = requestCount.incrementAndGet() == 1 ? firstLength : 10;
+          exchange.sendResponseHeaders(206, length);
+          exchange.getResponseBody().write(CONTENT, 0, length);
+          exchange.close();
+        });
+    assertThat(file.readRange(0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({",\"etag\"", "10,", "10,\"et"})
+  void retriesAHeadRequestWhoseHeaderIsCut(String firstLength, String firstTag) throws IOException {
+    S3Store store =
+        startStore(exchange -> {
+          boolean isFirst = requestCount.incrementAndGet() == 1;
+          if (!isFirst || firstLength != null) {
+            exchange.getResponseHeaders().set("Content-Length", "10");
+          }
+          if (!isFirst || firstTag != null) {
+            exchange.getResponseHeaders().set("ETag", isFirst ? firstTag : "\"etag\"");
+          }
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    assertThat(store.findFile("s3://bucket/key"))
+        .isEqualTo(new FileReference("s3://bucket/key", 10, "\"etag\""));
+  }
+
+  /** A HEAD response that is cut inside its last field states only the first digits of the size. */
+  @Test
+  void refusesAnObjectThatIsLargerThanItsListedSize() throws IOException {
+    DataFile file =
+        openFile(exchange -> {
+          exchange.getResponseHeaders().set("Content-Range", "bytes 0-9/" + 10L * CONTENT.length);
+          exchange.sendResponseHeaders(206, 10);
+          exchange.getResponseBody().write(CONTENT, 0, 10);
+          exchange.close();
+        });
+    assertThatThrownBy(() -> file.readRange(0, 10)).hasMessageContaining("has 10485760 bytes");
+  }
+
   private static String formatTruncation(String token) {
     return "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"
         .formatted(token);

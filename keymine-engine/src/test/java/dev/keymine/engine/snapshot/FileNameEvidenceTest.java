@@ -1,0 +1,43 @@
+package dev.keymine.engine.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.snapshot.SnapshotDefinition;
+import dev.keymine.storage.spi.InputOptions;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileNameEvidenceTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "train-00000-of-00002-a09b.parquet train-00001-of-00002-6f1d.parquet",
+        "part_1_of_2_20260101T120001.csv part_2_of_2_20260101T120007.csv",
+        "week_1_of_2026.csv week_2_of_2026.csv week_52_of_2026.csv",
+        "day_01_of_202603.csv day_02_of_202603.csv",
+        "x-0-of-2.a.csv x-1-of-2.a.csv x-1-of-2.b.csv x-2-of-2.b.csv"
+      })
+  void acceptsNamesThatShowNoMissingFile(String names) {
+    assertThatCode(() -> checkNames(names)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "train-00000-of-00003-a09b.parquet train-00002-of-00003-6f1d.parquet,train-00001-of-00003*:",
+    "x-0-of-2.a.csv x-1-of-2.a.csv x-0-of-2.b.csv,x-1-of-2*:",
+    "part-0000-of-2026.csv part-0002-of-2026.csv,part-0001-of-2026.csv:",
+    "part-0-of-2026.csv part-2025-of-2026.csv,part-1-of-2026.csv:"
+  })
+  void namesTheMissingFile(String names, String expectedText) {
+    assertThatThrownBy(() -> checkNames(names)).hasMessageContainingAll(expectedText, "is missing");
+  }
+
+  private static void checkNames(String names) {
+    FileNameEvidence.checkNames(
+        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT),
+        List.of(names.split(" ", -1)));
+  }
+}
