@@ -12,6 +12,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.store.BackgroundWriter;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.store.CacheFile;
 import dev.keymine.engine.encoding.values.PackedValues;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -178,8 +179,10 @@ public final class SavedDictionaries implements AutoCloseable {
       try {
         generations.add(entry.file.readPartition(partitionIndex));
       } catch (KeymineException e) {
-        synchronized (this) {
-          List.copyOf(entry.snapshotIds).forEach(this::dropSnapshot);
+        if (!CacheFile.isOpenFailure(e)) {
+          synchronized (this) {
+            List.copyOf(entry.snapshotIds).forEach(this::dropSnapshot);
+          }
         }
         throw e;
       }

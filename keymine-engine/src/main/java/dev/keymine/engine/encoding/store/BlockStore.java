@@ -224,12 +224,14 @@ public final class BlockStore {
           block, computeChecksum(section.array(), Integer.BYTES, section.remaining()), expected);
       return section;
     } catch (KeymineException e) {
-      damaged = true;
+      if (!CacheFile.isOpenFailure(e)) {
+        damaged = true;
+      }
       throw e;
     }
   }
 
-  /** Returns whether {@link #readSection} has failed. */
+  /** Returns whether {@link #readSection} has found damage. */
   public boolean isDamaged() {
     return damaged;
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -23,6 +24,14 @@ public final class CacheDirectory {
   /** What an eviction for a full disk frees beyond the write, for metadata and other writers. */
   private static final long MIN_FREE_BYTES = 1 << 20;
 
+  /** The published files that keep a descriptor between reads. Others are opened for each read. */
+  private static final int MAX_OPEN_PUBLISHED_FILE_COUNT = 256;
+
+  /** The scratch files that keep their descriptors. Others are opened for each read and write. */
+  private static final int MAX_OPEN_SCRATCH_FILE_COUNT = 64;
+
+  private final Semaphore publishedFilePermits = new Semaphore(MAX_OPEN_PUBLISHED_FILE_COUNT);
+  private final Semaphore scratchFilePermits = new Semaphore(MAX_OPEN_SCRATCH_FILE_COUNT);
   private final Path parentDirectory;
   private final Path path;
   private final long capacityBytes;
@@ -103,6 +112,11 @@ public final class CacheDirectory {
 
   void release(long bytes) {
     usedBytes.addAndGet(-bytes);
+  }
+
+  /** Returns the permits to keep a file open between its uses. Nobody waits for one. */
+  Semaphore getOpenFilePermits(boolean scratch) {
+    return scratch ? scratchFilePermits : publishedFilePermits;
   }
 
   DirectWriter getDirectWriter() {

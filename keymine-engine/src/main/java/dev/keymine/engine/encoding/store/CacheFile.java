@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.ClosedByInterruptException;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * DISK_FULL} and read errors {@code STATE_LOST}. A published file has one hard link for each of its
  * users. It uses {@link RandomAccessFile} because interrupting one job's thread would close a
  * shared {@code FileChannel} for all jobs.
+ *
+ * <p>A scratch or published file stays open between its uses only with a permit of the directory,
+ * so that the count of descriptors does not grow with the count of files.
  */
 public final class CacheFile {
   /** The concurrent reads of a scratch file, which cannot be opened again once it is unlinked. */
@@ -36,6 +40,13 @@ public final class CacheFile {
 
   @GuardedBy("this")
   private @Nullable RandomAccessFile handle;
+
+  /** Whether {@link #handle} holds one of {@link CacheDirectory#getOpenFilePermits}. */
+  @GuardedBy("this")
+  private boolean hasPermit;
+
+  @GuardedBy("this")
+  private boolean unlinked;
 
   @GuardedBy("this")
   private final Deque<RandomAccessFile> idleReaders = new ArrayDeque<>(0);
@@ -54,7 +65,19 @@ public final class CacheFile {
   @GuardedBy("this")
   private final Set<Path> links = new HashSet<>();
 
-  /** A {@code scratch} file is unlinked at once, so that it does not outlive a crash. */
+  /** A readable file could not be opened, as at the process's limit of open files. */
+  private static final class OpenException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OpenException(FileNotFoundException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  /**
+   * A {@code scratch} file that stays open is unlinked at once, so that it does not outlive a
+   * crash. {@link CacheDirectory#recoverFiles} deletes the others.
+   */
   CacheFile(CacheDirectory directory, boolean scratch) {
     this.directory = directory;
     this.scratch = scratch;
@@ -154,30 +177,49 @@ public final class CacheFile {
 
   private synchronized void createFileOnce() {
     checkOpen();
-    if (handle != null) {
+    if (path != null) {
       return;
     }
     try {
       path = directory.createTemporaryFile();
-      handle = new RandomAccessFile(path.toFile(), "rw");
-      if (scratch) {
+      if (!scratch || tryAcquirePermit()) {
+        handle = new RandomAccessFile(path.toFile(), "rw");
+      }
+      if (hasPermit) {
         for (int i = 0; i < SCRATCH_READER_COUNT; i++) {
           idleReaders.add(new RandomAccessFile(path.toFile(), "r"));
         }
         Files.delete(path);
+        unlinked = true;
       }
     } catch (IOException e) {
+      closeAllHandles();
+      if (path != null) {
+        deleteName(path);
+        path = null;
+      }
       throw createWriteFailure(e);
     }
+  }
+
+  @GuardedBy("this")
+  private boolean tryAcquirePermit() {
+    hasPermit = directory.getOpenFilePermits(scratch).tryAcquire();
+    return hasPermit;
   }
 
   private synchronized void writeBuffered(long position, byte[] data) {
     checkOpen();
     try {
-      Objects.requireNonNull(handle).seek(position);
+      if (handle == null) {
+        handle = new RandomAccessFile(getOpenPath().toFile(), "rw");
+      }
+      handle.seek(position);
       handle.write(data);
     } catch (IOException e) {
       throw createWriteFailure(e);
+    } finally {
+      closeHandleWithoutPermit();
     }
   }
 
@@ -217,10 +259,33 @@ public final class CacheFile {
   private synchronized void readWithSharedHandle(long position, byte[] data) throws IOException {
     checkOpen();
     if (handle == null) {
-      handle = new RandomAccessFile(Objects.requireNonNull(path).toFile(), "r");
+      try {
+        handle = new RandomAccessFile(getOpenPath().toFile(), "r");
+      } catch (FileNotFoundException e) {
+        // RandomAccessFile throws this for every errno. The access check needs no descriptor.
+        throw Files.isReadable(getOpenPath()) ? new OpenException(e) : e;
+      }
+      var _ = isPublished() && tryAcquirePermit();
     }
-    handle.seek(position);
-    handle.readFully(data);
+    try {
+      handle.seek(position);
+      handle.readFully(data);
+    } finally {
+      closeHandleWithoutPermit();
+    }
+  }
+
+  /** A file that is to be published needs no permit: it stays open only while it is written. */
+  @GuardedBy("this")
+  private void closeHandleWithoutPermit() {
+    if (!hasPermit && (scratch || isPublished())) {
+      closeSharedHandle();
+    }
+  }
+
+  /** Returns whether a read threw {@code failure} without evidence that its file is damaged. */
+  public static boolean isOpenFailure(KeymineException failure) {
+    return failure.getCause() instanceof OpenException;
   }
 
   private synchronized KeymineException createReadFailure(IOException cause) {
@@ -303,6 +368,10 @@ public final class CacheFile {
       closeHandle(handle);
     }
     handle = null;
+    if (hasPermit) {
+      hasPermit = false;
+      directory.getOpenFilePermits(scratch).release();
+    }
   }
 
   @GuardedBy("this")
@@ -317,6 +386,11 @@ public final class CacheFile {
   /** Ends all access, and leaves a published file on disk. */
   synchronized void close() {
     closed = true;
+    closeAllHandles();
+  }
+
+  @GuardedBy("this")
+  private void closeAllHandles() {
     closeSharedHandle();
     idleReaders.forEach(this::closeHandle);
     idleReaders.clear();
@@ -329,7 +403,7 @@ public final class CacheFile {
     close();
     directory.release(sizeBytes + reservedBytes);
     links.forEach(CacheFile::deleteName);
-    if (path != null && !scratch && links.isEmpty()) {
+    if (path != null && !unlinked && links.isEmpty()) {
       deleteName(path);
     }
   }

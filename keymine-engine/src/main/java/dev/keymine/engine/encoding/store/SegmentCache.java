@@ -192,7 +192,9 @@ public final class SegmentCache implements AutoCloseable {
       try {
         return segment.store().read(segment.blocksByChunk().get(chunkIndex)[columnIndex]);
       } catch (KeymineException e) {
-        deleteSegment();
+        if (!CacheFile.isOpenFailure(e)) {
+          deleteSegment();
+        }
         throw e;
       }
     }

@@ -6,7 +6,10 @@ import dev.keymine.engine.encoding.values.BitPacking;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Columns of a shard in block stores. A failed read reports its store to {@code onFailure}. */
+/**
+ * Columns of a shard in block stores. A read that finds damage reports its store to {@code
+ * onFailure}.
+ */
 public record StoredShard(
     int[] chunkRowCounts, List<StoredColumn> columns, Consumer<BlockStore> onFailure)
     implements EncodedShard {
@@ -38,7 +41,9 @@ public record StoredShard(
     try {
       return column.store().read(column.blocks()[chunkIndex]);
     } catch (KeymineException e) {
-      onFailure.accept(column.store());
+      if (!CacheFile.isOpenFailure(e)) {
+        onFailure.accept(column.store());
+      }
       throw e;
     }
   }

@@ -17,7 +17,6 @@ import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.storage.spi.TextEvidence;
-import dev.keymine.testsupport.ExpectedFailure;
 import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -57,13 +56,11 @@ class CacheDescriptorsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H18", message = "open descriptors")
   void boundsTheDescriptorsOfPublishedFiles() throws IOException {
     assertBoundedDescriptors(() -> blocks.createPersistentStore(0));
   }
 
   @Test
-  @ExpectedFailure(bug = "H20", message = "open descriptors")
   void boundsTheDescriptorsOfSpilledScratchStores() throws IOException {
     assertBoundedDescriptors(blocks::createScratchStore);
 
@@ -74,7 +71,6 @@ class CacheDescriptorsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H18", message = "the shard after a failed open")
   void keepsAShardWhoseFileCannotBeOpened() throws IOException {
     BlockStore store = blocks.createPersistentStore(0);
     StoredColumn column =
@@ -95,7 +91,6 @@ class CacheDescriptorsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H18", message = "the shard after a failed open")
   void keepsASegmentWhoseFileCannotBeOpened() throws IOException {
     BlockStore store = blocks.createPersistentStore(0);
     CopiedEncoding encoding =
