@@ -16,6 +16,6 @@ is the rule that [once lost a job](rejoin-guard.md#whose-reply-counts). That A o
 
 **Fix.** The row in `docs/guarantees.md` now tells a coordinator that resumes from one that restarts. Starting E, on an empty directory if need be, ends the wait.
 
-**Tests.** `RejoinGuardTest.keepsEntryThatTwoOfFiveDisksLost` shows the loss that the wait prevents. The tester's script asserts the old sentence, and therefore still fails.
+**Tests.** `RejoinGuardTest.keepsEntryThatTwoOfFiveDisksLost` shows the loss that the wait prevents. `ToleranceLimitTest.electsLeaderWhileOneOfFiveIsDownAndTwoHaveRestarted` is an expected failure. The tester's script asserts the old sentence, and therefore still fails.
 
 **Cost.** None beyond the wait itself.

@@ -56,8 +56,9 @@ class AnalystCommandsTest {
     run("upload", file, "--snapshot", "replicated").assertFailure(2, "already exists");
     fixture.killNode("worker-0");
     try {
-      assertThat(run("upload", file, "--snapshot", "single", "--retry-timeout", "1s").exitStatus())
-          .isOne();
+      CommandResult refusal = run("upload", file, "--snapshot", "single", "--retry-timeout", "1s");
+      assertThat(refusal.exitStatus()).isOne();
+      assertThat(refusal.error()).contains("needs 2 workers");
       run("snapshot", "show", "single").assertFailure(2, "does not exist");
       String jobId = run("job", "submit", "replicated", "--wait").assertSuccess().strip();
       assertThat(run("job", "result", jobId, "--format", "csv").assertSuccess())

@@ -37,19 +37,21 @@ class HeuristicMissTest {
                       (row + depot * aisle) % 23,
                       (row + depot * depot + aisle * aisle * aisle) % 23);
             });
-    assertThat(runCommand("profile", bins, "--format", "contract"))
+    String contract = runCommand("profile", bins, "--format", "contract");
+    assertThat(contract).contains("position");
+    assertThat(contract)
         .as("enforced keys")
         .contains("{columns: [\"depot\", \"aisle\", \"position\"]}");
   }
 
   /** As in TPC-DS, {@code moy} is the month of the year. */
   @Test
-  @ExpectedFailure(bug = "K16", message = "constraints")
+  @ExpectedFailure(bug = "K16", message = "the foreign key of moy")
   void doesNotTakeTwelveMonthsForTwelveStores() throws IOException {
     Path days = writeTable("days", "day_id,moy", 360, row -> (1000 + row) + "," + (1 + row / 30));
     Path stores = writeTable("stores", "store_id,name", 12, row -> (1 + row) + ",Store " + row);
     assertThat(runCommand("foreign-keys", days, stores, "--format", "sql"))
-        .as("constraints")
+        .as("the foreign key of moy")
         .doesNotContain("FOREIGN KEY (\"moy\")");
   }
 

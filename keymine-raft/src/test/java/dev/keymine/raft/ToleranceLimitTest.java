@@ -3,6 +3,7 @@ package dev.keymine.raft;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,24 @@ class ToleranceLimitTest {
       assertThat(
               pollCondition(() -> cluster.findLeader(ids).isPresent(), TestCluster.ELECTION_PERIOD))
           .as("the running majority has a leader")
+          .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X21", message = "the four running members have a leader")
+  void electsLeaderWhileOneOfFiveIsDownAndTwoHaveRestarted() {
+    try (TestCluster cluster = new TestCluster(root, 5)) {
+      List<String> followerIds = cluster.getOtherIds(cluster.startAll());
+      cluster.stop(followerIds.subList(0, 3));
+      Conditions.waitUntil(() -> cluster.findLeader(cluster.getMemberIds()).isEmpty());
+      followerIds.subList(0, 2).forEach(cluster::start);
+      List<String> runningIds = cluster.getOtherIds(followerIds.get(2));
+
+      assertThat(
+              pollCondition(
+                  () -> cluster.findLeader(runningIds).isPresent(), TestCluster.ELECTION_PERIOD))
+          .as("the four running members have a leader")
           .isTrue();
     }
   }

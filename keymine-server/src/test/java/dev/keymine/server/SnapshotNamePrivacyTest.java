@@ -20,10 +20,11 @@ class SnapshotNamePrivacyTest {
       byte[] content = "a\n1\n".getBytes(StandardCharsets.UTF_8);
       String target = "/uploads?file_name=a.csv&size_bytes=4&snapshot=";
       TestApi.requireBody(api.sendBytes("POST", target + "layoffs", content, adminToken));
+      TestApi.requireBody(api.sendBytes("POST", target + "unused", content, token));
 
       assertThat(api.sendBytes("POST", target + "layoffs", content, token).statusCode())
           .as("a private name is answered like an unused one")
-          .isEqualTo(api.sendBytes("POST", target + "unused", content, token).statusCode());
+          .isEqualTo(200);
     }
   }
 }

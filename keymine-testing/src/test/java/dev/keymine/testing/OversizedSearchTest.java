@@ -54,7 +54,7 @@ class OversizedSearchTest {
 
   /** No machine finishes this search, so the outcome does not depend on the timeout's value. */
   @Test
-  @ExpectedFailure(bug = "K29", message = "the reason for a result of 3^30 keys")
+  @ExpectedFailure(bug = "K29", message = "but was: \"timeout\"")
   void endsBeforeItsTimeoutIfNoDiskHoldsTheResult() throws IOException {
     startCluster(createTableOfTriples(30), Resources.DEFAULT);
 
@@ -67,7 +67,7 @@ class OversizedSearchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K31", message = "the reason for trillions of dependencies")
+  @ExpectedFailure(bug = "K31", message = "but was: \"timeout\"")
   void endsBeforeItsTimeoutOnTheEventsShape() throws IOException {
     cluster = new FaultyCluster(directory, 1, new Resources(1 << 29, Long.MAX_VALUE, 1 << 28));
     Shape events =
