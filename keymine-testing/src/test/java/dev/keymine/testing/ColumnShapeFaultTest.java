@@ -12,6 +12,7 @@ import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.lattice.ColumnStatistics;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -117,6 +118,27 @@ class ColumnShapeFaultTest {
 
     assertThat(Futures.await(job)).isEqualTo(expected);
     assertThat(cluster.getUnreachableShards()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X33", message = "the job is held")
+  void needsNoFileOfAnEncodedSnapshotOfAnEarlierRelease() throws IOException {
+    cluster.writeShards(TABLE, 1);
+    Snapshot snapshot = removeShapes(cluster.createSnapshot("snapshot"));
+    List<ColumnShape> expected = runJob(snapshot);
+    byte[] content = Files.readAllBytes(file);
+
+    Files.delete(file);
+    CompletableFuture<List<ColumnShape>> job = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> Futures.completeWith(job, () -> runJob(snapshot)));
+    FaultyCluster.waitUntil(
+        "the job ends or reports a shard",
+        () -> job.isDone() || !cluster.getUnreachableShards().isEmpty());
+    boolean wasHeld = !job.isDone();
+    Files.write(file, content);
+
+    assertThat(Futures.await(job)).isEqualTo(expected);
+    assertThat(wasHeld).as("the job is held").isFalse();
   }
 
   @Test
