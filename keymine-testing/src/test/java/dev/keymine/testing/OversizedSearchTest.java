@@ -99,7 +99,6 @@ class OversizedSearchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K43", message = "the checked level of the resumed job")
   void startsAgainIfTheCheckpointExceedsTheDriversMemory() throws IOException {
     assertResumedJobKeepsLevels(MAX_SET_COUNT + 20);
   }

@@ -189,8 +189,7 @@ final class LatticeSearch {
     }
     Checkpoint checkpoint = state == null && seedState == null ? checkpointer.load() : null;
     if (checkpoint != null) {
-      session.statistics.addCount("checkpoints_restored", 1);
-      restoreCheckpoint(checkpoint);
+      restoreCheckpointIfItFits(checkpoint);
     }
     if (state == null) {
       if (seedState == null) {
@@ -423,6 +422,16 @@ final class LatticeSearch {
   private Checkpoint createCheckpoint() {
     SearchState known = Objects.requireNonNull(state == null ? seedState : state);
     return Checkpoint.capture(known, state == null ? null : state.finished);
+  }
+
+  /** A checkpoint may exceed {@code memoryBytes}: it can precede the check of its last sets. */
+  private void restoreCheckpointIfItFits(Checkpoint checkpoint) {
+    try {
+      restoreCheckpoint(checkpoint);
+      session.statistics.addCount("checkpoints_restored", 1);
+    } catch (ResultTooLargeException e) {
+      session.log.logDetail(() -> "the checkpoint exceeds memory_bytes=" + memoryBytes);
+    }
   }
 
   private void restoreCheckpoint(Checkpoint checkpoint) {
