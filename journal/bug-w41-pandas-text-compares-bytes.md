@@ -8,6 +8,9 @@
 
 **Fix.** Before it falls back to text, the client tries one decimal, timestamp or duration type, and accepts it if the number of distinct values stays the same. A period is its start time.
 
-**What remains.** A column of numbers and strings, or with both a date and its midnight, has no such type. It is text, like any Parquet string column, and the manual says how that compares.
+**The first fix was incomplete.** The next tester found periods in a categorical column, `numpy.datetime64`, booleans among integers, and infinity among decimals, each of which still fell back to text.
+Those are converted now. To end the series, a column of only numbers or only times that has no common type is refused by name, except by `profile`.
 
-**Test.** `test_keeps_the_values_of_objects`.
+**What remains.** A column of numbers and strings, or of intervals, is text, like any Parquet string column, and the manual says how that compares.
+
+**Test.** `test_keeps_the_values_of_objects`, `test_refuses_numbers_or_times_without_a_common_type_outside_a_profile`.

@@ -96,6 +96,14 @@ def test_reads_index_levels_whose_names_are_integers() -> None:
         ),
         ([pandas.Timestamp(1), None], [pandas.Timestamp(1), None]),
         ([pandas.Timedelta(9), pandas.Timedelta(10)], [pandas.Timedelta(9), pandas.Timedelta(10)]),
+        ([Decimal("9.5"), float("-inf")], [9.5, float("-inf")]),
+        ([9, False], [Decimal(9), Decimal(0)]),
+        ([pandas.Period("2027-01", "M")], [datetime(2027, 1, 1)]),
+        (
+            [numpy.datetime64("2027-01-01"), datetime(2027, 1, 2, 10)],
+            [datetime(2027, 1, 1), datetime(2027, 1, 2, 10)],
+        ),
+        ([numpy.timedelta64(1, "D"), timedelta(hours=1)], [timedelta(1), timedelta(hours=1)]),
         ([Decimal("9.50"), 0.1, 10], [Decimal("9.5"), Decimal("0.1"), Decimal(10)]),
         ([1001.0, Decimal("1002.00"), 1003, "A7"], ["1001", "1002", "1003", "A7"]),
         ([Decimal("1.50"), Decimal("0.10"), float("inf"), "A7"], ["1.5", "0.1", "inf", "A7"]),
@@ -109,3 +117,23 @@ def test_keeps_the_values_of_objects(values: list[Any], expected: list[Any]) -> 
 def test_stores_periods_as_their_start_times() -> None:
     frame = pandas.DataFrame({"month": pandas.PeriodIndex(["2027-01", None], freq="M")})
     assert read_columns(frame) == {"month": [datetime(2027, 1, 1), None]}
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [date(2027, 1, 1), datetime(2027, 1, 2, tzinfo=UTC)],
+        [date(2027, 1, 1), datetime(2027, 1, 1)],
+        [Decimal("0.1"), float("inf")],
+    ],
+    ids=repr,
+)
+def test_refuses_numbers_or_times_without_a_common_type_outside_a_profile(
+    values: list[Any],
+) -> None:
+    frame = pandas.Series(values, dtype=object).to_frame("value")
+    with (
+        pytest.raises(ValueError, match="Column 'value' has numbers or times"),
+        open_table_file(frame),
+    ):
+        pass

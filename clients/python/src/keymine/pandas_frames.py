@@ -1,7 +1,7 @@
 """Converts a pandas frame to Parquet, so that values are equal exactly if they are in pandas."""
 
 import math
-from datetime import date, timedelta
+from datetime import date, time, timedelta
 from decimal import Decimal
 from numbers import Real
 from pathlib import Path
@@ -15,6 +15,10 @@ from keymine.arrow_tables import write_stream
 from keymine.columns import check_column_names, create_column_error
 
 LOSSLESS_OBJECT_TYPES = {"empty", "string", "bytes", "boolean"}
+DURATION_CLASSES = (timedelta, numpy.timedelta64)
+NUMBER_CLASSES = (Decimal, Real, numpy.bool_)
+TIMESTAMP_CLASSES = (date, numpy.datetime64, pandas.Period)
+ORDERED_CLASSES = (DURATION_CLASSES, NUMBER_CLASSES, TIMESTAMP_CLASSES, (time,))
 
 
 def write_frame(frame: Any, path: Path, *, allow_repr: bool) -> None:
@@ -80,6 +84,11 @@ def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
         stored_values = distinct_values
     elif (ordered_column := unify_types(values, len(distinct_values))) is not None:
         return ordered_column
+    elif not allow_repr and any(has_classes(values, classes) for classes in ORDERED_CLASSES):
+        raise ValueError(
+            f"Column {name!r} has numbers or times that no one type keeps distinct, and as text"
+            " they would be compared wrongly; convert it to one type"
+        )
     else:
         stored_values = format_values(name, distinct_values, allow_repr)
     mapping = dict(zip(distinct_values, stored_values, strict=True))
@@ -112,20 +121,44 @@ def unify_types(values: list[Any], distinct_count: int) -> Any:
     As text, conditions and ``keep_by`` would compare their bytes.
     """
     column = pandas.Series(values, dtype=object)
-    classes = {type(value) for value in values if value is not None}
     try:
-        if all(issubclass(each, Decimal | Real) for each in classes):
-            column = column.map(lambda value: Decimal(format_value(value)), na_action="ignore")
-        elif all(issubclass(each, date) for each in classes):
-            column = pandas.to_datetime(column)
-        elif all(issubclass(each, timedelta) for each in classes):
+        # numpy's durations are also integers.
+        if has_classes(values, DURATION_CLASSES):
             column = pandas.to_timedelta(column)
+        elif has_classes(values, NUMBER_CLASSES):
+            column = unify_numbers(values)
+        elif has_classes(values, TIMESTAMP_CLASSES):
+            starts = [
+                each.start_time if isinstance(each, pandas.Period) else each for each in values
+            ]
+            column = pandas.to_datetime(pandas.Series(starts, dtype=object))
         else:
             return None
         array = pyarrow.array(column, from_pandas=True)
     except (pyarrow.ArrowException, ArithmeticError, TypeError, ValueError):
         return None
     return column if len(array.drop_null().unique()) == distinct_count else None
+
+
+def has_classes(values: list[Any], classes: tuple[type, ...]) -> bool:
+    return all(value is None or isinstance(value, classes) for value in values)
+
+
+def unify_numbers(values: list[Any]) -> Any:
+    """Returns decimals, or floats if those equal the values and one is infinite."""
+    present_values = [value for value in values if value is not None]
+    if any(math.isinf(value) for value in present_values) and all(
+        float(value) == value for value in present_values
+    ):
+        return pandas.Series(values, dtype=float)
+    # Adding 0 makes a boolean an integer.
+    decimals = [
+        None
+        if value is None
+        else Decimal(format_value(value if isinstance(value, Decimal) else value + 0))
+        for value in values
+    ]
+    return pandas.Series(decimals, dtype=object)
 
 
 def format_value(value: Any) -> str:
