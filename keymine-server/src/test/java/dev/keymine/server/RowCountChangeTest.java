@@ -204,6 +204,16 @@ class RowCountChangeTest {
   }
 
   @Test
+  void keepsThePassOfALoadThatIsCreatedAgainWithTheSameRowCount() throws Exception {
+    checkNewSnapshot("same-2027-01-01", 100, DECREASE_CONTRACT);
+    checkNewSnapshot("same-2027-01-02", 200, DECREASE_CONTRACT);
+    deleteObject("/snapshots/same-2027-01-02");
+    createSnapshot("same-2027-01-02", 200);
+    assertThat(checkNewSnapshot("same-2027-01-03", 100, DECREASE_CONTRACT))
+        .isEqualTo("failed same-2027-01-02");
+  }
+
+  @Test
   void refusesATemporarySnapshotWithoutAPreviousOne() throws Exception {
     String name = "python-0123456789ab";
     createSnapshot(name, 70);

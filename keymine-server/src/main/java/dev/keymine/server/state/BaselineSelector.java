@@ -13,9 +13,11 @@ import dev.keymine.server.state.SeriesHistory.Approval;
 import dev.keymine.server.state.SeriesHistory.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -182,11 +184,18 @@ public final class BaselineSelector {
    */
   private List<Member> listEarlierSnapshots(List<Member> members) {
     record Entry(Member member, SeriesName name) {}
-    // A snapshot replaces the deleted one of its name. Without a version, it succeeds that one.
+    // A snapshot replaces the deleted one of its name, unless it has the same row count, for which
+    // that one's pass still counts. Without a version, it succeeds that one.
     boolean hasVersion = !name.version().isEmpty();
-    Map<String, Member> membersByKey = new LinkedHashMap<>();
-    members.forEach(member -> membersByKey.put(hasVersion ? member.name() : member.id(), member));
-    return membersByKey.values().stream()
+    Map<String, Member> membersById = new LinkedHashMap<>();
+    Map<String, Long> rowCountsByName = new HashMap<>();
+    for (Member member : members) {
+      membersById.put(member.id(), member);
+      rowCountsByName.put(member.name(), member.rowCount());
+    }
+    return membersById.values().stream()
+        .filter(member ->
+            !hasVersion || Objects.equals(rowCountsByName.get(member.name()), member.rowCount()))
         .map(member -> new Entry(member, SeriesName.parseName(member.name())))
         .filter(entry -> entry.name.hasSameSeries(name))
         .filter(entry ->
