@@ -15,3 +15,6 @@ the fix. `min_rows` and its violation count were rounded. A browser whose `JSON.
 **A changed test.** `showsNamedWarningsAndListsNulls` expected "with 1 warning" for one warned and one skipped rule, which was the bug. It now expects two.
 
 **Cost.** None.
+
+**A remainder of b.** An independent tester of this fix made the first 100 rows all rows to remove. The page offered its two tabs only if it saw a kept row among those, so it showed rows to remove, and
+downloaded whole groups. The tabs now depend on the job's options. `WebRulesTest.offersTheRowsToRemoveIfNoKeptRowIsAmongTheFirst` shows it.

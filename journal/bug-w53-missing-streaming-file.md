@@ -1,4 +1,4 @@
-# A missing file of a Spark streaming sink went unnoticed
+# W53: a missing file of a Spark streaming sink went unnoticed
 
 Seen by an independent tester of the fixes to the connectors; the rest of K3. `_spark_metadata` listed a file that did not exist, and the snapshot had a subset of the rows.
 

@@ -28,8 +28,8 @@ export async function createViolationsPanel(job, query, signal) {
       createListingForm(job, listing.columns),
     ];
   }
-  // The first rows of a large group may all be correct ones.
-  const hasTwoViews = listing.rows.length < listing.listed_row_count && listing.rows.some((row) => row.keep);
+  // The first rows of a large group may all be rows to keep, or all rows to remove.
+  const hasTwoViews = listing.rows.length < listing.listed_row_count && hasGroups(rule) && !rule.minority_only;
   const showsRemovals = hasTwoViews && query.get('rows') !== 'all';
   const {rows} = showsRemovals ? await fetchListing(false) : listing;
   const totalCount = showsRemovals ? listing.removal_row_count : listing.listed_row_count;

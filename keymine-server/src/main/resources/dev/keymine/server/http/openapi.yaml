@@ -737,7 +737,6 @@ components:
         id: {type: string}
         name: {type: string}
         table_name: {type: string, description: "The name without its version, such as a date; empty if it has nothing else"}
-        table_name: {type: string, description: "The name without its version, such as a date; empty if it has nothing else"}
         owner: {type: string}
         readers: {$ref: "#/components/schemas/Names"}
         created_at: {type: string, format: date-time}
@@ -1118,7 +1117,6 @@ components:
         removal_row_count: {type: integer, format: int64}
         listed_row_count: {type: integer, format: int64, description: "All stored rows, whatever the limit"}
         unlisted_row_count: {type: integer, format: int64, description: The further rows that the job's own limit has cut off}
-        selected_row_count: {type: [integer, "null"], format: int64, description: "The rows that 'where' selects; null if a release before 0.4.0 stored the listing"}
         selected_row_count: {type: [integer, "null"], format: int64, description: "The rows that 'where' selects; null if a release before 0.4.0 stored the listing"}
         types: {$ref: "#/components/schemas/Names", description: "By column, as the snapshot names them"}
         omitted_columns: {$ref: "#/components/schemas/Names", description: "The lists, maps and variants, whose values are not read"}

@@ -5,6 +5,7 @@ import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.keymine.api.JobOptions;
@@ -235,7 +236,9 @@ class ApiServerTest {
   @Test
   void describesExactlyTheRoutesInOpenApi() throws IOException {
     JsonNode description =
-        new YAMLMapper().readTree(ApiServer.class.getResourceAsStream("openapi.yaml"));
+        new YAMLMapper()
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+            .readTree(ApiServer.class.getResourceAsStream("openapi.yaml"));
     List<String> described = new ArrayList<>();
     for (Map.Entry<String, JsonNode> path : description.get("paths").properties()) {
       for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {

@@ -175,6 +175,19 @@ class WebRulesTest extends WebTestBase {
   }
 
   @Test
+  void offersTheRowsToRemoveIfNoKeptRowIsAmongTheFirst() throws IOException {
+    uploadFile("late.csv", "country,currency\n" + "NL,USD\n".repeat(120) + "NL,EUR\n".repeat(130));
+    browser.selectValue("rhs", "currency");
+    listDuplicates("country");
+    assertThat(browser.waitForText("The first 100 of")).contains("The first 100 of 120 rows");
+    browser.clickLabel("Download all as CSV");
+    assertThat(waitForDownload("late-violations-to-remove.csv"))
+        .content()
+        .hasLineCount(121)
+        .doesNotContain("EUR");
+  }
+
+  @Test
   void showsCountsThatNoDoubleEquals() throws IOException {
     uploadFile("tiny.csv", "a,b\n1,5\n2,5\n");
     runContract("min_rows: 9007199254740995");
