@@ -12,7 +12,10 @@ worker again until the repair has run, or deletes the named snapshots.
 
 **Rejected.** Moving copies off a draining worker. A drain also precedes every restart, which would then copy all uploads twice.
 
-**Cost.** A worker whose disk died with the last copy of an upload can be removed only after that snapshot is deleted.
+**A gap in the first fix.** It compared only the id and the size. An independent tester noticed by reading that a corrupt copy would pass, and `refusesToRemoveAWorkerIfTheOtherCopyIsCorrupt` confirmed it.
+The copy's checksum is now verified.
+
+**Cost.** A removal reads one copy of each of the worker's uploads. A worker whose disk died with the last copy of an upload can be removed only after that snapshot is deleted.
 
 **Test.** `UploadRecoveryTest.refusesToRemoveAWorkerUntilAnotherLiveOneHasItsUploads`.
 The tester's script waits for uploads with exactly two copies. A copy of it that retires three workers of four lost none of 12 uploads; the repair was quick enough there that no removal was refused.

@@ -15,7 +15,7 @@ Such a snapshot has no column shapes. `ShapeCollector` reads them from the large
 | Cache them on the driver | The next job may have another driver, or a restarted one |
 | Add them to the stored snapshot after the first read | This is the right fix, but it needs a new command in the Raft log and a report from the driver |
 
-The job gives no wrong answer, names the shard, and continues when the file returns. A snapshot that is created again after the upgrade is not affected.
+The fix of W30 stays, because that bug was worse: it gave wrong exports in silence. This job gives no wrong answer, names the shard, and continues when the file returns. A snapshot that is created again after the upgrade is not affected.
 
 ## Test
 

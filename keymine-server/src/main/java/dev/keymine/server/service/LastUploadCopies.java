@@ -7,6 +7,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ListUploads;
 import dev.keymine.server.protocol.StoredUpload;
+import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,10 @@ final class LastUploadCopies {
 
   private LastUploadCopies() {}
 
-  /** Throws {@code CONFLICT} unless another worker now reports each upload of {@code workerId}. */
+  /**
+   * Throws {@code CONFLICT} unless another worker has an intact copy of each upload of {@code
+   * workerId}.
+   */
   static void checkRemoval(Transport transport, List<SnapshotView> snapshots, String workerId) {
     Map<String, List<StoredUpload>> filesByWorker = new HashMap<>();
     List<String> names = new ArrayList<>();
@@ -35,10 +39,11 @@ final class LastUploadCopies {
       if (holderIds.contains(workerId)
           && holderIds.stream()
               .filter(id -> !id.equals(workerId))
-              .flatMap(
-                  id -> filesByWorker.computeIfAbsent(id, _ -> listFiles(transport, id)).stream())
-              .noneMatch(file ->
-                  file.id().equals(upload.id()) && file.sizeBytes() == upload.sizeBytes())) {
+              .filter(id ->
+                  filesByWorker.computeIfAbsent(id, _ -> listFiles(transport, id)).stream()
+                      .anyMatch(file -> file.id().equals(upload.id())))
+              .noneMatch(
+                  id -> isIntact(transport, id, upload, view.snapshot().shards().getFirst()))) {
         names.add(view.snapshot().name());
       }
     }
@@ -51,6 +56,15 @@ final class LastUploadCopies {
                   names.size(),
                   String.join(
                       ", ", names.subList(0, Math.min(names.size(), MAX_LISTED_NAME_COUNT)))));
+    }
+  }
+
+  private static boolean isIntact(
+      Transport transport, String workerId, Upload upload, Shard shard) {
+    try {
+      return UploadRepairer.matchesChecksum(transport, workerId, upload, shard);
+    } catch (KeymineException unverified) {
+      return false;
     }
   }
 

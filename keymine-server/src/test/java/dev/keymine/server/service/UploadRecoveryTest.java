@@ -112,6 +112,18 @@ class UploadRecoveryTest {
   }
 
   @Test
+  void refusesToRemoveAWorkerIfTheOtherCopyIsCorrupt() throws IOException {
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
+    List<String> holderIds = listLocations("orders");
+    WORKER_IDS.stream().filter(id -> !holderIds.contains(id)).forEach(cluster::stopWorker);
+    holderIds.subList(0, 2).forEach(cluster::stopWorker);
+    Files.writeString(getFile(holderIds.getLast(), upload), CONTENT.replace("3,", "2,"));
+
+    assertThatThrownBy(() -> cluster.getLeader().removeWorker(User.ADMIN, holderIds.getFirst()))
+        .hasMessageContaining("no running worker has a copy");
+  }
+
+  @Test
   void replacesAMissingCopyAndACorruptOne() throws IOException {
     Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     List<String> originalIds = listLocations("orders");
