@@ -40,6 +40,8 @@ final class CommitCensus {
   private long actionCount;
   private long addedCount;
   private long removedCount;
+  private long metadataCount;
+  private boolean isMerge;
 
   /** Whether the commit is an append of Spark whose actions so far all state their row counts. */
   private boolean countsRows;
@@ -54,10 +56,12 @@ final class CommitCensus {
     actionCount++;
     addedCount += action.hasNonNull("add") || action.hasNonNull("cdc") ? 1 : 0;
     removedCount += action.hasNonNull("remove") ? 1 : 0;
+    metadataCount += action.hasNonNull("metaData") ? 1 : 0;
     JsonNode commitInfo = action.path("commitInfo");
     MetricNames names = METRICS_BY_OPERATION.get(commitInfo.path("operation").asText());
     if (names != null) {
       metricNames = names;
+      isMerge = commitInfo.path("operation").asText().equals("MERGE");
       metrics = commitInfo.path("operationMetrics");
       countsRows =
           addedCount == 0
@@ -85,7 +89,8 @@ final class CommitCensus {
     if (actionCount == 0) {
       throw InputErrors.createInvalidInput(path, "the log file is truncated: it has no action");
     }
-    checkMetric(metricNames.added(), addedCount, "such actions");
+    // The count of a MERGE includes the action that changes the schema.
+    checkMetric(metricNames.added(), addedCount + (isMerge ? metadataCount : 0), "such actions");
     checkMetric(metricNames.removed(), removedCount, "such actions");
     if (countsRows) {
       checkMetric(SPARK_ROW_METRIC, addedRowCount, "rows");

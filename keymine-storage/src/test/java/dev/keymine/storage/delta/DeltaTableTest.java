@@ -171,6 +171,22 @@ class DeltaTableTest {
     assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("01.json", metric);
   }
 
+  /** delta-rs counts the new schema among the files that a MERGE has added. */
+  @Test
+  void readsAMergeThatHasChangedTheSchema() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    String metadata =
+        Files.readAllLines(getLogFile(0, "json")).stream()
+            .filter(line -> line.contains("metaData"))
+            .findFirst()
+            .orElseThrow();
+    commitActions(
+        "{'commitInfo':{'operation':'MERGE','operationMetrics':{'num_target_files_added':1}}}\n"
+            + metadata);
+    assertThat(readLines(null, null)).containsExactly("1,");
+  }
+
   /** Spark's {@code numFiles} also counts an empty file, which has no action. */
   @Test
   void refusesASparkAppendWithFewerRowsThanItRecords() throws Exception {
