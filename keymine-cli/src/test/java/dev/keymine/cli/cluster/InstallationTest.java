@@ -2,15 +2,20 @@ package dev.keymine.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.Conditions;
 import dev.keymine.testsupport.Prerequisites;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 final class InstallationTest {
@@ -86,6 +91,51 @@ final class InstallationTest {
             ProcessResult.runCommand(
                 directory, variables, ProcessResult.ROOT.resolve("bin/keymine"), PROFILE))
         .isEqualTo(EXPECTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INT, 130", "HUP, 129"})
+  void stopsTheTrainingClusterAtASignal(String signal, int expectedStatus) throws Exception {
+    Path home = Files.createDirectory(directory.resolve(signal)).toRealPath();
+    Path distribution = ProcessResult.ROOT.resolve("build/keymine");
+    ProcessResult.runCommand(distribution, Map.of(), Path.of("cp"), "-R bin lib " + home)
+        .requireOutput();
+    // Like a terminal's foreground job, the launcher has its own process group and default signals.
+    ProcessBuilder builder =
+        new ProcessBuilder("setsid", "env", "--default-signal", "bin/keymine", "--version")
+            .directory(home.toFile());
+    builder.environment().put("KEYMINE_AOT", "1");
+    Process launcher = builder.start();
+    try {
+      while (findNodes(home).values().stream().filter(Files::exists).count() < 3) {
+        assertThat(launcher.waitFor(50, TimeUnit.MILLISECONDS)).as("launcher exited").isFalse();
+      }
+      assertThat(signalProcessGroup(launcher, signal)).isZero();
+      assertThat(launcher.waitFor()).isEqualTo(expectedStatus);
+      Conditions.waitUntil("the nodes exit", () -> findNodes(home).isEmpty());
+    } finally {
+      signalProcessGroup(launcher, "KILL");
+      findNodes(home).keySet().forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /** Maps each node whose state directory is under {@code home} to its address file. */
+  private static Map<ProcessHandle, Path> findNodes(Path home) {
+    Map<ProcessHandle, Path> addressFiles = new HashMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+      int index = arguments.indexOf("--state-directory") + 1;
+      if (index > 0 && index < arguments.size() && arguments.get(index).startsWith(home + "/")) {
+        addressFiles.put(process, Path.of(arguments.get(index), NodeCommand.ADDRESS_FILE));
+      }
+    }
+    return addressFiles;
+  }
+
+  private static int signalProcessGroup(Process leader, String signal) throws Exception {
+    return new ProcessBuilder("bash", "-c", "kill -s " + signal + " -- -" + leader.pid())
+        .start()
+        .waitFor();
   }
 
   private static ProcessResult runProgram(Path program, String arguments) throws Exception {
