@@ -3,7 +3,7 @@
 **Found by** an independent tester of the search. 4,000 rows of 200 random flags gave `OutOfMemoryError` on workers of 128 MB with 8 threads, at every retry. Once a worker exited, and once the job failed as `internal`.
 
 **Cause.** A round checked its budgets only between steps, and one step can have four million pairs, nearly each of which is a new witness on such a table. The witness budget also ignored that each thread copies the witnesses into its own
-selections and plans. The `internal` failure was a [half-grown list](bug-new-engine-lost-agree-sets.md).
+selections and plans. The `internal` failure was a [half-grown list](bug-w47-lost-agree-sets.md).
 
 **Fix.**
 
