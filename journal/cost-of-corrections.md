@@ -1,0 +1,16 @@
+# What the corrections of 0.4.0 cost together
+
+Each bug's file names its own cost, mostly without a time. This one times a cold profile with all of them, against release 0.3.0 (c52483a0). [Performance](../docs/performance.md#release-040-against-030) has the method and the
+current figures.
+
+| Build | Has the fixes of H3, H4, H8, H9 | `natural`: 0.3.0, this build | `planted`: 0.3.0, this build |
+|---|---|---|---|
+| 53626546 | No | 7.70 (7.54-8.05), 8.76 (8.58-8.98) | 8.56 (8.43-8.74), 10.42 (10.19-10.55) |
+| 62b87135 | Yes | 7.61 (7.50-8.26), 8.19 (7.88-8.21) | 8.77 (8.56-9.06), 9.61 (9.39-9.85) |
+
+Times are seconds, and each row ran on another machine of the same type. The first row's tables were written by a separate copy of the generator, with the same seeds.
+
+The fixes of the search add no time that this comparison can show. The rest was not divided among the fixes; the likeliest cause is [W30](bug-w30-shapes-of-changed-file.md), for which a snapshot reads its largest local shard twice.
+Why the later build is closer to 0.3.0 was not examined.
+
+Not timed: next-night jobs, S3, and the additional sync of each Raft commit.
