@@ -55,9 +55,10 @@ public final class FileNameEvidence {
     private final int endIndex;
     private final int copyCount;
 
-    IndexCounts(List<NumberedName> names, int size) {
+    /** {@code defaultFirstIndex} applies if no name has the index 0 or {@code size}. */
+    IndexCounts(List<NumberedName> names, int size, int defaultFirstIndex) {
       names.forEach(name -> counts.merge(name.index(), 1, Integer::sum));
-      firstIndex = counts.lastKey() == size && counts.firstKey() > 0 ? 1 : 0;
+      firstIndex = counts.firstKey() == 0 ? 0 : counts.lastKey() == size ? 1 : defaultFirstIndex;
       endIndex = firstIndex + size;
       copyCount = Collections.max(counts.values());
     }
@@ -118,7 +119,7 @@ public final class FileNameEvidence {
    */
   private static void checkNumberedSet(
       NumberedSet set, List<NumberedName> names, List<SegmentGlob> globs) {
-    IndexCounts all = new IndexCounts(names, set.size());
+    IndexCounts all = new IndexCounts(names, set.size(), /* defaultFirstIndex= */ 0);
     int digitCount = names.stream().mapToInt(NumberedName::digitCount).min().orElseThrow();
     String sizeDigits = set.sizeText().substring("-of-".length());
     boolean isDate =
@@ -131,11 +132,17 @@ public final class FileNameEvidence {
     Map<String, IndexCounts> countsBySuffix = new TreeMap<>();
     names.stream()
         .collect(Collectors.groupingBy(NumberedName::suffix))
-        .forEach((suffix, group) -> countsBySuffix.put(suffix, new IndexCounts(group, set.size())));
+        .forEach((suffix, group) ->
+            countsBySuffix.put(suffix, new IndexCounts(group, set.size(), all.firstIndex)));
+    // Sets that count from 0 and from 1 are not one set, and would fill each other's gaps.
+    boolean hasSeveralSets =
+        countsBySuffix.size() < names.size()
+            && all.firstIndex == 0
+            && all.counts.lastKey() == set.size();
     // Bounds the work for names that state a large size.
-    int endIndex = Math.min(all.endIndex, all.firstIndex + all.counts.size() + 100);
+    int endIndex = Math.min(set.size() + 1, all.firstIndex + all.counts.size() + 100);
     for (int index = all.firstIndex; index < endIndex; index++) {
-      if (!all.isMissing(index)) {
+      if (!hasSeveralSets && !all.isMissing(index)) {
         continue;
       }
       String stem =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.storage.spi.InputOptions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,11 +29,31 @@ class FileNameEvidenceTest {
   @CsvSource({
     "train-00000-of-00003-a09b.parquet train-00002-of-00003-6f1d.parquet,train-00001-of-00003*:",
     "x-0-of-2.a.csv x-1-of-2.a.csv x-0-of-2.b.csv,x-1-of-2*:",
+    "x-1-of-2.a.csv x-2-of-2.a.csv x-1-of-2.b.csv,x-2-of-2*:",
+    "x-1-of-2-a0.csv x-2-of-2-b1.csv x-1-of-2-c2.csv,x-2-of-2*:",
     "part-0000-of-2026.csv part-0002-of-2026.csv,part-0001-of-2026.csv:",
     "part-0-of-2026.csv part-2025-of-2026.csv,part-1-of-2026.csv:"
   })
   void namesTheMissingFile(String names, String expectedText) {
     assertThatThrownBy(() -> checkNames(names)).hasMessageContainingAll(expectedText, "is missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,1", "1,0", "1,1"})
+  void refusesTheLossOfAnyFileOfTwoSetsThatDifferInTheirSuffix(int firstIndexA, int firstIndexB) {
+    for (int size = 2; size <= 5; size++) {
+      List<String> names = new ArrayList<>();
+      for (int i = 0; i < size; i++) {
+        names.add("x-%d-of-%d.a.csv".formatted(firstIndexA + i, size));
+        names.add("x-%d-of-%d.b.csv".formatted(firstIndexB + i, size));
+      }
+      checkNames(String.join(" ", names));
+      for (String lostName : names) {
+        List<String> remaining = names.stream().filter(name -> !name.equals(lostName)).toList();
+        assertThatThrownBy(() -> checkNames(String.join(" ", remaining)), "without %s", lostName)
+            .hasMessageContaining("is missing");
+      }
+    }
   }
 
   private static void checkNames(String names) {

@@ -1,0 +1,26 @@
+# W57: a missing numbered file went unnoticed beside a set with another suffix
+
+**Found by** a fixer who followed an untried lead; a regression from the fix of X29.
+
+**Symptom.** `profile` completes on `x-1-of-2.a.csv`, `x-2-of-2.a.csv` and `x-1-of-2.b.csv`, although `x-2-of-2.b.csv` is missing.
+
+## Cause
+
+`FileNameEvidence` reports an index that is missing both among all files and among those with one suffix. The two readings could disagree on which index that is:
+
+- A set that counts from 1 and has lost its last file was taken to count from 0. It then lacked index 0, while all files together lacked the last.
+- A set that counts from 0 and one that counts from 1 filled each other's gaps.
+
+## Fix
+
+A suffix whose names do not show their first index takes that of all files. If the names have both the index 0 and the size, and some share a suffix, each suffix must be complete by itself.
+
+Two sets that have each lost exactly the other's indexes still pass. They have the names of one complete set whose suffix is the time of writing.
+
+## Tests
+
+`FileNameEvidenceTest.refusesTheLossOfAnyFileOfTwoSetsThatDifferInTheirSuffix` removes each file in turn, for either first index of either set. Three of its four cases failed before the fix, as did two new rows of `namesTheMissingFile`.
+
+## Cost
+
+None measured: the check reads only names.
