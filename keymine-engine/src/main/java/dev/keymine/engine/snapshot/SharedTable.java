@@ -165,6 +165,7 @@ public final class SharedTable {
     TableSchema schema = projection.apply(plan.schema() != null ? plan.schema() : inferSchema());
 
     List<Shard> shards = scanFiles(new SharedScan(workers, tag, schema), schema);
+    verifyRanges(shards, schema);
     checkRowCounts(shards);
     List<Shard> distinctShards =
         plan.kind() == TableSource.Kind.FILES
@@ -205,6 +206,19 @@ public final class SharedTable {
       }
       return scan.scanFiles(plan.files());
     }
+  }
+
+  /** An object needs no check, since each read names its ETag. */
+  private void verifyRanges(List<Shard> shards, TableSchema schema) {
+    Map<String, List<Shard>> rangesByPath = new TreeMap<>();
+    for (Shard shard : shards) {
+      ShardFile file = Objects.requireNonNull(shard.file());
+      if (!file.coversWholeFile() && !FileReference.isS3Path(file.getPath())) {
+        rangesByPath.computeIfAbsent(file.getPath(), _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    var _ =
+        workers.mapFiles(List.copyOf(rangesByPath.values()), run -> new VerifyRanges(run, schema));
   }
 
   private void checkRowCounts(List<Shard> shards) {

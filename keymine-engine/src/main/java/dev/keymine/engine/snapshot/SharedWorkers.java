@@ -5,7 +5,6 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
-import dev.keymine.storage.spi.ShardFile;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -61,7 +60,7 @@ final class SharedWorkers {
   /**
    * Gives each worker a run of {@code files}, and returns the replies in the order of the files.
    */
-  <R> List<R> mapFiles(List<ShardFile> files, Function<List<ShardFile>, Request<R>> createRequest) {
+  <F, R> List<R> mapFiles(List<F> files, Function<List<F>, Request<R>> createRequest) {
     int runCount = Math.min(files.size(), listLiveIds().size());
     return Futures.mapConcurrently(
         IntStream.range(0, runCount).boxed().toList(),

@@ -50,6 +50,7 @@ public final class SnapshotOperators {
             new FindVersion.Result(
                 getSource(context.getStorage(), request.patterns()).findCurrentMetadata()));
     router.register(DivideFiles.class, this::divideFiles);
+    router.register(VerifyRanges.class, request -> request.verifyFiles(context.getStorage()));
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
   }
