@@ -47,12 +47,13 @@ class StageFaultMatrixTest {
 
   /**
    * Requests that these jobs never send to a peer before a fault: those of rule jobs, of wide
-   * tables, of recovery, of waves of half a second, and to the driver's own worker.
+   * tables, of recovery, of waves of half a second, and to the driver's own worker. {@link
+   * StaleRoundTest} injects the faults of {@code StopRounds}, which needs a round of half a second.
    */
   private static final Pattern EXEMPT_REQUEST =
       Pattern.compile(
           "CountRemovals|FindGroupRows|FindWitnesses|Checkpoint\\$Load|ListCopiedEncodings"
-              + "|ReadReduceTime|RetainRows");
+              + "|ReadReduceTime|StopRounds|RetainRows");
 
   private static final List<Site> SITES = new ArrayList<>();
 
@@ -63,7 +64,8 @@ class StageFaultMatrixTest {
     LARGE_TABLE(Map.of("bands", 2L, "compacted_ranges", 1L, "result_regions", 2L)),
     HEAVY_VALUES(Map.of("heavy_splits", 1L)),
     LONG_JOB(Map.of("copied_segments", 1L, "later_waves", 1L)),
-    NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L));
+    NEAR_RULE(Map.of("deviant_rows", 1L, "projected_routes", 1L)),
+    HEAVY_CONSTANTS(Map.of("constant_heavy_parts", 1L));
 
     @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
     final Map<String, Long> minCounts;
@@ -83,7 +85,8 @@ class StageFaultMatrixTest {
                 .setMaxUnpackedSetCount(8)
                 .setMaxRegionItemCount(1)
                 .build();
-        case HEAVY_VALUES -> builder.setSampleRowCount(128).setMinHeavyRowCount(16).build();
+        case HEAVY_VALUES, HEAVY_CONSTANTS ->
+            builder.setSampleRowCount(128).setMinHeavyRowCount(16).build();
         case NEAR_RULE -> builder.setShortJobWorkPerThread(0).setMinPilotBytes(1).build();
         case LONG_JOB -> builder.build();
       };
@@ -139,10 +142,23 @@ class StageFaultMatrixTest {
         if (workload == Workload.NEAR_RULE) {
           values = Stream.concat(values, listNearRuleValues(rows.size(), random));
         }
+        if (workload == Workload.HEAVY_CONSTANTS) {
+          values = listHeavyConstantValues(rows.size(), random);
+        }
         rows.add(Stream.concat(row.stream(), values).toList());
       }
       return new RandomTable(rows.getFirst().size(), rows);
     }
+  }
+
+  /**
+   * Three values that are zero on the same half of the rows. Any two determine the third, so their
+   * pivots have candidates that no sample refutes.
+   */
+  private static Stream<String> listHeavyConstantValues(int rowIndex, SplittableRandom random) {
+    int first = rowIndex % 2 * random.nextInt(40);
+    int second = rowIndex % 2 * random.nextInt(40);
+    return IntStream.of(first, second, (first + second) % 40).mapToObj(Integer::toString);
   }
 
   /** The first value determines the second, except in row 0, whose other values are its own. */

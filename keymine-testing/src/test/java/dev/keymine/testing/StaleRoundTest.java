@@ -13,27 +13,40 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
 import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.shuffle.driver.RowSample;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.protocol.StopRounds;
 import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ColumnSet;
+import dev.keymine.testing.FaultyNetwork.Message;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The first pivot has a few pairs of rows that refute every candidate. The second pivot starts
  * without them, on random flags whose pairs have millions of maximal agree sets.
  */
+@Execution(ExecutionMode.SAME_THREAD)
 class StaleRoundTest {
   private static final int WORKER_COUNT = 2;
   private static final int FLAG_COUNT = 100;
@@ -46,9 +59,11 @@ class StaleRoundTest {
   /** It sets a witness budget that no round reaches within the timeout. */
   private static final long MEMORY_BYTES = 64L << 30;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(120)
-  void repeatsARoundOnceOtherLanesHaveRefutedItsCandidates(@TempDir Path root) throws IOException {
+  void repeatsARoundOnceOtherLanesHaveRefutedItsCandidates(
+      boolean losesFirstStop, @TempDir Path root) throws IOException {
     try (FaultyCluster cluster =
         new FaultyCluster(
             root,
@@ -57,6 +72,7 @@ class StaleRoundTest {
       cluster.writeShards(createTable(), 1);
       CompletableFuture<Boolean> secondPivotStarted = new CompletableFuture<>();
       RegionJob job = new RegionJob();
+      Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
       // The second task is selected before the first pivot ends, and is searched after that.
       cluster.network.setInterceptor(message -> {
         if (message.request() instanceof ValidateRows request) {
@@ -66,6 +82,11 @@ class StaleRoundTest {
             secondPivotStarted.complete(true);
             Futures.await(job.firstPivotFinished.copy());
           }
+        }
+        if (message.request() instanceof StopRounds
+            && stoppedIds.add(message.targetId())
+            && losesFirstStop) {
+          throw FaultyNetwork.createFailure(message);
         }
         return cluster.network.deliverMessage(message);
       });
@@ -86,6 +107,7 @@ class StaleRoundTest {
               SearchConfig.DEFAULT,
               job);
 
+      assertThat(stoppedIds).as("the targets of StopRounds").isNotEmpty();
       ColumnSet columns = state.universe.without(0);
       for (int bit : columns.toArray()) {
         assertThat(state.cover.findUnrefuted(columns.without(bit)).toArray())
@@ -93,6 +115,65 @@ class StaleRoundTest {
             .isEqualTo(bit == FIRST_PIVOT ? new int[] {bit} : new int[0]);
       }
     }
+  }
+
+  /** A late or repeated {@link StopRounds} can stop any round, also one that is not stale. */
+  @Test
+  void matchesReferenceIfRandomRoundsAreStopped(@TempDir Path root) {
+    AtomicInteger stoppedCount = new AtomicInteger();
+    SeedRunner.checkSeeds(
+        60,
+        root,
+        (random, directory) -> {
+          RandomTable table =
+              RandomTable.create(random, random.nextInt(8, 14), random.nextInt(500, 1500));
+          try (FaultyCluster cluster =
+              new FaultyCluster(directory, WORKER_COUNT, FaultyCluster.Resources.DEFAULT)) {
+            cluster.writeShards(table, 1);
+            Random faultRandom = new Random(random.nextLong());
+            cluster.network.setInterceptor(message -> {
+              if (!(message.request() instanceof ValidateRows request)
+                  || request.task() == null
+                  || faultRandom.nextBoolean()) {
+                return cluster.network.deliverMessage(message);
+              }
+              StopRounds stop = new StopRounds(request.tag(), request.task().region());
+              ValidateRows.Reply reply = deliverWithStops(cluster.network, message, stop);
+              // No round of these tables reaches the default witness budget.
+              stoppedCount.addAndGet(reply.isFinished() ? 0 : 1);
+              return reply;
+            });
+
+            JobOutcome outcome =
+                cluster.runJob(
+                    DRIVER_ID,
+                    FaultyCluster.createTag("job", 1),
+                    cluster.createSnapshot("table"),
+                    0,
+                    SearchConfig.builder()
+                        .setSampleRowCount(16)
+                        .setShuffleMode(SearchConfig.ShuffleMode.WIDE)
+                        .build());
+
+            assertThat(outcome.partialReason()).isNull();
+            assertThat(EngineScenario.listItems(outcome.result()))
+                .isEqualTo(NearMissTable.listExpectedItems(table));
+          }
+        });
+    assertThat(stoppedCount).hasValueGreaterThan(SeedRunner.usesDefaultSeeds() ? 0 : -1);
+  }
+
+  /** Repeats {@code stop} until the round of {@code message} has ended. */
+  private static ValidateRows.Reply deliverWithStops(
+      FaultyNetwork network, Message message, StopRounds stop) {
+    CompletableFuture<Object> reply =
+        CompletableFuture.supplyAsync(
+            () -> network.deliverMessage(message), Thread::startVirtualThread);
+    while (!reply.isDone()) {
+      var _ = network.deliverMessage(new Message(message.sourceId(), message.targetId(), stop));
+      Futures.sleep(Duration.ofNanos(50_000));
+    }
+    return (ValidateRows.Reply) Futures.await(reply);
   }
 
   /** Searches the regions at once. A whole job would find the close pairs with its probes. */
