@@ -48,22 +48,23 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
 
   @Override
   public JobOutcome computeResult(ClusterSession session, JobSpecification specification) {
-    LatticeSearch search = new LatticeSearch(session, specification);
-    PartialReason stopReason =
-        runSearch(
-            search,
-            specification.remainingMillis() == 0
-                ? NO_TIMEOUT
-                : Duration.ofMillis(specification.remainingMillis()));
-    session.statistics.startPhase("", List.of());
-    boolean finished = search.isFinished();
-    PartialReason reason =
-        !finished ? stopReason : search.isLimitedByMaxLhs() ? PartialReason.MAX_LHS : null;
-    return new JobOutcome(
-        reason,
-        finished ? List.of() : session.statistics.getUnreachableShards(),
-        search.getResult(),
-        session.statistics.getStatistics());
+    try (LatticeSearch search = new LatticeSearch(session, specification)) {
+      PartialReason stopReason =
+          runSearch(
+              search,
+              specification.remainingMillis() == 0
+                  ? NO_TIMEOUT
+                  : Duration.ofMillis(specification.remainingMillis()));
+      session.statistics.startPhase("", List.of());
+      boolean finished = search.isFinished();
+      PartialReason reason =
+          !finished ? stopReason : search.isLimitedByMaxLhs() ? PartialReason.MAX_LHS : null;
+      return new JobOutcome(
+          reason,
+          finished ? List.of() : session.statistics.getUnreachableShards(),
+          search.getResult(),
+          session.statistics.getStatistics());
+    }
   }
 
   /** Runs the search, and returns why it stopped in case it is not finished. */

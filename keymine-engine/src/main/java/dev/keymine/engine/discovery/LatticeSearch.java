@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link SearchPlanner} chooses its passes. Only if the main pass does not fit the time or the
  * memory are the levels finished one at a time.
  */
-final class LatticeSearch {
+final class LatticeSearch implements AutoCloseable {
   /** Single levels get this time, but from a quarter to two thirds of the remaining time. */
   private static final Duration SINGLE_LEVEL_TIME = Duration.ofSeconds(5);
 
@@ -65,6 +65,10 @@ final class LatticeSearch {
   private @Nullable SearchState state;
   private @Nullable StoredLevels results;
   private @Nullable RowSample lastSample;
+
+  /** The full sample, if the job needs a ranking, which must not depend on {@link #memoryBytes}. */
+  private @Nullable RowSample rankingSample;
+
   private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
   private List<ColumnShape> columnShapes = List.of();
 
@@ -147,10 +151,10 @@ final class LatticeSearch {
     }
     if (ranking.classStatistics().isEmpty()
         && state != null
-        && lastSample != null
+        && rankingSample != null
         && session.listener.needsRanking()) {
       // An interim or timed-out result must also tell real items from accidental ones.
-      ranking = LhsRanker.rankLeftHandSides(session, state, lastSample, null, List.of());
+      ranking = LhsRanker.rankLeftHandSides(session, state, rankingSample, null, List.of());
     }
     return new ProfileResult(
         columns,
@@ -164,6 +168,13 @@ final class LatticeSearch {
         Math.min(getCheckedLevel(), selectedColumns.length),
         ranking.lhsStatistics(),
         ranking.classStatistics());
+  }
+
+  @Override
+  public void close() {
+    if (rankingSample != null) {
+      rankingSample.releaseStorage();
+    }
   }
 
   private int getCheckedLevel() {
@@ -184,6 +195,12 @@ final class LatticeSearch {
     // From the shards, because the order of retained rows would change the ranking between runs.
     RowSample sample = RowSample.collectSample(session, selectedColumns, memoryBytes / 4);
     lastSample = sample;
+    RowSample fullSample =
+        session.listener.needsRanking() ? sample.collectFullSample(memoryBytes / 4) : sample;
+    if (rankingSample != null) {
+      rankingSample.releaseStorage();
+    }
+    rankingSample = fullSample;
     if (!history.loadBaseline(sample)) {
       shuffler.retainSmallTable(selectedColumns);
     }
@@ -194,7 +211,8 @@ final class LatticeSearch {
     if (state == null) {
       if (seedState == null) {
         seedState =
-            new SampleSeeder(session, sample).createState(selectedColumns, memoryBytes, history);
+            new SampleSeeder(session, sample, fullSample)
+                .createState(selectedColumns, memoryBytes, history);
       }
       ColumnMerger merger =
           new ColumnMerger(session, createRegionSearch(seedState, sample), seedState, memoryBytes);
@@ -409,7 +427,9 @@ final class LatticeSearch {
 
     SearchState known = Objects.requireNonNull(state);
     FingerprintValidator narrow = createRegionSearch(known, sample).getFingerprintValidator();
-    ranking = LhsRanker.rankLeftHandSides(session, known, sample, narrow, blocks);
+    ranking =
+        LhsRanker.rankLeftHandSides(
+            session, known, Objects.requireNonNull(rankingSample), narrow, blocks);
   }
 
   private void saveProgress() {

@@ -11,6 +11,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,28 +31,40 @@ final class SampleSeeder {
   private final ClusterSession session;
   private final RowSample sample;
 
-  SampleSeeder(ClusterSession session, RowSample sample) {
+  /** Orders the columns. The order decides ties in the ranking. */
+  private final RowSample rankingSample;
+
+  SampleSeeder(ClusterSession session, RowSample sample, RowSample rankingSample) {
+    this.rankingSample = rankingSample;
     this.session = session;
     this.sample = sample;
   }
 
   SearchState createState(int[] columnIndexes, long memoryBytes, SearchHistory history) {
     Frequencies[] frequencies = new Frequencies[session.snapshot.schema().columns().size()];
+    double[] selectivityByColumn = new double[frequencies.length];
     session.compute.runAll(
         columnIndexes.length,
-        i -> frequencies[columnIndexes[i]] = sample.countValues(columnIndexes[i]));
+        i -> {
+          int column = columnIndexes[i];
+          frequencies[column] = sample.countValues(column);
+          selectivityByColumn[column] =
+              (rankingSample.equals(sample)
+                      ? frequencies[column]
+                      : rankingSample.countValues(column))
+                  .getSelectivityBits();
+        });
     List<int[]> classes = new ArrayList<>();
     for (int columnIndex : columnIndexes) {
       classes.add(new int[] {columnIndex});
     }
-    classes.sort(
-        (a, b) -> Long.compare(frequencies[b[0]].pairCount(), frequencies[a[0]].pairCount()));
+    classes.sort(Comparator.comparingDouble(members -> selectivityByColumn[members[0]]));
     classes.addFirst(new int[0]);
     ColumnSet empty = ColumnSet.empty(classes.size());
     double[] selectivityBits = new double[classes.size()];
     List<ColumnSet> closures = new ArrayList<>(List.of(empty));
     for (int bit = 1; bit < classes.size(); bit++) {
-      selectivityBits[bit] = frequencies[classes.get(bit)[0]].getSelectivityBits();
+      selectivityBits[bit] = selectivityByColumn[classes.get(bit)[0]];
       closures.add(empty.with(bit));
     }
     SearchSpace space = new SearchSpace(classes, selectivityBits, closures, empty, new int[0]);

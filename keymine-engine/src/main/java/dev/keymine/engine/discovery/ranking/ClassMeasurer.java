@@ -10,6 +10,7 @@ import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.LhsStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -35,8 +36,14 @@ final class ClassMeasurer {
   /** A fixed permutation of the sample, since neighbors in a sorted table agree on most columns. */
   private final int[] shuffledRows;
 
-  /** Two rows with equal values, which stand for {@code weight} such pairs. */
-  private record RowPair(int row, int partnerRow, int weight) {}
+  /** Pairs of rows with equal values. Pair {@code i} stands for {@code weights[i]} such pairs. */
+  private record RowPairs(int[] rows, int[] partnerRows, int[] weights) {
+    static final RowPairs EMPTY = new RowPairs(new int[0], new int[0], new int[0]);
+  }
+
+  /** The figures of a class whose violation rates are still to be measured on {@code pairs}. */
+  private record Agreement(
+      ClassStatistics statistics, double agreeRate, RowPairs pairs, List<ColumnSet> adjacentSets) {}
 
   private ClassMeasurer(ClusterSession session, SearchSpace space, RowSample sample) {
     this.session = session;
@@ -62,16 +69,23 @@ final class ClassMeasurer {
   static List<ClassStatistics> measureClasses(
       ClusterSession session, SearchSpace space, RowSample sample, List<LhsStatistics> counts) {
     ClassMeasurer measurer = new ClassMeasurer(session, space, sample);
-    ClassStatistics[] statistics = new ClassStatistics[space.getBitCount()];
-    statistics[ItemBlock.KEY_BIT] =
-        new ClassStatistics(session.rowCount, true, 0, 0, new float[0], List.of());
+    Agreement[] agreements = new Agreement[space.getBitCount() - 1];
     session.compute.runAll(
-        statistics.length - 1,
-        i -> statistics[i + 1] = measurer.measureClass(i + 1, counts.get(i + 1)));
-    return List.of(statistics);
+        agreements.length,
+        i -> agreements[i] = measurer.measureAgreement(i + 1, counts.get(i + 1)));
+    // By the other class, so that each column of a sample on disk is read once.
+    session.compute.runAll(
+        Math.min(agreements.length, measurer.pairedCount),
+        i -> measurer.measureViolationRates(agreements, i + 1));
+    List<ClassStatistics> statistics = new ArrayList<>();
+    Arrays.stream(agreements).map(Agreement::statistics).forEach(statistics::add);
+    statistics.add(
+        ItemBlock.KEY_BIT,
+        new ClassStatistics(session.rowCount, true, 0, 0, new float[0], List.of()));
+    return List.copyOf(statistics);
   }
 
-  private ClassStatistics measureClass(int bit, LhsStatistics count) {
+  private Agreement measureAgreement(int bit, LhsStatistics count) {
     Frequencies frequencies = sample.countValues(columnIndexes[bit - 1]);
     double sampleRowCount = sample.getRowCount();
     double agreeRate =
@@ -86,52 +100,68 @@ final class ClassMeasurer {
     }
     // A sample of a large table misses the pairs of a short run of rows, such as an order's lines.
     List<ColumnSet> agreeingSets = adjacentSets.stream().filter(set -> set.contains(bit)).toList();
-    double adjacentRate = 2.0 / Math.max(1, adjacentSets.size()) / session.rowCount;
-    agreeRate = Math.max(agreeRate, boundCount(agreeingSets.size()) * adjacentRate);
+    agreeRate = Math.max(agreeRate, estimateAdjacentRate(agreeingSets.size()));
 
-    List<RowPair> pairs =
+    RowPairs pairs =
         drawPairs(frequencies, COMPARISON_COUNT / Math.max(1, pairedCount * pairedCount));
-    float[] violationRates = new float[pairedCount];
-    for (int other = 1; other < pairedCount; other++) {
+    return new Agreement(
+        new ClassStatistics(
+            count.distinctCount(),
+            count.exact(),
+            (float) agreeRate,
+            pairs.rows.length,
+            new float[pairedCount],
+            List.of()),
+        agreeRate,
+        pairedCount == 0 ? RowPairs.EMPTY : pairs,
+        agreeingSets);
+  }
+
+  /** Sets the violation rate of each of {@code agreements} for the class {@code other}. */
+  private void measureViolationRates(Agreement[] agreements, int other) {
+    long[] codes = sample.readColumn(columnIndexes[other - 1]);
+    for (Agreement agreement : agreements) {
       int adjacentCount = 0;
-      for (ColumnSet set : agreeingSets) {
+      for (ColumnSet set : agreement.adjacentSets) {
         adjacentCount += set.contains(other) ? 0 : 1;
       }
-      violationRates[other] =
+      agreement.statistics.violationRates()[other] =
           (float)
               Math.max(
-                  agreeRate
-                      * measureDifferenceShare(pairs, sample.readColumn(columnIndexes[other - 1])),
-                  boundCount(adjacentCount) * adjacentRate);
+                  agreement.agreeRate * measureDifferenceShare(agreement.pairs, codes),
+                  estimateAdjacentRate(adjacentCount));
     }
-    return new ClassStatistics(
-        count.distinctCount(),
-        count.exact(),
-        (float) agreeRate,
-        pairs.size(),
-        violationRates,
-        List.of());
+  }
+
+  /** Returns the share of all pairs that {@code count} of {@link #adjacentSets} stand for. */
+  private double estimateAdjacentRate(int count) {
+    return boundCount(count) * (2.0 / Math.max(1, adjacentSets.size()) / session.rowCount);
   }
 
   /**
    * Pairs each row with one partner, which stands for all equal rows that precede it in {@link
    * #shuffledRows}. Returns an even selection of at most {@code limit} pairs.
    */
-  private List<RowPair> drawPairs(Frequencies frequencies, int limit) {
+  private RowPairs drawPairs(Frequencies frequencies, int limit) {
     int[] groups = new int[shuffledRows.length];
     for (int row = 0; row < groups.length; row++) {
       int previousRow = frequencies.previousRows()[row];
       groups[row] = previousRow < 0 ? row : groups[previousRow];
     }
-    int stride = Math.ceilDiv(groups.length - frequencies.distinctCount(), limit);
+    int repeatedRowCount = groups.length - frequencies.distinctCount();
+    int stride = Math.max(1, Math.ceilDiv(repeatedRowCount, limit));
     int[] lastRows = new int[groups.length];
     int[] rowCounts = new int[groups.length];
     int repeatCount = 0;
-    List<RowPair> pairs = new ArrayList<>();
+    int pairCount = Math.ceilDiv(repeatedRowCount, stride);
+    RowPairs pairs = new RowPairs(new int[pairCount], new int[pairCount], new int[pairCount]);
+    int pairIndex = 0;
     for (int row : shuffledRows) {
       int group = groups[row];
       if (rowCounts[group] > 0 && repeatCount++ % stride == 0) {
-        pairs.add(new RowPair(row, lastRows[group], rowCounts[group]));
+        pairs.rows[pairIndex] = row;
+        pairs.partnerRows[pairIndex] = lastRows[group];
+        pairs.weights[pairIndex++] = rowCounts[group];
       }
       lastRows[group] = row;
       rowCounts[group]++;
@@ -139,15 +169,16 @@ final class ClassMeasurer {
     return pairs;
   }
 
-  private double measureDifferenceShare(List<RowPair> pairs, long[] codes) {
+  private double measureDifferenceShare(RowPairs pairs, long[] codes) {
     long unequalCode = session.options.nullsDistinct() ? EncodedShard.NULL_CODE : -1;
     long pairCount = 0;
     long differingPairCount = 0;
     int differingRowCount = 0;
-    for (RowPair pair : pairs) {
-      pairCount += pair.weight;
-      if (codes[pair.row] != codes[pair.partnerRow] || codes[pair.row] == unequalCode) {
-        differingPairCount += pair.weight;
+    for (int i = 0; i < pairs.rows.length; i++) {
+      long code = codes[pairs.rows[i]];
+      pairCount += pairs.weights[i];
+      if (code != codes[pairs.partnerRows[i]] || code == unequalCode) {
+        differingPairCount += pairs.weights[i];
         differingRowCount++;
       }
     }

@@ -13,8 +13,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The codes of a uniform sample of the rows. It plans the search, and never proves that an item
@@ -24,32 +26,101 @@ public final class RowSample implements CodeSource {
   private static final int MIN_ROW_COUNT = 2048;
   private static final int ROWS_PER_SAMPLED_ROW = 32;
 
+  /** The memory for each sampled code: its reply, its copies and its {@link Frequencies}. */
+  private static final int BYTES_PER_CODE = 4 * Long.BYTES;
+
   /** A bucket with this many sampled rows more than expected holds a frequent value. */
   private static final int MIN_SIGNIFICANT_ROW_COUNT = 8;
 
-  /** The {@code rowCount} uniform rows, and then the pairs of adjacent rows. */
-  private final long[][] codesByColumn;
+  /** By table column, the {@code rowCount} uniform rows, and then the pairs of adjacent rows. */
+  private final IntFunction<long[]> codesByColumn;
 
+  private final int[] sampledColumnIndexes;
   private final int rowCount;
   private final int adjacentPairCount;
   private final ClusterSession session;
 
+  /** Null if the columns are in memory. */
+  private final @Nullable SampleFile file;
+
   private RowSample(
-      long[][] codesByColumn, int rowCount, int adjacentPairCount, ClusterSession session) {
+      IntFunction<long[]> codesByColumn,
+      int[] sampledColumnIndexes,
+      int rowCount,
+      int adjacentPairCount,
+      ClusterSession session,
+      @Nullable SampleFile file) {
     this.adjacentPairCount = adjacentPairCount;
     this.codesByColumn = codesByColumn;
+    this.sampledColumnIndexes = sampledColumnIndexes;
     this.rowCount = rowCount;
     this.session = session;
+    this.file = file;
   }
 
   /** Samples the table columns {@code columnIndexes}, within {@code memoryBytes}. */
   public static RowSample collectSample(
       ClusterSession session, int[] columnIndexes, long memoryBytes) {
-    long rowCapacity = memoryBytes / (4L * Long.BYTES * columnIndexes.length);
-    long targetRowCount =
-        Math.min(
-            Math.min(session.config.sampleRowCount(), rowCapacity),
-            Math.max(MIN_ROW_COUNT, session.rowCount / ROWS_PER_SAMPLED_ROW));
+    long rowCapacity = memoryBytes / ((long) BYTES_PER_CODE * columnIndexes.length);
+    return fetchRows(session, columnIndexes, Math.min(computeFullRowCount(session), rowCapacity));
+  }
+
+  /**
+   * Returns the <em>full</em> sample of the same columns, whose rows depend on the snapshot alone.
+   * That is this sample, unless {@code memoryBytes} has limited it. Otherwise the columns are
+   * fetched in batches of {@code memoryBytes}, and stay on disk until {@link #releaseStorage}.
+   *
+   * @param memoryBytes as given to {@link #collectSample}
+   * @throws dev.keymine.common.KeymineException {@code DISK_FULL} if the columns cannot be written
+   */
+  public RowSample collectFullSample(long memoryBytes) {
+    long targetRowCount = computeFullRowCount(session);
+    int columnCount = sampledColumnIndexes.length;
+    long columnCapacity = memoryBytes / (BYTES_PER_CODE * Math.max(1, targetRowCount));
+    if (columnCapacity >= columnCount) {
+      return this;
+    }
+    int batchSize = (int) Math.max(1, columnCapacity);
+    SampleFile target = new SampleFile(session.context.config().cacheDirectory());
+    try {
+      int fullRowCount = 0;
+      int fullPairCount = 0;
+      for (int start = 0; start < columnCount; start += batchSize) {
+        int[] batchIndexes =
+            Arrays.copyOfRange(
+                sampledColumnIndexes, start, Math.min(columnCount, start + batchSize));
+        // The rate alone selects the rows, so every batch has the same ones.
+        RowSample batch = fetchRows(session, batchIndexes, targetRowCount);
+        for (int columnIndex : batchIndexes) {
+          target.writeColumn(columnIndex, batch.readColumn(columnIndex));
+        }
+        fullRowCount = batch.rowCount;
+        fullPairCount = batch.adjacentPairCount;
+      }
+      session.statistics.addCount("spilled_sample_columns", columnCount);
+      return new RowSample(
+          target::readColumn, sampledColumnIndexes, fullRowCount, fullPairCount, session, target);
+    } catch (RuntimeException | Error e) {
+      target.deleteFile();
+      throw e;
+    }
+  }
+
+  /** Frees the disk space of a result of {@link #collectFullSample}. */
+  public void releaseStorage() {
+    if (file != null) {
+      file.deleteFile();
+    }
+  }
+
+  private static long computeFullRowCount(ClusterSession session) {
+    return Math.min(
+        session.config.sampleRowCount(),
+        Math.max(MIN_ROW_COUNT, session.rowCount / ROWS_PER_SAMPLED_ROW));
+  }
+
+  private static RowSample fetchRows(
+      ClusterSession session, int[] columnIndexes, long targetRowCount) {
     double rate = (double) Math.max(1, targetRowCount) / session.rowCount;
     List<SampleRows.Reply> replies =
         session.table.callShardHolders(shardIndexes ->
@@ -80,7 +151,13 @@ public final class RowSample implements CodeSource {
     for (int i = 0; i < columnIndexes.length; i++) {
       codesByColumn[columnIndexes[i]] = codes[i];
     }
-    return new RowSample(codesByColumn, rowCount, (rows.size() - rowCount) / 2, session);
+    return new RowSample(
+        column -> codesByColumn[column],
+        columnIndexes,
+        rowCount,
+        (rows.size() - rowCount) / 2,
+        session,
+        null);
   }
 
   @Override
@@ -90,7 +167,7 @@ public final class RowSample implements CodeSource {
 
   @Override
   public long[] readColumn(int columnIndex) {
-    return codesByColumn[columnIndex];
+    return codesByColumn.apply(columnIndex);
   }
 
   /** Counts the repeated values of some table columns. */
@@ -139,15 +216,14 @@ public final class RowSample implements CodeSource {
         findExcludedRows(new ShuffleKey(new int[0], new int[0], 0, 0), scope, new long[rowCount]);
     int[] rows = IntStream.range(0, rowCount).filter(row -> !excluded[row]).toArray();
     int stride = 1 + rows.length / MIN_ROW_COUNT;
-    long[][] selected = new long[codesByColumn.length][];
-    for (int column = 0; column < selected.length; column++) {
-      long[] codes = codesByColumn[column];
-      if (codes != null) {
-        selected[column] = new long[rows.length / stride];
-        Arrays.setAll(selected[column], i -> codes[rows[i * stride]]);
-      }
+    long[][] selected = new long[session.table.getEncoding().columns().size()][];
+    for (int column : sampledColumnIndexes) {
+      long[] codes = readColumn(column);
+      selected[column] = new long[rows.length / stride];
+      Arrays.setAll(selected[column], i -> codes[rows[i * stride]]);
     }
-    return new RowSample(selected, rows.length / stride, 0, session);
+    return new RowSample(
+        column -> selected[column], sampledColumnIndexes, rows.length / stride, 0, session, null);
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
