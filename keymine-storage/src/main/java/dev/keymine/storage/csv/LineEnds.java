@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Decides what an unescaped carriage return is in the text format of PostgreSQL and MySQL. MySQL
  * writes it as text, and PostgreSQL on Windows in line ends. It is a line end only if every row of
  * a file ends with it, so such a file is read to its end; any other only to its first
- * counterexample.
+ * counterexample. Below a header that ends in CRLF, rows of both kinds are refused.
  */
 public final class LineEnds {
   private static final int BUFFER_BYTES = 16 << 10;
@@ -89,6 +89,7 @@ public final class LineEnds {
     long crlfCount = 0;
     long carriageReturnCount = 0;
     boolean titleEndsInCrlf = false;
+    boolean hasCounterexample = false;
     boolean escaped = false;
     boolean lineIsBlank = true;
     boolean spaceIsDelimiter = " ".equals(options.delimiter());
@@ -109,8 +110,16 @@ public final class LineEnds {
             if (++lineFeedCount <= titleLineCount) {
               titleEndsInCrlf = afterCarriageReturn;
               carriageReturnCount = 0;
-            } else if (!afterCarriageReturn || ++crlfCount != carriageReturnCount) {
-              return Style.LINE_FEED;
+            } else {
+              hasCounterexample |= !afterCarriageReturn || ++crlfCount != carriageReturnCount;
+              if (hasCounterexample && !titleEndsInCrlf) {
+                return Style.LINE_FEED;
+              }
+              if (hasCounterexample && crlfCount > 0) {
+                throw InputErrors.createInvalidInput(
+                    file,
+                    "the header and some rows end in CRLF, but other rows have a single line feed or carriage return; convert the file to one line end, or only its header if the carriage returns are text");
+              }
             }
           }
           lineIsBlank = endsLine || (lineIsBlank && buffer[i] == ' ' && !spaceIsDelimiter);
@@ -119,6 +128,9 @@ public final class LineEnds {
           escaped = !escaped && buffer[i] == CsvBytes.BACKSLASH;
         }
       }
+    }
+    if (hasCounterexample) {
+      return Style.LINE_FEED;
     }
     return carriageReturnCount > 0 || titleEndsInCrlf ? Style.CARRIAGE_RETURN : Style.UNKNOWN;
   }

@@ -195,6 +195,32 @@ class CsvOptionsTest {
         .containsExactly(Arrays.asList("1", null), List.of("2", "x\r"));
   }
 
+  /** MySQL writes neither a carriage return after NULL nor one after its header. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,b\r\n1,x\r\n2,x\n",
+        "a,b\r\n1,x\n2,x\r\n",
+        "a,b\n1,\\N\r\n2,x\n",
+        "a,b\n1,x\n2,\\N\r\n"
+      })
+  void refusesEscapedTextWithMixedLineEnds(String text) throws IOException {
+    Path file = writeFile(text);
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
+    assertThatThrownBy(() -> readRows(file, options))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining("convert the file to one line end");
+  }
+
+  @Test
+  void readsTheTextOfANullMarkerBeforeACarriageReturn() throws IOException {
+    assertThat(
+            readRows(
+                writeFile("a,b\n1,\\\\N\r\n2,N\r\n3,x\n"),
+                createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP)))
+        .containsExactly(List.of("1", "\\N\r"), List.of("2", "N\r"), List.of("3", "x"));
+  }
+
   @Test
   void refusesEscapedShardsOfWhichOnlyOneHasCrlfLineEnds() throws IOException {
     Files.writeString(directory.resolve("crlf"), "a,b\n1,x\r\n");

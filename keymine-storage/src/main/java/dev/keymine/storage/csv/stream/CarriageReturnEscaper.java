@@ -1,5 +1,7 @@
 package dev.keymine.storage.csv.stream;
 
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -9,6 +11,7 @@ import java.io.InputStream;
  */
 final class CarriageReturnEscaper extends InputStream {
   private final InputStream input;
+  private final DataFile file;
   private final byte[] buffer = new byte[16 << 10];
   private int position;
   private int end;
@@ -16,8 +19,12 @@ final class CarriageReturnEscaper extends InputStream {
   /** Whether the last byte returned was a backslash that escapes the next one. */
   private boolean escaped;
 
-  CarriageReturnEscaper(InputStream input) {
+  /** Whether the last two bytes returned were {@code \N}. */
+  private boolean afterNull;
+
+  CarriageReturnEscaper(InputStream input, DataFile file) {
     this.input = input;
+    this.file = file;
   }
 
   @Override
@@ -39,9 +46,15 @@ final class CarriageReturnEscaper extends InputStream {
     for (; count < length && position < end; count++) {
       byte value = buffer[position++];
       if (value == '\r') {
+        if (afterNull) {
+          throw InputErrors.createInvalidInput(
+              file,
+              "a carriage return follows \\N, so it is a line end, but other rows end differently; convert the file to one line end");
+        }
         value = (byte) (escaped ? 'r' : '\\');
         position -= escaped ? 0 : 1;
       }
+      afterNull = escaped && value == 'N';
       escaped = !escaped && value == '\\';
       target[offset + count] = value;
     }

@@ -91,7 +91,7 @@ public final class TextInput implements AutoCloseable {
       text = Transcoder.transcodeToUtf8(text, charset);
     }
     if (carriageReturnIsText) {
-      text = new CarriageReturnEscaper(text);
+      text = new CarriageReturnEscaper(text, file);
     }
     if (footerLineCount > 0) {
       text = new FooterInputStream(text, footerLineCount);
