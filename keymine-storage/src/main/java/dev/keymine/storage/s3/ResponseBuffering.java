@@ -8,7 +8,6 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -40,9 +39,6 @@ final class ResponseBuffering implements ExecutionInterceptor {
 
   private static void checkHeader(Context.ModifyHttpResponse context) {
     SdkHttpResponse response = context.httpResponse();
-    if (response.statusCode() < HttpStatusCode.CONTINUE) {
-      throw RetryableException.create("the response broke off in its status line");
-    }
     if (context.request() instanceof HeadObjectRequest
         && response.isSuccessful()
         && !(hasHeader(response, "Content-Length", "\\d+")

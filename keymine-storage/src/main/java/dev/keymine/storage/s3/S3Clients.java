@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,7 +76,7 @@ final class S3Clients {
 
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClient(UrlConnectionHttpClient.create())
+            .httpClient(new StatusLineCheckingClient(UrlConnectionHttpClient.create()))
             .overrideConfiguration(configuration ->
                 configuration
                     .addExecutionInterceptor(new ResponseBuffering())
@@ -86,6 +87,8 @@ final class S3Clients {
                             .throttlingBackoffStrategy(BACKOFF)
                             // A body without a length that is cut shows only as malformed XML.
                             .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                            // A header that is cut inside Last-Modified.
+                            .retryOnExceptionOrCauseInstanceOf(DateTimeParseException.class)
                             .circuitBreakerEnabled(false)
                             .build()));
     if (!endpoint.isEmpty()) {
