@@ -126,7 +126,10 @@ public final class LocalEngine implements AutoCloseable {
     }
     if (workerIds.size() > 1) {
       List<SnapshotDefinition.ManifestShard> shards = new ArrayList<>();
-      for (String path : transport.call(workerIds.getFirst(), new ListFiles(patterns)).paths()) {
+      for (String path :
+          transport
+              .call(workerIds.getFirst(), new ListFiles(patterns, options.table(), null))
+              .paths()) {
         shards.add(
             new SnapshotDefinition.ManifestShard(
                 path,

@@ -30,7 +30,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
   public Plan planTable(TableOptions options) {
     Map<String, FileReference> files = new TreeMap<>();
     for (String pattern : patterns) {
-      List<FileReference> matches = expandPattern(store.normalizePath(pattern));
+      List<FileReference> matches = expandPattern(store.normalizePath(pattern), options);
       if (matches.isEmpty()) {
         throw new KeymineException(ErrorCode.INVALID_ARGUMENT, "No data file matches " + pattern);
       }
@@ -41,7 +41,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
     if (TableDirectories.namesOneFile(patterns, paths)) {
       new NamedFiles(store, grantedStore).checkFile(paths.getFirst(), paths.getFirst());
     } else {
-      TableDirectories.checkPlainFiles(store, paths, listTableCandidates());
+      TableDirectories.checkPlainFiles(store, paths, listTableCandidates(), options);
       TableDirectories.checkNotIcebergData(store, paths.getFirst());
     }
     return new Plan(
@@ -71,7 +71,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
         .collect(Collectors.joining("/"));
   }
 
-  private List<FileReference> expandPattern(String pattern) {
+  private List<FileReference> expandPattern(String pattern, TableOptions options) {
     String directory = getLiteralDirectory(pattern);
     List<String> segments =
         directory.equals(pattern)
@@ -110,7 +110,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
             metadataDirectory, "this table metadata exists, but the credentials may not list it");
       }
       TableDirectories.checkPlainFiles(
-          store, paths, paths.isEmpty() ? paths : List.of(tableDirectory + "*"));
+          store, paths, paths.isEmpty() ? paths : List.of(tableDirectory + "*"), options);
     });
     FileReference named = matches.isEmpty() ? store.findFile(pattern) : null;
     return named == null ? matches : List.of(named);

@@ -3,6 +3,7 @@ package dev.keymine.storage;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -26,9 +27,9 @@ record StreamingSink(FileStore store, String directory) {
 
   /**
    * Throws {@code INVALID_INPUT} if one of {@code paths} lies in the directory, but is not in its
-   * log, or if files of the log are missing.
+   * log, or if files of the log are missing. Only the partitions that {@code options} select count.
    */
-  void checkCommitted(Collection<String> paths) {
+  void checkCommitted(Collection<String> paths, TableOptions options) {
     Map<String, String> recordedPathsByName = readPaths();
     Set<String> relativePaths = new LinkedHashSet<>();
     String recordedDirectory = null;
@@ -38,6 +39,9 @@ record StreamingSink(FileStore store, String directory) {
       }
       String recordedPath = recordedPathsByName.get(getName(path));
       if (recordedPath == null) {
+        if (!isSelected(path, options)) {
+          continue;
+        }
         throw InputErrors.createInvalidInput(
             path,
             "the streaming query's _spark_metadata does not list this file, so its batch is running or has failed; delete the file if it failed, or name the shards in a manifest");
@@ -55,7 +59,8 @@ record StreamingSink(FileStore store, String directory) {
         omittedPaths.add(recordedPath.substring(recordedDirectory.length()));
       }
     }
-    omittedPaths.removeIf(relativePaths::contains);
+    omittedPaths.removeIf(
+        path -> relativePaths.contains(path) || !isSelected(directory + path, options));
     checkOmittedFiles(omittedPaths);
     Set<String> partitions =
         relativePaths.stream().map(StreamingSink::getParent).collect(Collectors.toSet());
@@ -105,6 +110,10 @@ record StreamingSink(FileStore store, String directory) {
       }
     }
     return pathsByName;
+  }
+
+  private static boolean isSelected(String path, TableOptions options) {
+    return !PartitionDirectories.filterPaths(List.of(path), options).isEmpty();
   }
 
   private static String getParent(String path) {

@@ -9,13 +9,13 @@ import dev.keymine.storage.parquet.ParquetSchemas;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class TableDirectories {
   private static final Pattern ICEBERG_METADATA_NAME =
       Pattern.compile("(v?\\d+|[\\p{XDigit}-]{36})([-.].*)?\\.metadata\\.json(\\.gz)?");
   private static final Pattern ICEBERG_DATA_PATH =
-      Pattern.compile("(.*)/data/(?:(?:[^/=]*=[^/]*|[01]+)/)*[^/]*\\.parquet");
+      Pattern.compile(".*/data/(?:(?:[^/=]*=[^/]*|[01]+)/)*[^/]*\\.parquet");
 
   private TableDirectories() {}
 
@@ -104,15 +104,19 @@ public final class TableDirectories {
 
   /**
    * Throws {@code INVALID_INPUT} if any of the absolute {@code paths} lies in a table's directory,
-   * or is an uncommitted file of a {@link StreamingSink}.
+   * or is an uncommitted file of a {@link StreamingSink} that {@code options} select.
    */
-  public static void checkPlainFiles(FileStore store, Collection<String> paths) {
-    checkPlainFiles(store, paths, paths);
+  public static void checkPlainFiles(
+      FileStore store, Collection<String> paths, TableOptions options) {
+    checkPlainFiles(store, paths, paths, options);
   }
 
   /** The same, but searches for tables and sinks only above {@code searchedPaths}. */
   static void checkPlainFiles(
-      FileStore store, Collection<String> paths, Collection<String> searchedPaths) {
+      FileStore store,
+      Collection<String> paths,
+      Collection<String> searchedPaths,
+      TableOptions options) {
     Set<String> checkedDirectories = new HashSet<>();
     for (String path : searchedPaths) {
       int rootLength = FileReference.isS3Path(path) ? FileReference.S3_PREFIX.length() : 0;
@@ -122,7 +126,7 @@ public final class TableDirectories {
         String directory = path.substring(0, end);
         checkPlainDirectory(store, directory);
         if (store.isDirectory(directory + StreamingSink.LOG)) {
-          new StreamingSink(store, directory).checkCommitted(paths);
+          new StreamingSink(store, directory).checkCommitted(paths, options);
         }
       }
     }
@@ -165,10 +169,11 @@ public final class TableDirectories {
    * data/}. With {@code write.metadata.path}, nothing else marks that directory.
    */
   public static void checkNotIcebergData(FileStore store, String path) {
-    Matcher matcher = ICEBERG_DATA_PATH.matcher(path);
-    if (matcher.matches()
+    if (ICEBERG_DATA_PATH.matcher(path).matches()
         && ParquetSchemas.isWrittenByIceberg(store.openFile(store.getFile(path)))) {
-      throw createPartialTableError(matcher.group(1), "an Iceberg");
+      throw InputErrors.createInvalidInput(
+          path,
+          "the file appears to lie in an Iceberg table, and may have deleted rows; pass the table's iceberg:// name or metadata file, or read all its rows from a copy outside a directory named data");
     }
   }
 

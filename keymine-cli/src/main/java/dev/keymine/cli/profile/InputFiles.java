@@ -9,6 +9,7 @@ import dev.keymine.engine.snapshot.FileNameEvidence;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.TableDirectories;
+import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CatalogTable;
 import dev.keymine.storage.spi.FileReference;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The files that the arguments of {@code profile} and {@code explain} name. */
@@ -49,8 +51,11 @@ final class InputFiles {
       }
       return SnapshotDefinition.ofPatterns("profile", paths, options);
     }
+    checkNoStreams(patterns);
     TableOptions table = options.table();
-    List<String> files = PartitionDirectories.filterPaths(listFiles(patterns), table);
+    List<String> files =
+        PartitionDirectories.filterPaths(
+            listFiles(new ListFiles(patterns, table, null)::listUnder), table);
     OptionChecks.require(
         !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
     FileNameEvidence.checkNames(SnapshotDefinition.ofPatterns("profile", patterns, options), files);
@@ -65,9 +70,13 @@ final class InputFiles {
   /** Returns each matching file once, and refuses a pattern that matches nothing. */
   static List<String> listFiles(List<String> patterns) {
     checkNoStreams(patterns);
+    return listFiles(new ListFiles(patterns)::listUnchecked);
+  }
+
+  private static List<String> listFiles(Function<DataRoot, ListFiles.Result> lister) {
     ListFiles.Result listing;
     try {
-      listing = new ListFiles(patterns).listUnder(DirectoryDataRoot.createUnconfined());
+      listing = lister.apply(DirectoryDataRoot.createUnconfined());
     } catch (KeymineException e) {
       // As in snapshot create, an unreadable path is bad input.
       throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE

@@ -9,6 +9,7 @@ import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.LocalStore;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,23 +20,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the files that {@code patterns} match under a worker's data root, each file once.
  *
+ * @param table selects the partitions of a streaming sink that must be whole, and filters no path
  * @param scope the files that links may lead to; null for all
  */
-public record ListFiles(List<String> patterns, @Nullable ReadScope scope)
+public record ListFiles(List<String> patterns, TableOptions table, @Nullable ReadScope scope)
     implements Request<ListFiles.Result> {
   /** Bounds the reply. One unmatched directory is enough for a refusal. */
   private static final int MAX_DIRECTORY_COUNT = 10;
 
   public ListFiles(List<String> patterns) {
-    this(patterns, null);
+    this(patterns, TableOptions.DEFAULT, null);
   }
 
   /** The files in pattern order, and the patterns and directories without a match. */
   public record Result(
       List<String> paths, List<String> unmatchedPatterns, List<String> unmatchedDirectories) {}
 
+  /** Lists the files, and refuses those that must not be read as plain files. */
   public Result listUnder(DataRoot dataRoot) {
     Map<Path, String> paths = new LinkedHashMap<>();
+    Result result = expandPatterns(dataRoot, paths);
+    checkFiles(dataRoot, paths);
+    return result;
+  }
+
+  /** Lists the files for a caller that takes no rows from them. */
+  public Result listUnchecked(DataRoot dataRoot) {
+    return expandPatterns(dataRoot, new LinkedHashMap<>());
+  }
+
+  /** Also adds each file to {@code paths}, under its real path. */
+  private Result expandPatterns(DataRoot dataRoot, Map<Path, String> paths) {
     List<String> unmatchedPatterns = new ArrayList<>();
     List<String> unmatchedDirectories = new ArrayList<>();
     for (String pattern : patterns) {
@@ -53,17 +68,20 @@ public record ListFiles(List<String> patterns, @Nullable ReadScope scope)
       }
       InputErrors.checkFileCount(paths.size());
     }
+    return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
+  }
+
+  private void checkFiles(DataRoot dataRoot, Map<Path, String> paths) {
     if (TableDirectories.namesOneFile(patterns, List.copyOf(paths.values()))) {
       NamedFiles.checkLocalFiles(dataRoot, paths);
     } else {
       // A data root may itself lie in a table.
       FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
       List<String> realPaths = paths.keySet().stream().map(Path::toString).toList();
-      TableDirectories.checkPlainFiles(store, realPaths);
+      TableDirectories.checkPlainFiles(store, realPaths, table);
       if (!realPaths.isEmpty()) {
         TableDirectories.checkNotIcebergData(store, realPaths.getFirst());
       }
     }
-    return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
   }
 }

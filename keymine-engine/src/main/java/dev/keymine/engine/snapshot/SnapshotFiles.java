@@ -25,7 +25,8 @@ final class SnapshotFiles {
   /** Returns the listing of every worker that answers, also of those without files. */
   static Map<String, ListFiles.Result> listWorkers(
       WorkerCalls calls, SnapshotDefinition definition) {
-    ListFiles request = new ListFiles(definition.patterns());
+    ListFiles request =
+        new ListFiles(definition.patterns(), definition.inputOptions().table(), null);
     Map<String, ListFiles.Result> listings = new LinkedHashMap<>();
     List<String> workerIds = calls.listLiveIds();
     Iterator<Optional<ListFiles.Result>> results =

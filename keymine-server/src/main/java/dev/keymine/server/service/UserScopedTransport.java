@@ -52,7 +52,8 @@ final class UserScopedTransport implements Transport {
     return switch (request) {
       case PlanTable plan ->
           new PlanTable(plan.patterns(), plan.options(), PathGrants.findScope(user));
-      case ListFiles listing -> new ListFiles(listing.patterns(), PathGrants.findScope(user));
+      case ListFiles listing ->
+          new ListFiles(listing.patterns(), listing.table(), PathGrants.findScope(user));
       case VerifyFiles files -> new VerifyFiles(files.paths(), findScope(files.paths().getFirst()));
       case InferSchema inference ->
           new InferSchema(

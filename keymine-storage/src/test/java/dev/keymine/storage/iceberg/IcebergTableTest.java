@@ -200,14 +200,14 @@ class IcebergTableTest {
     FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
     assertThatThrownBy(() ->
             TableDirectories.checkPlainFiles(
-                store, List.of(directory + "/db/t/region=north/0.parquet")))
+                store, List.of(directory + "/db/t/region=north/0.parquet"), TableOptions.DEFAULT))
         .hasMessageContaining("an Iceberg table");
     Path file = Files.createDirectories(directory.resolve("u/data/day=1")).resolve("0.parquet");
     TestTables.writeParquet(file, "SELECT 1", "");
     TableDirectories.checkNotIcebergData(store, file.toString());
     TestTables.writeParquet(file, "SELECT 1", ", KV_METADATA {'iceberg.schema': '{}'}");
     assertThatThrownBy(() -> TableDirectories.checkNotIcebergData(store, file.toString()))
-        .hasMessageContaining("an Iceberg table");
+        .hasMessageContainingAll("an Iceberg table", "outside a directory named data");
   }
 
   @Test
