@@ -115,6 +115,24 @@ class UserIsolationTest {
   }
 
   @Test
+  void refusesAReaderThatIsNoUserUnlessTheRequestIsRepeated() throws Exception {
+    writeFile("wages/0.csv", "wage\n1\n");
+    String body =
+        "{'name': 'wages', 'path': 'wages', 'expect_shards': 1, 'readers': ['fay'], 'request_id': 'first'}";
+    HttpResponse<String> refusal = api.sendJson("POST", "/snapshots", body, nightly);
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("Reader 'fay' is not a user");
+    String fay = addUser("{'name': 'fay'}");
+    assertThat(api.sendJson("GET", "/snapshots/wages", "", fay).statusCode()).isEqualTo(404);
+
+    TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly));
+    String snapshotId = api.getJson("/snapshots/wages", fay).get("id").asText();
+    TestApi.requireBody(api.sendJson("DELETE", "/users/fay", "", api.getCluster().getAdminToken()));
+    assertThat(TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly)))
+        .contains(snapshotId);
+  }
+
+  @Test
   void adoptsEncodedShardsOnlyFromReadableSnapshots() throws Exception {
     String content = "name,bonus\nada,1\nbo,2\ncy,2\n";
     writeFile("bonuses/0.csv", content);

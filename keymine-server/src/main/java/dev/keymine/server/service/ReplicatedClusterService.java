@@ -172,8 +172,8 @@ public final class ReplicatedClusterService implements ClusterService {
       User caller, String name, List<String> added, List<String> removed) {
     Permissions.checkReaderNames(added);
     Permissions.checkReaderNames(removed);
-    Permissions.checkReadersExist(added, state.listUsers());
     TermLog log = awaitCurrentState().log();
+    Permissions.checkReadersExist(added, state.listUsers());
     SnapshotView view = state.getSnapshot(name);
     Permissions.checkOwner(caller, view.owner(), "Snapshot '" + name + "'");
     Command command = new Command.ChangeReaders(caller, name, added, removed);

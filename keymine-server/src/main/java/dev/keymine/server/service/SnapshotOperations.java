@@ -258,6 +258,8 @@ final class SnapshotOperations {
 
   private SnapshotView buildSnapshot(
       User caller, SnapshotDefinition definition, List<String> readers, String requestDigest) {
+    // Not for a repeated request, whose readers may have been revoked since.
+    Permissions.checkReadersExist(readers, state.listUsers());
     Snapshot snapshot = scanShards(caller, definition);
     SnapshotView view =
         new SnapshotView(snapshot, caller.name(), readers, System.currentTimeMillis());
