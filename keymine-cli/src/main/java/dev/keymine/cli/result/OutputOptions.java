@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options that choose the format of a result, and the file that it is saved in. */
@@ -106,6 +107,15 @@ public final class OutputOptions extends OptionGroup {
 
   boolean hasFormat() {
     return format.find() != null;
+  }
+
+  /** Returns whether the only options are {@code --output}, or {@code --format csv} for CSV. */
+  boolean appliesToListing() {
+    Path outputFile = getOutputFile();
+    boolean writesCsv = outputFile == null || !ViolationOutput.isParquet(outputFile);
+    return (!hasFormat() || (writesCsv && getFormatName().equals("csv")))
+        && Stream.of(top, extractedKeys, keptColumns, tableName)
+            .allMatch(option -> option.find() == null);
   }
 
   int getTop() {

@@ -36,6 +36,14 @@ public final class QueryOptions {
   /** Writes a listing of violations to {@code --output}, or prints it as CSV. */
   public void writeViolations(OutputFile.ContentWriter source, ProcessEnvironment environment)
       throws IOException {
+    OptionChecks.require(
+        offset == null
+            && limit == null
+            && !json
+            && filterOptions.toItemFilter().equals(ItemFilter.ALL)
+            && output.appliesToListing(),
+        "A stored listing is printed whole as CSV, or saved by --output FILE.csv or FILE.parquet;"
+            + " 'keymine violations' has the options that select rows and columns");
     Path file = output.getOutputFile();
     if (file != null) {
       ViolationOutput.checkFile(file);

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link ViolationFile} to the format that the name of the output file selects. */
@@ -72,6 +73,11 @@ public final class ViolationOutput {
         environment.printMessage(
             "Lists, maps and variants are omitted: " + Names.formatNames(header.omittedColumns()));
       }
+      if (Objects.equals(header.selectedRowCount(), 0L)) {
+        environment.printMessage(
+            "No row was checked: the rule's condition selects no row, or the table is empty");
+        return;
+      }
       environment.printMessage(
           "%s in %s; removing %s makes the rule hold"
               .formatted(
@@ -86,7 +92,7 @@ public final class ViolationOutput {
     }
   }
 
-  private static boolean isParquet(Path file) {
+  static boolean isParquet(Path file) {
     return file.toString().endsWith(".parquet");
   }
 }
