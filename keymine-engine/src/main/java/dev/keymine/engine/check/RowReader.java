@@ -6,6 +6,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.job.ShardLostException;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.shuffle.protocol.FindRows;
 import dev.keymine.engine.snapshot.ReadRow;
@@ -159,7 +160,7 @@ record RowReader(ClusterSession session) {
   /**
    * Returns the reply for the first copy of {@code shard} that is reachable and unchanged. Without
    * one it throws {@code SHARD_UNAVAILABLE}, caused by a {@link ShardsUnreachableException} if the
-   * job should be held.
+   * job should be held, and otherwise by a {@link ShardLostException}.
    *
    * @param holderId the worker that has the shard's codes
    */
@@ -186,6 +187,8 @@ record RowReader(ClusterSession session) {
     throw new KeymineException(
         ErrorCode.SHARD_UNAVAILABLE,
         "Shard " + shard.id() + " has no readable copy: " + failures,
-        mayReturn ? new ShardsUnreachableException(List.of(shard.id())) : null);
+        mayReturn
+            ? new ShardsUnreachableException(List.of(shard.id()))
+            : new ShardLostException(shard.id()));
   }
 }

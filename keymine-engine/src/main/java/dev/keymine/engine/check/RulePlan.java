@@ -3,7 +3,6 @@ package dev.keymine.engine.check;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.Rule;
 import dev.keymine.api.RuleSettings;
-import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.encoding.Encoding;
@@ -218,11 +217,7 @@ final class RulePlan {
       if (e.getCause() instanceof ShardsUnreachableException unreachable) {
         throw unreachable;
       }
-      // A driver retries SHARD_UNAVAILABLE without end.
-      throw e.getCode() == ErrorCode.SHARD_UNAVAILABLE
-          ? new KeymineException(
-              ErrorCode.INVALID_INPUT, "Cannot evaluate 'where': " + e.getMessage(), e)
-          : e;
+      throw e;
     }
     List<AddScopes.Source> sources = List.of(source.withMasks(evaluated.masks()));
     var _ =

@@ -2,6 +2,7 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.common.Backoff;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.job.ShardLostException;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -38,7 +39,8 @@ final class RetryPolicy {
 
   /**
    * Runs {@code attempt} until it succeeds. {@code UNAVAILABLE} and {@code SHARD_UNAVAILABLE} are
-   * retried without limit, because the worker may return.
+   * retried without limit, because the worker may return, unless a {@link ShardLostException} is
+   * the cause.
    *
    * @param holdJob is told of shards that have no reachable copy; it throws to end the retries
    * @param prepareRetry runs after each failure that is retried, before the backoff
@@ -55,6 +57,9 @@ final class RetryPolicy {
       } catch (ShardsUnreachableException e) {
         holdJob.accept(e);
       } catch (KeymineException e) {
+        if (e.getCause() instanceof ShardLostException) {
+          throw e;
+        }
         waitingForWorkers =
             switch (e.getCode()) {
               case UNAVAILABLE, SHARD_UNAVAILABLE -> true;

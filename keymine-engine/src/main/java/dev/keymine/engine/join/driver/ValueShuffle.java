@@ -5,6 +5,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.SendQueue;
+import dev.keymine.engine.job.ShardLostException;
 import dev.keymine.engine.join.protocol.CombineValues;
 import dev.keymine.engine.join.protocol.FileReceipt;
 import dev.keymine.engine.join.protocol.JoinKey;
@@ -197,7 +198,9 @@ final class ValueShuffle {
     Shard shard = sources.get(shardIndex).shard();
     if (files.excludeCopy(shardIndex, workerId) && !session.table.waitsForFile(shard)) {
       throw new KeymineException(
-          ErrorCode.INVALID_INPUT, "Shard " + shard.id() + " has no readable copy: " + cause);
+          ErrorCode.SHARD_UNAVAILABLE,
+          "Shard " + shard.id() + " has no readable copy: " + cause,
+          new ShardLostException(shard.id()));
     }
   }
 
