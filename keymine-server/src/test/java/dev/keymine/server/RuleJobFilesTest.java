@@ -4,11 +4,13 @@ import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.cluster.User;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,8 +71,27 @@ class RuleJobFilesTest {
     JobView held = getJob(jobPath);
     assertThat(held.state()).as(held.message()).isEqualTo(JobState.HELD);
     assertThat(held.unreachableShards()).containsExactly("orders.csv");
+    assertThat(held.progress()).returns(true, JobProgress::heldForFiles);
     writeFile("worker-1", "orders.csv", TABLE);
     assertThat(awaitResult(jobPath, task)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @FieldSource("TASKS")
+  void failsWithShardUnavailableIfAnUploadHasLostEveryCopy(String task) throws Exception {
+    String path = "/uploads?snapshot=orders&file_name=orders.csv&size_bytes=" + TABLE.length();
+    TestApi.requireBody(api.sendBytes("POST", path, TABLE.getBytes(StandardCharsets.UTF_8), token));
+    api.awaitCompletion(submitJob("'keys_only': true"));
+    for (String workerId : WORKER_IDS) {
+      // A file in place of the directory keeps a concurrent repair from writing a new copy.
+      Path uploads = directory.resolve("state", workerId + "-uploads");
+      Files.move(uploads, directory.resolve(workerId + "-lost"));
+      Files.createFile(uploads);
+    }
+    String jobPath = submitJob(task);
+    waitUntil(() -> getJob(jobPath).state().isFinal());
+    assertThat(getJob(jobPath).reason()).isEqualTo("shard_unavailable");
+    assertThat(getJob(jobPath).message()).contains("orders.csv has no readable copy");
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class EncodedTable {
     } finally {
       if (lacksFile.get()) {
         heldForReads = false;
-        session.statistics.setUnreachableShards(List.of());
+        session.statistics.clearUnreachableShards();
       }
     }
   }
@@ -204,7 +204,8 @@ public final class EncodedTable {
     heldForWorkers =
         !coversAllShards(session.workers.getMembers())
             || !coversAllShards(session.workers.listReachableWorkers());
-    session.statistics.setUnreachableShards(failure.getShardIds());
+    session.statistics.setUnreachableShards(
+        failure.getShardIds(), !heldForWorkers && !session.workers.hasSilentWorkers());
   }
 
   private boolean coversAllShards(List<WorkerCapacity> candidates) {
@@ -229,7 +230,7 @@ public final class EncodedTable {
     // Encoding again can take minutes, and the leader would replace a driver that stays held.
     if (heldForWorkers && coversAllShards(workers)) {
       heldForWorkers = false;
-      session.statistics.setUnreachableShards(List.of());
+      session.statistics.clearUnreachableShards();
     }
     Encoding previous = encoding;
     Encoding current =
@@ -256,7 +257,7 @@ public final class EncodedTable {
     }
     confirmed = true;
     if (!heldForReads) {
-      session.statistics.setUnreachableShards(List.of());
+      session.statistics.clearUnreachableShards();
     }
   }
 }

@@ -57,6 +57,9 @@ public final class JobStatisticsCollector {
   private List<String> unreachableShards = List.of();
 
   @GuardedBy("this")
+  private boolean heldForFiles;
+
+  @GuardedBy("this")
   private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
 
   @GuardedBy("this")
@@ -123,9 +126,15 @@ public final class JobStatisticsCollector {
     return unreachableShards;
   }
 
-  synchronized void setUnreachableShards(List<String> shardIds) {
-    if (!shardIds.equals(unreachableShards)) {
+  void clearUnreachableShards() {
+    setUnreachableShards(List.of(), /* lacksFiles= */ false);
+  }
+
+  /** {@code lacksFiles} is {@link JobProgress#heldForFiles}. */
+  synchronized void setUnreachableShards(List<String> shardIds, boolean lacksFiles) {
+    if (!shardIds.equals(unreachableShards) || lacksFiles != heldForFiles) {
       unreachableShards = shardIds;
+      heldForFiles = lacksFiles;
       reportProgress();
     }
   }
@@ -205,6 +214,7 @@ public final class JobStatisticsCollector {
           new JobProgress(
               phase,
               unreachableShards,
+              heldForFiles,
               search.finishedPivotCount,
               search.pivotCount,
               search.checkedLevel,

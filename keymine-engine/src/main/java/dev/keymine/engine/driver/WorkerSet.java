@@ -88,6 +88,12 @@ public final class WorkerSet {
     return members;
   }
 
+  /** Returns whether a worker that the leader reaches has not answered this driver. */
+  boolean hasSilentWorkers() {
+    return listener.listLiveWorkers().stream()
+        .anyMatch(worker -> monitor.isSilent(worker.workerId()));
+  }
+
   List<WorkerCapacity> getMembers() {
     return members;
   }

@@ -42,8 +42,13 @@ final class DriverPlanner {
    * A job that could run now, with the workers that have its shards.
    *
    * @param holdCounts by host, how many of the job's drivers could not reach the shards from there
+   * @param heldForFiles whether its last driver reached all workers, and lacked only readable files
    */
-  record WaitingJob(JobRecord job, Set<String> shardWorkerIds, Map<String, Integer> holdCounts) {}
+  record WaitingJob(
+      JobRecord job,
+      Set<String> shardWorkerIds,
+      Map<String, Integer> holdCounts,
+      boolean heldForFiles) {}
 
   /** A job that has a driver. */
   record RunningJob(JobRecord job, boolean held) {}
@@ -147,28 +152,37 @@ final class DriverPlanner {
         && slotCountByUser.getOrDefault(getOwner(job), 0) >= hosts.size() * SLOTS_PER_HOST / 2) {
       return false;
     }
-    boolean requiresLarge = hasHighPriority(job) || job.execution().needsLargeShare();
-    boolean prefersLarge =
-        requiresLarge || job.submission().selectedColumnCount() > MAX_SMALL_COLUMN_COUNT;
     List<List<Host>> tiers = groupHostsByHoldCount(waiting);
-    for (List<Host> tier : tiers) {
-      // On a small host the job takes one slot, so that it restarts on a large one if that is too
-      // little.
-      boolean large =
-          job.execution().needsLargeShare()
-              || (requiresLarge && tier.stream().anyMatch(this::allowsLargeShare));
-      if ((prefersLarge && startInFreeSlots(waiting, tier, true))
-          || (!large && startInFreeSlots(waiting, tier, false))
-          || startByPreemption(waiting, tier, large)) {
-        return true;
-      }
+    // A file is unreadable from every host, so a free slot on any of them precedes a preemption.
+    if ((waiting.heldForFiles() && startInTiers(waiting, tiers, /* preempts= */ false))
+        || startInTiers(waiting, tiers, /* preempts= */ true)) {
+      return true;
     }
-    if (requiresLarge) {
+    if (requiresLargeShare(job)) {
       tiers.stream()
           .flatMap(tier -> listCandidateHosts(waiting, tier, true).stream())
           .filter(host -> !host.hasLargeDriver())
           .findFirst()
           .ifPresent(host -> host.reserved = true);
+    }
+    return false;
+  }
+
+  private boolean startInTiers(WaitingJob waiting, List<List<Host>> tiers, boolean preempts) {
+    JobRecord job = waiting.job();
+    boolean prefersLarge =
+        requiresLargeShare(job) || job.submission().selectedColumnCount() > MAX_SMALL_COLUMN_COUNT;
+    for (List<Host> tier : tiers) {
+      // On a small host the job takes one slot, so that it restarts on a large one if that is too
+      // little.
+      boolean large =
+          job.execution().needsLargeShare()
+              || (requiresLargeShare(job) && tier.stream().anyMatch(this::allowsLargeShare));
+      if ((prefersLarge && startInFreeSlots(waiting, tier, true))
+          || (!large && startInFreeSlots(waiting, tier, false))
+          || (preempts && startByPreemption(waiting, tier, large))) {
+        return true;
+      }
     }
     return false;
   }
@@ -319,6 +333,10 @@ final class DriverPlanner {
 
   private static String getOwner(JobRecord job) {
     return job.submission().owner();
+  }
+
+  private static boolean requiresLargeShare(JobRecord job) {
+    return hasHighPriority(job) || job.execution().needsLargeShare();
   }
 
   private static boolean hasHighPriority(JobRecord job) {

@@ -65,6 +65,7 @@ public final class Scheduler {
       DriverId driver,
       String workerId,
       List<String> shardIds,
+      boolean heldForFiles,
       long firstMillis,
       long sinceMillis) {}
 
@@ -160,7 +161,12 @@ public final class Scheduler {
       if (remainingMillis <= 0) {
         expireJob.accept(job, shardIds);
       } else if (shardIds.isEmpty() && !availability.shardWorkerIds().isEmpty()) {
-        waiting.add(new WaitingJob(job, availability.shardWorkerIds(), getHoldCounts(job)));
+        waiting.add(
+            new WaitingJob(
+                job,
+                availability.shardWorkerIds(),
+                getHoldCounts(job),
+                hold != null && hold.heldForFiles()));
       }
     }
     waiting = DriverPlanner.sortFairly(waiting, running);
@@ -235,6 +241,7 @@ public final class Scheduler {
             job.getDriverId(),
             job.getPlacement().workerId(),
             progress.unreachableShards(),
+            progress.heldForFiles(),
             previous != null && continues ? previous.firstMillis() : nowMillis,
             // Only the time for which the leader reaches the shards counts towards a relocation.
             previous != null && continues && !getAvailability(job).shardWorkerIds().isEmpty()

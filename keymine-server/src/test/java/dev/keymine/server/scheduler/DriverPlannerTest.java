@@ -48,7 +48,10 @@ class DriverPlannerTest {
     for (int i = 0; i < 5; i++) {
       waiting.add(
           new WaitingJob(
-              createJob("j" + i, "user" + i, 20, Priority.NORMAL), Set.of("worker-2"), Map.of()));
+              createJob("j" + i, "user" + i, 20, Priority.NORMAL),
+              Set.of("worker-2"),
+              Map.of(),
+              false));
     }
     assertThat(planDrivers(3, 0).starts())
         .extracting(start -> start.placement().workerId())
@@ -70,7 +73,7 @@ class DriverPlannerTest {
     Function<JobRecord, DriverPlacement> placeJob =
         job ->
             DriverPlanner.planDrivers(
-                    List.of(new WaitingJob(job, Set.of("worker-0"), Map.of("worker-0", 1))),
+                    List.of(new WaitingJob(job, Set.of("worker-0"), Map.of("worker-0", 1), false)),
                     List.of(),
                     workers,
                     0)
@@ -233,7 +236,7 @@ class DriverPlannerTest {
   }
 
   private void addWaiting(JobRecord job) {
-    waiting.add(new WaitingJob(job, Set.of("worker-0"), Map.of()));
+    waiting.add(new WaitingJob(job, Set.of("worker-0"), Map.of(), false));
   }
 
   private void addRunning(JobRecord job, int workerIndex, boolean large, boolean held) {

@@ -121,6 +121,36 @@ class SchedulerTest {
     }
   }
 
+  /** After a cut, the occupied worker-1 may be the only host that reaches the shards. */
+  @ParameterizedTest
+  @CsvSource({"true, worker-0, 0", "false, worker-1, 1"})
+  void preemptsForAMoveOnlyIfAnotherHostMayReachTheShards(
+      boolean heldForFiles, String expectedWorkerId, int expectedPreemptionCount) {
+    JobOptions options = Fixtures.createOptions(-1, 0, JobOptions.Priority.HIGH);
+    log.submitCommand(
+        new Command.SubmitJob(JobSubmission.create(JOB_ID, "ana", null, SNAPSHOT, options, 0)));
+    for (String owner : List.of("ben", "eva")) {
+      log.submitCommand(
+          new Command.SubmitJob(
+              JobSubmission.create(owner, owner, null, SNAPSHOT, JobOptions.DEFAULT, 0)));
+    }
+    scheduler.runRound(0);
+    assertThat(state.getActiveJobs().jobs())
+        .extracting(job -> job.getPlacement().workerId())
+        .containsExactly("worker-0", "worker-1", "worker-1");
+    sendHeartbeat(0, List.of(createHeldDriver(getJob().getDriverId(), heldForFiles)));
+
+    scheduler.runRound(0);
+    scheduler.runRound(15_000);
+    scheduler.runRound(15_001);
+
+    assertThat(getJob().execution().startCount()).isEqualTo(2);
+    assertThat(getJob().getPlacement().workerId()).isEqualTo(expectedWorkerId);
+    assertThat(state.getActiveJobs().jobs())
+        .filteredOn(job -> job.state() == JobState.QUEUED)
+        .hasSize(expectedPreemptionCount);
+  }
+
   @Test
   void endsAJobWhoseDriverIsTwoMinutesPastItsTimeout() {
     startJob(1_000);
@@ -240,10 +270,15 @@ class SchedulerTest {
   }
 
   private static Heartbeat.Driver createHeldDriver(DriverId driver) {
+    return createHeldDriver(driver, /* heldForFiles= */ false);
+  }
+
+  private static Heartbeat.Driver createHeldDriver(DriverId driver, boolean heldForFiles) {
     JobProgress held =
         new JobProgress(
             "encode",
             List.of("s0"),
+            heldForFiles,
             0,
             0,
             -1,
