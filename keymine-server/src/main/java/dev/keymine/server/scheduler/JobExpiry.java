@@ -1,24 +1,12 @@
 package dev.keymine.server.scheduler;
 
-import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobStatistics;
 import dev.keymine.api.PartialReason;
-import dev.keymine.api.result.RuleReport;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.common.Version;
-import dev.keymine.engine.job.JobOutcome;
-import dev.keymine.engine.job.RuleOutcome;
-import dev.keymine.lattice.ColumnStatistics;
-import dev.keymine.lattice.ProfileResult;
-import dev.keymine.server.protocol.ResultSummary;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
-import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
-import dev.keymine.storage.spi.Snapshot;
-import java.io.ByteArrayOutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -63,31 +51,7 @@ public final class JobExpiry {
   }
 
   private void endJob(JobRecord job, List<String> unreachableShards) {
-    try {
-      commitPartialResult(job, unreachableShards);
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
-        throw e;
-      }
-      log.submitCommand(
-          new Command.FailJob(
-              job.getDriverId(),
-              e.getCode().name().toLowerCase(Locale.ROOT),
-              String.valueOf(e.getMessage()),
-              System.currentTimeMillis()));
-    }
-  }
-
-  private void commitPartialResult(JobRecord job, List<String> unreachableShards) {
-    StoredResult interim = job.result();
-    if (interim != null) {
-
-      log.commitResult(
-          job.getDriverId(), interim.withReason(PartialReason.TIMEOUT, unreachableShards));
-      return;
-    }
-    JobOptions options = job.submission().options();
-    if (options.task() != null && options.task().maxError() == null) {
+    if (job.submission().options().readsRowValues()) {
       log.submitCommand(
           new Command.FailJob(
               job.getDriverId(),
@@ -99,41 +63,19 @@ public final class JobExpiry {
               System.currentTimeMillis()));
       return;
     }
-    Snapshot snapshot = state.getSnapshot(job.submission().snapshotName()).snapshot();
-    JobStatistics statistics = JobViews.createEmptyStatistics(snapshot.countRows());
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    ResultSummary summary =
-        options.task() == null
-            ? ResultSummary.writeResult(
-                new JobOutcome(
-                    PartialReason.TIMEOUT,
-                    unreachableShards,
-                    createEmptyResult(snapshot, options),
-                    statistics),
-                content)
-            : ResultSummary.writeReport(
-                    new RuleOutcome(
-                        PartialReason.TIMEOUT,
-                        RuleReport.Approximate.createEmpty(snapshot, options),
-                        statistics),
-                    content)
-                .withReason(PartialReason.TIMEOUT, unreachableShards);
-    log.commitResult(job.getDriverId(), summary, Version.CURRENT, content::writeTo);
-  }
-
-  private static ProfileResult createEmptyResult(Snapshot snapshot, JobOptions options) {
-    return new ProfileResult(
-        snapshot.schema().columns().stream()
-            .map(column -> new ColumnStatistics(column.name(), 0, 0))
-            .toList(),
-        snapshot.countRows(),
-        options.selectColumns(snapshot.schema()),
-        options.keysOnly(),
-        options.nullsDistinct(),
-        new int[0],
-        List.<int[]>of(new int[0]),
-        List.of(),
-        -1,
-        List.of());
+    try {
+      new PartialResults(state, log)
+          .commitPartialResult(job, PartialReason.TIMEOUT, unreachableShards);
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      log.submitCommand(
+          new Command.FailJob(
+              job.getDriverId(),
+              e.getCode().name().toLowerCase(Locale.ROOT),
+              String.valueOf(e.getMessage()),
+              System.currentTimeMillis()));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -182,6 +183,9 @@ public final class WorkerRequests {
         && driverUploads.restartIfOutdated(job)) {
       return Acknowledgement.INSTANCE;
     }
+    if (request.code() == ErrorCode.DISK_FULL && tryCommitPartialResult(job)) {
+      return Acknowledgement.INSTANCE;
+    }
     JobExecution.WithdrawalCause cause =
         switch (request.code()) {
           case UNAVAILABLE, STATE_LOST, STALE_EPOCH, CANCELLED ->
@@ -207,6 +211,23 @@ public final class WorkerRequests {
         Level.WARNING,
         "job=%s epoch=%d: driver failed with %s".formatted(driver.jobId(), driver.epoch(), reason));
     return Acknowledgement.INSTANCE;
+  }
+
+  /** Returns false if {@code job} is no search, or not even its partial result can be stored. */
+  private boolean tryCommitPartialResult(JobRecord job) {
+    if (job.submission().options().readsRowValues()) {
+      return false;
+    }
+    LOGGER.log(Level.WARNING, "job=%s: the disk is too full for its result".formatted(job.getId()));
+    try {
+      new PartialResults(state, log).commitPartialResult(job, PartialReason.DISK_FULL, List.of());
+      return true;
+    } catch (KeymineException e) {
+      LOGGER.log(
+          Level.WARNING,
+          "job=%s: cannot store a partial result: %s".formatted(job.getId(), e.getMessage()));
+      return false;
+    }
   }
 
   /**
