@@ -256,6 +256,14 @@ class HistoryCheckerTest {
     assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.WHOLE_SNAPSHOT);
   }
 
+  @Test
+  void findsAnOmittedWorkerWithoutAnExpectedShardCount() {
+    addFault("kill of a worker", "stopped_nodes", "b", 0, 0);
+    addReplicatedSnapshot(1, 0, List.of("a"));
+    events.getLast().request().remove("expect_shards");
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.WHOLE_SNAPSHOT);
+  }
+
   /** Coordinator 0 creates the snapshot. */
   @ParameterizedTest
   @CsvSource({
@@ -324,6 +332,33 @@ class HistoryCheckerTest {
         .isEqualTo(isValid ? List.of() : List.of(Promise.TRUE_STATUS));
   }
 
+  @ParameterizedTest
+  @CsvSource({"kill of a worker, true", "empty_disk of a worker, false"})
+  void findsALostUploadWithoutDiskFaultsOrInASearch(String faultSubject, boolean readsRows) {
+    if (readsRows) {
+      options.set("violations", new JsonObject().set("lhs", List.of("c0", "c1")));
+    }
+    useUpload("a b");
+    addFault(faultSubject, "stopped_nodes", "a b", -2, -1);
+    assertThat(auditJob(createStatus("failed").set("reason", "shard_unavailable")))
+        .containsExactly(Promise.TRUE_STATUS);
+  }
+
+  /** The audit's job on an upload is held until its timeout. */
+  @ParameterizedTest
+  @CsvSource({"a b, true", "a, false"})
+  void acceptsAnUnreadableUploadInTheAuditOnlyIfNoCopyCanBeLeft(
+      String damagedIds, boolean isValid) {
+    options
+        .set("violations", new JsonObject().set("lhs", List.of("c0", "c1")))
+        .set("timeout_millis", 1);
+    useUpload("a b");
+    addFault("empty_disk of a worker", "stopped_nodes", damagedIds, -3, -2);
+    addEventAt(-1, Operation.START_AUDIT, "", EMPTY, EMPTY);
+    addRequest(Operation.GET_JOB, Event.OK, createStatus("failed").set("reason", "limit_exceeded"));
+    assertThat(listBrokenPromises()).isEqualTo(isValid ? List.of() : List.of(Promise.DURABLE));
+  }
+
   @Test
   void findsAJoinThatFailsForChangedSourceFiles() {
     JsonObject reference = new JsonObject().set("table", SNAPSHOT);
@@ -339,15 +374,27 @@ class HistoryCheckerTest {
   @CsvSource({"-20, true", "-5, false", "60, false"})
   void acceptsASearchOnCopiesOnlyIfTheyPrecedeTheFault(long copySeconds, boolean isValid) {
     addFault("kill of a worker", "stopped_nodes", "a", -10, 10);
-    JsonObject status =
-        createStatus("cancelled")
-            .set("id", "copier")
-            .set("counter_names", List.of("copied_segments"));
-    addEventAt(copySeconds, Operation.SUBMIT_JOB, "copier-request", submit, status);
-    addEventAt(copySeconds, Operation.CANCEL_JOB, "copier", EMPTY, status);
-    addEventAt(100, Operation.GET_JOB, "copier", EMPTY, status);
+    addCopyingJob(copySeconds, SNAPSHOT, "copied_segments");
     assertThat(auditJob(createStatus("complete")))
         .isEqualTo(isValid ? List.of() : List.of(Promise.NO_SUBSET));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, copied_segments", "0, retries"})
+  void findsASearchOnCopiesThatNoJobOfItsSnapshotMade(int sequenceNumber, String counterName) {
+    addFault("kill of a worker", "stopped_nodes", "a", -10, 10);
+    addCopyingJob(-20, new SnapshotName("run", sequenceNumber, 0, false).toString(), counterName);
+    assertThat(auditJob(createStatus("complete"))).containsExactly(Promise.NO_SUBSET);
+  }
+
+  /** Copies have codes, and a listing needs the files. */
+  @Test
+  void findsAListingOnCopies() {
+    options.set("violations", new JsonObject().set("lhs", List.of("c0", "c1")));
+    addFault("kill of a worker", "stopped_nodes", "a", -10, 10);
+    addCopyingJob(-20, SNAPSHOT, "copied_segments");
+    assertThat(auditJob(createStatus("complete"), new JsonObject().set("text", "_group\n")))
+        .contains(Promise.NO_SUBSET);
   }
 
   /** Columns 0 and 1 are a key but for one row. */
@@ -370,6 +417,19 @@ class HistoryCheckerTest {
             .set("result_row_count", TABLE.getRowCount() + extraRowCount);
     assertThat(auditJob(createStatus("complete"), report))
         .isEqualTo(isValid ? List.of() : List.of(Promise.EXACT_REPORT));
+  }
+
+  /** Adds a cancelled job that shows {@code counterName} as positive. */
+  private void addCopyingJob(long seconds, String snapshotName, String counterName) {
+    JsonObject request = new JsonObject().set("snapshot", snapshotName).set("options", EMPTY);
+    JsonObject status =
+        createStatus("cancelled")
+            .set("id", "copier")
+            .set("snapshot", snapshotName)
+            .set("counter_names", List.of(counterName));
+    addEventAt(seconds, Operation.SUBMIT_JOB, "copier-request", request, status);
+    addEventAt(seconds, Operation.CANCEL_JOB, "copier", EMPTY, status);
+    addEventAt(100, Operation.GET_JOB, "copier", EMPTY, status);
   }
 
   /** {@code nodeIds} are separated by spaces. */
