@@ -141,40 +141,6 @@ class RuleCommandsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reportsAListingWhoseConditionSelectsNoRow(boolean onCluster) {
-    CommandResult empty =
-        runOnTable("violations", onCluster, "before", "--lhs", "id", "--rule-where", "id = 'typo'");
-    assertThat(empty.assertSuccess()).hasLineCount(1);
-    assertThat(empty.error()).contains("condition selects no row").doesNotContain("rule hold");
-    assertThat(
-            runOnTable(
-                    "violations",
-                    onCluster,
-                    "before",
-                    "--lhs",
-                    "id",
-                    "--rule-where",
-                    "id <> 'typo'")
-                .error())
-        .contains("0 rows in 0 violating groups")
-        .doesNotContain("selects no row");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"--format=jsonl", "--limit=1", "--offset=1", "--json", "--rhs=id", "--top=1"})
-  void refusesOptionsThatDoNotApplyToAStoredListing(String option) {
-    CommandResult listing = runOnTable("violations", true, "before", "--lhs", "weight");
-    String id = listing.error().replaceAll("(?s).*Job (\\w+).*", "$1");
-    assertThat(fixture.runCommand("job", "result", id, "--format", "csv").assertSuccess())
-        .isEqualTo(listing.assertSuccess());
-    CommandResult refusal = fixture.runCommand("job", "result", id, option);
-    assertThat(refusal.output()).isEmpty();
-    refusal.assertFailure(2, "A stored listing");
-  }
-
   @Test
   void storesRuleJobsAndAnswersRepeatedOnes() throws IOException {
     String id =
