@@ -21,7 +21,7 @@ paths:
   /ready:
     get:
       operationId: getReadiness
-      summary: Whether this coordinator knows a leader
+      summary: Whether this coordinator has caught up and knows a leader
       security: []
       responses:
         "200": {$ref: "#/components/responses/NodeStatus"}
