@@ -8,8 +8,8 @@ import java.util.List;
  * @param phase {@code encode}, {@code seed}, {@code search} or {@code rank}
  * @param unreachableShards ids of the shards with no reachable copy; the job is held if there are
  *     any
- * @param heldForFiles whether the job is held although every live worker answers its driver, so
- *     that a driver on another worker would be held too
+ * @param heldForFiles whether the job is held although no link is known to be cut, so that a driver
+ *     on another worker would be held too
  * @param checkedLevel the deepest fully checked level, or -1
  * @param remainingSeconds an estimate, or -1 if there is none
  * @param steps the steps that the current driver has started, in order

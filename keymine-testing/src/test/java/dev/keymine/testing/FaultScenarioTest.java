@@ -121,6 +121,7 @@ class FaultScenarioTest {
 
     CompletableFuture<JobOutcome> job = startJob(DRIVER_ID, TAG);
     waitUntil("the job is held", () -> cluster.getUnreachableShards().equals(VICTIM_SHARDS));
+    waitUntil("the job is held for the file", cluster::isHeldForFiles);
     Files.writeString(file, original);
 
     assertComplete(job.join());
@@ -153,6 +154,7 @@ class FaultScenarioTest {
 
     CompletableFuture<JobOutcome> job = startJob(DRIVER_ID, TAG);
     waitUntil("the job is held", () -> cluster.getUnreachableShards().equals(VICTIM_SHARDS));
+    assertThat(cluster.isHeldForFiles()).isFalse();
     cluster.network.restoreLinks();
 
     assertComplete(job.join());

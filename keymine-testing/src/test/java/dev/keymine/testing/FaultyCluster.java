@@ -304,6 +304,10 @@ final class FaultyCluster implements AutoCloseable {
         : 0;
   }
 
+  boolean isHeldForFiles() {
+    return progress instanceof JobProgress last && last.heldForFiles();
+  }
+
   List<String> getUnreachableShards() {
     return progress instanceof JobProgress last ? last.unreachableShards() : List.of();
   }

@@ -205,7 +205,8 @@ public final class EncodedTable {
         !coversAllShards(session.workers.getMembers())
             || !coversAllShards(session.workers.listReachableWorkers());
     session.statistics.setUnreachableShards(
-        failure.getShardIds(), !heldForWorkers && !session.workers.hasSilentWorkers());
+        failure.getShardIds(),
+        !heldForWorkers && !failure.hasIsolatedWorker() && !session.workers.hasSilentWorkers());
   }
 
   private boolean coversAllShards(List<WorkerCapacity> candidates) {

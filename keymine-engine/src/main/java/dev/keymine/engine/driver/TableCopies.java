@@ -66,7 +66,9 @@ final class TableCopies {
         if (found == null) {
           List<String> missingIds =
               e.getShardIds().stream().filter(id -> !coveredShardIds.contains(id)).toList();
-          throw missingIds.isEmpty() ? e : new ShardsUnreachableException(missingIds);
+          throw missingIds.isEmpty()
+              ? e
+              : new ShardsUnreachableException(missingIds, e.hasIsolatedWorker());
         }
       }
     }

@@ -119,22 +119,25 @@ public final class EncodingProtocol {
    * @param failure the message of an {@code UNAVAILABLE}; thrown, it would blame the run's
    *     controller
    * @param declined true only in {@link #DECLINED}
+   * @param hasIsolatedWorker whether {@code unreachableShardIds} may be due to cut links
    */
   public record RunOutcome(
       @Nullable Encoding encoding,
       List<String> unreachableShardIds,
       @Nullable String failure,
-      boolean declined) {
+      boolean declined,
+      boolean hasIsolatedWorker) {
     /**
      * The receiver has no route to a holder that the driver reaches, so the driver should control
      * the run.
      */
     public static final RunOutcome DECLINED =
-        new RunOutcome(null, List.of(), "The run's controller cannot reach every holder", true);
+        new RunOutcome(
+            null, List.of(), "The run's controller cannot reach every holder", true, false);
 
     public RunOutcome(
         @Nullable Encoding encoding, List<String> unreachableShardIds, @Nullable String failure) {
-      this(encoding, unreachableShardIds, failure, false);
+      this(encoding, unreachableShardIds, failure, false, /* hasIsolatedWorker= */ false);
     }
   }
 

@@ -74,7 +74,8 @@ public final class EncodingDriver {
       }
       encoding = outcome.encoding();
       if (encoding == null) {
-        throw new ShardsUnreachableException(outcome.unreachableShardIds());
+        throw new ShardsUnreachableException(
+            outcome.unreachableShardIds(), outcome.hasIsolatedWorker());
       }
     } else {
       inventory.discardStagedShards(transport);

@@ -13,6 +13,7 @@ import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.RelayRouter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,14 +94,18 @@ public final class SharedRuns implements AutoCloseable {
   }
 
   private RunOutcome encode(EncodeSnapshot request) {
+    List<String> isolatedIds = new ArrayList<>();
     try {
-      return encodeWithoutIsolatedWorkers(request);
+      return encodeWithoutIsolatedWorkers(request, isolatedIds);
     } catch (ShardsUnreachableException e) {
-      return new RunOutcome(null, e.getShardIds(), null);
+      return new RunOutcome(
+          null, e.getShardIds(), null, /* declined= */ false, !isolatedIds.isEmpty());
     }
   }
 
-  private RunOutcome encodeWithoutIsolatedWorkers(EncodeSnapshot request) {
+  /** Adds each worker that it excludes to {@code isolatedIds}. */
+  private RunOutcome encodeWithoutIsolatedWorkers(
+      EncodeSnapshot request, List<String> isolatedIds) {
     RelayRouter router = RelayRequest.createRouter(context, request.tag(), selectRelays(request));
     List<WorkerCapacity> workers = request.liveWorkers();
     // A run that has ended since the driver looked has normally left columns on this worker too.
@@ -130,6 +135,7 @@ public final class SharedRuns implements AutoCloseable {
         String isolatedId = run.findIsolatedWorker();
         if (isolatedId != null) {
           inventory.excludeWorker(isolatedId);
+          isolatedIds.add(isolatedId);
         } else if (!run.hasOutgrownColumn()
             && (!firstRun || run.hasOpened() || e.getCode() != ErrorCode.UNAVAILABLE)) {
           throw e;
