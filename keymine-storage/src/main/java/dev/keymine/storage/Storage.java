@@ -2,6 +2,7 @@ package dev.keymine.storage;
 
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.LocalStore;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.s3.S3Store;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileReference;
@@ -14,31 +15,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a worker can read: those under its data root, and objects in S3.
  *
- * @param scratchDirectory see {@link S3Store}
+ * @param scratchDisk see {@link S3Store}
  * @param s3Endpoint null for the worker's default
  * @param scope checked before any access, so that a refusal does not tell whether a file exists;
  *     null for all files
  */
 public record Storage(
     DataRoot dataRoot,
-    Path scratchDirectory,
+    SharedDisk scratchDisk,
     @Nullable String s3Endpoint,
     @Nullable ReadScope scope)
     implements FileStore {
   public Storage(DataRoot dataRoot, Path scratchDirectory, @Nullable String s3Endpoint) {
-    this(dataRoot, scratchDirectory, s3Endpoint, null);
+    this(dataRoot, new SharedDisk(scratchDirectory), s3Endpoint, null);
   }
 
   public Storage withScope(@Nullable ReadScope newScope) {
     return new Storage(
         dataRoot.withGrants(newScope == null ? null : newScope.grants()),
-        scratchDirectory,
+        scratchDisk,
         s3Endpoint,
         newScope);
   }
 
   public Storage withS3Endpoint(@Nullable String endpoint) {
-    return new Storage(dataRoot, scratchDirectory, endpoint, scope);
+    return new Storage(dataRoot, scratchDisk, endpoint, scope);
   }
 
   /** Opens the file of {@code shard}, at the shard's own endpoint. */
@@ -77,7 +78,7 @@ public record Storage(
   }
 
   S3Store createS3Store() {
-    return new S3Store(s3Endpoint, scratchDirectory);
+    return new S3Store(s3Endpoint, scratchDisk);
   }
 
   private FileStore selectGrantedStore(String path) {

@@ -2,10 +2,10 @@ package dev.keymine.engine.check;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -27,7 +27,7 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
   /** Larger runs survive garbage collections, which costs more than the scratch file does. */
   private static final long MAX_RUN_BYTES = 32 << 20;
 
-  private final Path directory;
+  private final SharedDisk disk;
   private final long memoryBytes;
   private final List<Run> runs = new ArrayList<>();
   private List<byte[]> records = new ArrayList<>();
@@ -38,8 +38,8 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
 
   private record Run(long startOffset, long endOffset, int recordCount) {}
 
-  ExternalSorter(Path directory, long memoryBytes) {
-    this.directory = directory;
+  ExternalSorter(SharedDisk disk, long memoryBytes) {
+    this.disk = disk;
     this.memoryBytes = Math.min(memoryBytes, MAX_RUN_BYTES);
   }
 
@@ -111,7 +111,7 @@ final class ExternalSorter implements Iterable<byte[]>, AutoCloseable {
   private void writeRun() {
     List<byte[]> run = takeSortedRecords();
     try {
-      file = file == null ? new ScratchFile(directory) : file;
+      file = file == null ? new ScratchFile(disk) : file;
       long startOffset = file.getSizeBytes();
       ByteBuffer buffer =
           ByteBuffer.allocate(Math.clamp(usedBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));

@@ -73,8 +73,7 @@ record ForeignKeyChecker(ClusterSession session, TableJoiner joiner) {
       Consumer<ListedRow> consumer)
       throws IOException {
     RowOrder order = new RowOrder(session.snapshot);
-    try (ExternalSorter rows =
-        new ExternalSorter(session.context.config().cacheDirectory(), memoryBytes)) {
+    try (ExternalSorter rows = new ExternalSorter(session.context.disk(), memoryBytes)) {
       TableJoiner.OrphanCounts counts =
           joiner.findOrphans(
               rule,

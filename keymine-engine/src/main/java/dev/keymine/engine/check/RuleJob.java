@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,18 @@ public final class RuleJob implements JobKind<RuleOutcome> {
   private final boolean waitsForShards;
   private final RuleSettings.NullMode defaultNulls;
 
-  /** Where a listing writes its {@link ViolationFile}. It refuses one above {@code maxBytes}. */
-  public record RowOutput(OutputStream stream, long maxBytes) {
+  /**
+   * Where a listing writes its {@link ViolationFile}.
+   *
+   * @param sizeLimit maps the bytes that the listing needs so far to those that it may take
+   */
+  public record RowOutput(OutputStream stream, LongUnaryOperator sizeLimit) {
     /** For the tasks that list no rows. */
     public static final RowOutput NONE = new RowOutput(OutputStream.nullOutputStream(), 0);
+
+    public RowOutput(OutputStream stream, long maxBytes) {
+      this(stream, _ -> maxBytes);
+    }
   }
 
   private RuleJob(RowOutput rowOutput, boolean waitsForShards, boolean nullsDistinct) {

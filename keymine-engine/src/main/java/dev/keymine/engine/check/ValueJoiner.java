@@ -59,7 +59,7 @@ final class ValueJoiner implements AutoCloseable {
     Arrays.fill(traits, ViolationFile.Traits.NONE);
     order = new RowOrder(session.snapshot);
     batchBytes = Math.min(MAX_BATCH_BYTES, memoryBytes);
-    entries = new ExternalSorter(session.context.config().cacheDirectory(), memoryBytes);
+    entries = new ExternalSorter(session.context.disk(), memoryBytes);
   }
 
   /** Adds the record of a row that has none yet. */

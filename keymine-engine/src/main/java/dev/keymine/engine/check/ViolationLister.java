@@ -285,13 +285,12 @@ final class ViolationLister {
   }
 
   private void checkSize(long sizeBytes, Tally tally) {
-    if (sizeBytes > output.maxBytes()) {
+    long maxBytes = output.sizeLimit().applyAsLong(sizeBytes);
+    if (sizeBytes > maxBytes) {
       throw new KeymineException(
-          output.maxBytes() < MIN_LISTING_LIMIT_BYTES
-              ? ErrorCode.DISK_FULL
-              : ErrorCode.LIMIT_EXCEEDED,
+          maxBytes < MIN_LISTING_LIMIT_BYTES ? ErrorCode.DISK_FULL : ErrorCode.LIMIT_EXCEEDED,
           "The %d rows would exceed the limit of %d MiB for a stored listing, which follows the worker's free disk space; list fewer rows or columns with --minority-only, --limit or --columns"
-              .formatted(listing.applyLimit(countListableRows(tally)), output.maxBytes() >> 20));
+              .formatted(listing.applyLimit(countListableRows(tally)), maxBytes >> 20));
     }
   }
 
@@ -338,6 +337,6 @@ final class ViolationLister {
   }
 
   private ExternalSorter createSorter() {
-    return new ExternalSorter(session.context.config().cacheDirectory(), shareBytes);
+    return new ExternalSorter(session.context.disk(), shareBytes);
   }
 }

@@ -6,6 +6,7 @@ import dev.keymine.rpc.codec.ArrayType;
 import dev.keymine.rpc.codec.EncodedMessage;
 import dev.keymine.rpc.codec.RequestCodec;
 import dev.keymine.rpc.codec.Segment;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -37,9 +38,16 @@ record CheckpointFile(Path path) {
   /** {@code request} is null if only the progress was read. */
   record Content<R>(long progress, @Nullable R request) {}
 
-  void writeRequest(Request<?> request, long progress) throws IOException {
+  void writeRequest(Request<?> request, long progress, SharedDisk disk) throws IOException {
     List<Segment> segments =
         RequestCodec.forType(request.getClass()).encodeRequest(request).segments();
+    disk.writeWithEviction(
+        segments.stream().mapToLong(Segment::getByteCount).sum(),
+        () -> writeSegments(segments, progress));
+  }
+
+  private void writeSegments(List<Segment> segments, long progress) throws IOException {
+    Files.createDirectories(path.getParent());
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[BUFFER_BYTES];
     try (DataOutputStream output =

@@ -109,8 +109,7 @@ public final class CheckpointStore {
     context.jobs().admitJob(tag);
     Path temporaryFile = directory.resolve(UUID.randomUUID() + ".tmp");
     try {
-      Files.createDirectories(directory);
-      new CheckpointFile(temporaryFile).writeRequest(request, progress);
+      new CheckpointFile(temporaryFile).writeRequest(request, progress, context.disk());
       synchronized (this) {
         // The job may have finished or changed its driver during the write.
         context.jobs().admitJob(tag);

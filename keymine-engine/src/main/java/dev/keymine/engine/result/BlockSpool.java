@@ -10,6 +10,7 @@ import dev.keymine.lattice.Region;
 import dev.keymine.report.model.EncodedBlock;
 import dev.keymine.report.model.EncodedItems;
 import dev.keymine.report.model.EncodedItems.Entry;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class BlockSpool {
   private static final long MAX_ENTRY_BYTES = 200 << 20;
 
   private final EngineConfig config;
+  private final SharedDisk disk;
 
   /** By the required columns of their region, which is the order of the items. */
   @GuardedBy("this")
@@ -45,7 +47,8 @@ final class BlockSpool {
   @GuardedBy("this")
   private @Nullable ScratchFile file;
 
-  BlockSpool(EngineConfig config) {
+  BlockSpool(EngineConfig config, SharedDisk disk) {
+    this.disk = disk;
     this.config = config;
   }
 
@@ -96,7 +99,7 @@ final class BlockSpool {
           "The index of the result's blocks exceeds %d bytes".formatted(maxEntryBytes));
     }
     // Other jobs need the disk too.
-    if (file != null && file.getSizeBytes() > config.cacheDirectory().toFile().getUsableSpace()) {
+    if (file != null && file.getSizeBytes() > disk.freeSpace(file.getSizeBytes())) {
       throw new KeymineException(
           ErrorCode.DISK_FULL,
           "The result takes %d bytes, over half of the free space of %s"
@@ -108,7 +111,7 @@ final class BlockSpool {
   private Entry writeBlock(EncodedBlock block) {
     try {
       if (file == null) {
-        file = new ScratchFile(config.cacheDirectory());
+        file = new ScratchFile(disk);
       }
       ScratchFile target = file;
       long offset = target.appendBytes(block.bytes());

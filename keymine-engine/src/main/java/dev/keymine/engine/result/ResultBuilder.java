@@ -79,7 +79,7 @@ public final class ResultBuilder {
         new CoverHeader(
             session.createTaskId(), setCount, reported.getRhs(), columnClasses, keysOnly);
     localCover = new LoadedCover(session.context, header, reported, () -> {});
-    spool = new BlockSpool(session.context.config());
+    spool = new BlockSpool(session.context.config(), session.context.disk());
     idleSourceIds.add(driverId);
     shared = session.workers.listReachableIds().size() > 1;
   }

@@ -3,6 +3,7 @@ package dev.keymine.engine.runtime;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -14,18 +15,18 @@ import java.nio.file.Path;
  * behind, and an interrupt does not close it. Thread-safe.
  */
 public final class ScratchFile extends OutputStream {
-  private final Path directory;
+  private final SharedDisk disk;
   private final RandomAccessFile file;
 
   @GuardedBy("this")
   private long sizeBytes;
 
   /** Throws {@code DISK_FULL} if the file cannot be created. */
-  public ScratchFile(Path directory) throws IOException {
-    this.directory = directory;
+  public ScratchFile(SharedDisk disk) throws IOException {
+    this.disk = disk;
     Path path;
     try {
-      path = Files.createTempFile(Files.createDirectories(directory), "scratch", ".tmp");
+      path = disk.createTemporaryFile("scratch");
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
@@ -41,19 +42,24 @@ public final class ScratchFile extends OutputStream {
   /** Throws {@code DISK_FULL} if the write fails, and an {@link IOException} once closed. */
   @Override
   public synchronized void write(byte[] data, int offset, int length) throws IOException {
-    file.seek(sizeBytes);
+    long position = sizeBytes;
+    disk.writeWithEviction(length, () -> writeAt(position, data, offset, length));
+    sizeBytes += length;
+  }
+
+  private void writeAt(long position, byte[] data, int offset, int length) throws IOException {
+    file.seek(position);
     try {
       file.write(data, offset, length);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
-    sizeBytes += length;
   }
 
   private KeymineException createWriteFailure(IOException cause) {
     return new KeymineException(
         ErrorCode.DISK_FULL,
-        "Cannot write a scratch file in %s: %s".formatted(directory, cause.getMessage()),
+        "Cannot write a scratch file in %s: %s".formatted(disk.getDirectory(), cause.getMessage()),
         cause);
   }
 

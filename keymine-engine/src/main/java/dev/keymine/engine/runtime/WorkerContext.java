@@ -6,6 +6,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.SharedDisk;
 
 /** The services that the operators of one worker share. */
 public record WorkerContext(
@@ -14,9 +15,28 @@ public record WorkerContext(
     DataRoot dataRoot,
     ComputePool computePool,
     MemoryPool memory,
-    JobRegistry jobs) {
+    JobRegistry jobs,
+    SharedDisk disk) {
+  /** Creates the context of a worker whose disk is that of its cache directory. */
+  public WorkerContext(
+      EngineConfig config,
+      Transport transport,
+      DataRoot dataRoot,
+      ComputePool computePool,
+      MemoryPool memory,
+      JobRegistry jobs) {
+    this(
+        config,
+        transport,
+        dataRoot,
+        computePool,
+        memory,
+        jobs,
+        new SharedDisk(config.cacheDirectory()));
+  }
+
   public Storage getStorage() {
-    return new Storage(dataRoot, config.cacheDirectory(), null);
+    return new Storage(dataRoot, disk, /* s3Endpoint= */ null, /* scope= */ null);
   }
 
   /** Admits {@code tag}, and returns its share of the compute threads. */

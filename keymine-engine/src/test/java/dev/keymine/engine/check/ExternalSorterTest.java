@@ -2,6 +2,7 @@ package dev.keymine.engine.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ class ExternalSorterTest {
       throws IOException {
     SplittableRandom random = new SplittableRandom(memoryBytes);
     List<byte[]> expected = new ArrayList<>();
-    try (ExternalSorter sorter = new ExternalSorter(directory, memoryBytes)) {
+    try (ExternalSorter sorter = new ExternalSorter(new SharedDisk(directory), memoryBytes)) {
       for (int i = 0; i < 20_000; i++) {
         // Many records are prefixes of others, and some are longer than a read buffer.
         byte[] record = new byte[random.nextInt(i % 100 == 0 ? 2000 : 14)];

@@ -18,7 +18,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,9 +30,6 @@ import java.util.List;
  */
 public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeable storage)
     implements Closeable {
-  /** A listing is on the disk twice while it is sorted, and must leave space for other jobs. */
-  private static final int LISTING_DISK_DIVISOR = 3;
-
   private static final int CHUNK_BYTES = 1 << 20;
 
   /** Runs the job of {@code specification}, with {@code runner} if it is an exact profile. */
@@ -49,15 +45,14 @@ public record ComputedResult(ResultSummary summary, List<byte[]> chunks, Closeab
       if (specification.options().getType() != JobType.VIOLATIONS) {
         return encodeReport(runRuleJob(context, specification, listener, RuleJob.RowOutput.NONE));
       }
-      ScratchFile file = new ScratchFile(context.config().cacheDirectory());
+      ScratchFile file = new ScratchFile(context.disk());
       try {
-        long freeBytes = Files.getFileStore(context.config().cacheDirectory()).getUsableSpace();
         RuleOutcome outcome =
             runRuleJob(
                 context,
                 specification,
                 listener,
-                new RuleJob.RowOutput(file, freeBytes / LISTING_DISK_DIVISOR));
+                new RuleJob.RowOutput(file, new ListingLimit(context.disk())::raiseLimit));
         return new ComputedResult(
             ResultSummary.writeReport(outcome, file), new FileChunks(file), file);
       } catch (RuntimeException | Error e) {

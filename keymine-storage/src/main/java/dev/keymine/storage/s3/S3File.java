@@ -9,11 +9,8 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Semaphore;
@@ -130,10 +127,13 @@ final class S3File implements DataFile {
       try (InputStream input = openRange(startOffset, endOffset)) {
         FileChannel channel = openScratchFile();
         copy = new LocalChannel(S3File.this, channel);
-        OutputStream output = Channels.newOutputStream(channel);
         byte[] buffer = new byte[COPY_BUFFER_BYTES];
         for (int count; (count = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-          output.write(buffer, 0, count);
+          ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);
+          // A repeated write continues at the positions of the buffer and the channel.
+          while (bytes.hasRemaining()) {
+            store.scratchDisk().writeWithEviction(count, () -> channel.write(bytes));
+          }
           // File writes do not unmount a virtual thread, and heartbeats share its carriers.
           Thread.yield();
         }
@@ -153,9 +153,8 @@ final class S3File implements DataFile {
         throw KeymineException.from(e);
       }
       try {
-        Path directory = Files.createDirectories(store.scratchDirectory());
         return FileChannel.open(
-            Files.createTempFile(directory, "download", null),
+            store.scratchDisk().createTemporaryFile("download"),
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE);

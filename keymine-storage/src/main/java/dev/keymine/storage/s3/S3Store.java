@@ -1,9 +1,9 @@
 package dev.keymine.storage.s3;
 
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,9 +30,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * The objects of an S3 service.
  *
  * @param endpoint null for the SDK's default
- * @param scratchDirectory holds the ranges of Parquet objects while they are decoded
+ * @param scratchDisk holds the ranges of Parquet objects while they are decoded
  */
-public record S3Store(@Nullable String endpoint, Path scratchDirectory) implements FileStore {
+public record S3Store(@Nullable String endpoint, SharedDisk scratchDisk) implements FileStore {
   @Override
   public DataFile openFile(FileReference file) {
     return new S3File(this, file);

@@ -3,6 +3,7 @@ package dev.keymine.storage.s3;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.FileReference;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -39,7 +40,7 @@ class CutResponseTest {
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    store = new S3Store("http://127.0.0.1:" + server.getLocalPort(), directory);
+    store = new S3Store("http://127.0.0.1:" + server.getLocalPort(), new SharedDisk(directory));
     Thread.ofPlatform().daemon().start(this::serveRequests);
   }
 

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.TableOptions;
@@ -259,7 +260,8 @@ class S3StoreTest {
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
     server.start();
-    return new S3Store("http://127.0.0.1:" + server.getAddress().getPort(), directory);
+    return new S3Store(
+        "http://127.0.0.1:" + server.getAddress().getPort(), new SharedDisk(directory));
   }
 
   private static void sendError(HttpExchange exchange, int status, String fields)

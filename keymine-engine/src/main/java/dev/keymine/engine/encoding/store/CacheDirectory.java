@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.store;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -21,9 +22,6 @@ import java.util.function.BooleanSupplier;
 public final class CacheDirectory {
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
-  /** What an eviction for a full disk frees beyond the write, for metadata and other writers. */
-  private static final long MIN_FREE_BYTES = 1 << 20;
-
   /** The published files that keep a descriptor between reads. Others are opened for each read. */
   private static final int MAX_OPEN_PUBLISHED_FILE_COUNT = 256;
 
@@ -32,7 +30,7 @@ public final class CacheDirectory {
 
   private final Semaphore publishedFilePermits = new Semaphore(MAX_OPEN_PUBLISHED_FILE_COUNT);
   private final Semaphore scratchFilePermits = new Semaphore(MAX_OPEN_SCRATCH_FILE_COUNT);
-  private final Path parentDirectory;
+  private final SharedDisk disk;
   private final Path path;
   private final long capacityBytes;
   private final DirectWriter directWriter = new DirectWriter();
@@ -41,9 +39,17 @@ public final class CacheDirectory {
   private volatile BooleanSupplier lastEvictor = () -> false;
 
   public CacheDirectory(EngineConfig config) {
-    parentDirectory = config.cacheDirectory();
-    path = parentDirectory.resolve("encoding");
-    capacityBytes = config.cacheBytes();
+    this(new SharedDisk(config.cacheDirectory()), config.cacheBytes());
+  }
+
+  /** Becomes the cache of {@code disk}. */
+  public CacheDirectory(SharedDisk disk, long capacityBytes) {
+    this.disk = disk;
+    this.capacityBytes = capacityBytes;
+    path = disk.getDirectory().resolve("encoding");
+    disk.setCache(
+        new SharedDisk.Cache(
+            () -> evictors.stream().anyMatch(BooleanSupplier::getAsBoolean), usedBytes::get));
   }
 
   /** Registers a cache that removes one entry per call, and returns false if it has none. */
@@ -86,17 +92,8 @@ public final class CacheDirectory {
     }
   }
 
-  /**
-   * Evicts files until the disk has room for {@code bytes}, whatever the budget says, and returns
-   * whether it has evicted any. Other files on the disk can leave less than the budget.
-   */
-  boolean evictForFullDisk(long bytes) {
-    boolean evicted = false;
-    while (parentDirectory.toFile().getUsableSpace() < bytes + MIN_FREE_BYTES
-        && evictors.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
-      evicted = true;
-    }
-    return evicted;
+  SharedDisk getDisk() {
+    return disk;
   }
 
   private boolean tryReserve(long bytes) {

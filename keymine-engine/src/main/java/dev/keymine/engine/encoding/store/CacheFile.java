@@ -113,7 +113,7 @@ public final class CacheFile {
   /** Appends {@code data} and returns its position. */
   public long append(byte[] data) {
     long position = allocateRange(data.length, 1);
-    writeWithEviction(data.length, () -> writeBuffered(position, data));
+    directory.getDisk().writeWithEviction(data.length, () -> writeBuffered(position, data));
     return position;
   }
 
@@ -121,24 +121,8 @@ public final class CacheFile {
   long appendDirectly(List<byte[]> parts) {
     long byteCount = DirectWriter.alignUp(parts.stream().mapToLong(part -> part.length).sum());
     long position = allocateRange(byteCount, DirectWriter.ALIGNMENT_BYTES);
-    writeWithEviction(byteCount, () -> writeDirectly(position, parts));
+    directory.getDisk().writeWithEviction(byteCount, () -> writeDirectly(position, parts));
     return position;
-  }
-
-  /** Repeats {@code write} while the disk is full and other files can be evicted. */
-  private void writeWithEviction(long byteCount, Runnable write) {
-    for (int attempt = 0; ; attempt++) {
-      try {
-        write.run();
-        return;
-      } catch (KeymineException e) {
-        // Another thread may have evicted enough since the first failure.
-        if (e.getCode() != ErrorCode.DISK_FULL
-            || (!directory.evictForFullDisk(byteCount) && attempt > 0)) {
-          throw e;
-        }
-      }
-    }
   }
 
   private void writeDirectly(long position, List<byte[]> parts) {
@@ -158,7 +142,7 @@ public final class CacheFile {
 
   /** Extends the file, and returns the position of the new range. */
   private long allocateRange(long byteCount, int alignmentBytes) {
-    writeWithEviction(byteCount, this::createFileOnce);
+    directory.getDisk().writeWithEviction(byteCount, this::createFileOnce);
     while (true) {
       long missingBytes;
       synchronized (this) {

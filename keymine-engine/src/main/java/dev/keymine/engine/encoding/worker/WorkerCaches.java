@@ -23,7 +23,7 @@ record WorkerCaches(
     implements AutoCloseable {
   /** Creates the caches, with the files of an earlier process. */
   static WorkerCaches openCaches(WorkerContext context, StagingArea.ReaderFactory readerFactory) {
-    CacheDirectory directory = new CacheDirectory(context.config());
+    CacheDirectory directory = new CacheDirectory(context.disk(), context.config().cacheBytes());
     BlockCache blocks = new BlockCache(context.memory(), directory);
     StagingArea staging = new StagingArea(context, blocks, readerFactory);
     EncodedShardCache shards = new EncodedShardCache();

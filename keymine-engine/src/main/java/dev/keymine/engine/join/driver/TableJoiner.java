@@ -99,7 +99,7 @@ public record TableJoiner(ClusterSession session, JobSnapshots snapshots) {
       LongConsumer checkCount,
       Consumer<FindRows.RowId> consumer)
       throws IOException {
-    try (ScratchFile file = new ScratchFile(session.context.config().cacheDirectory())) {
+    try (ScratchFile file = new ScratchFile(session.context.disk())) {
       ValueShuffle shuffle = createShuffle(List.of(rule));
       Queue<Page> pages = new ArrayDeque<>();
       AtomicLong orphanCount = new AtomicLong();

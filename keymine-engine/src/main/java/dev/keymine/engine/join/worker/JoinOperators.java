@@ -63,10 +63,7 @@ public record JoinOperators(WorkerContext context) {
     return context
         .jobs()
         .getOrCreate(
-            tag,
-            new StoreKey(scan.id()),
-            ScanStore.class,
-            () -> new ScanStore(context.config().cacheDirectory()));
+            tag, new StoreKey(scan.id()), ScanStore.class, () -> new ScanStore(context.disk()));
   }
 
   private static List<ScanStore.ShardRuns> listShards(ScanStore store, ValueScan scan) {

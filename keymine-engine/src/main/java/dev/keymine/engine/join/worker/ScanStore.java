@@ -5,9 +5,9 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.JobRegistry;
 import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.rpc.ByteSlice;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,9 +61,9 @@ final class ScanStore implements JobRegistry.Resource {
     }
   }
 
-  ScanStore(Path directory) {
+  ScanStore(SharedDisk disk) {
     try {
-      file = new ScratchFile(directory);
+      file = new ScratchFile(disk);
     } catch (IOException e) {
       throw createWriteError(e);
     }

@@ -81,7 +81,7 @@ public final class RowSample implements CodeSource {
       return this;
     }
     int batchSize = (int) Math.max(1, columnCapacity);
-    SampleFile target = new SampleFile(session.context.config().cacheDirectory());
+    SampleFile target = new SampleFile(session.context.disk());
     try {
       int fullRowCount = 0;
       int fullPairCount = 0;

@@ -3,10 +3,10 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,14 +18,15 @@ final class SampleFile {
 
   private record Extent(long offset, int length) {}
 
-  /** Throws {@code DISK_FULL} if no file can be created in {@code directory}. */
-  SampleFile(Path directory) {
+  /** Throws {@code DISK_FULL} if no file can be created on {@code disk}. */
+  SampleFile(SharedDisk disk) {
     try {
-      file = new ScratchFile(directory);
+      file = new ScratchFile(disk);
     } catch (IOException e) {
       throw new KeymineException(
           ErrorCode.DISK_FULL,
-          "Cannot create the sample's scratch file in %s: %s".formatted(directory, e.getMessage()),
+          "Cannot create the sample's scratch file in %s: %s"
+              .formatted(disk.getDirectory(), e.getMessage()),
           e);
     }
   }

@@ -7,6 +7,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.ScratchFile;
+import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.testsupport.SmallDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,7 +78,7 @@ class FullDiskTest {
     private ScratchProcess() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (ScratchFile file = new ScratchFile(Path.of(arguments[0]))) {
+      try (ScratchFile file = new ScratchFile(new SharedDisk(Path.of(arguments[0])))) {
         assertDiskFull(() -> file.write(new byte[(DISK_MEBIBYTES + 1) << 20]));
       }
     }

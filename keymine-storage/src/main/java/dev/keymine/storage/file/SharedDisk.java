@@ -1,0 +1,107 @@
+package dev.keymine.storage.file;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * The disk that a worker's cache shares with its scratch files, and with other programs. Whoever
+ * finds it full evicts from the cache, whatever the cache's budget says. Thread-safe.
+ */
+public final class SharedDisk {
+  /** What an eviction frees beyond the request, for metadata and other writers. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private final Path directory;
+  private volatile Cache cache = new Cache(() -> false, () -> 0);
+
+  /**
+   * The files that may be evicted.
+   *
+   * @param evictor removes one entry per call, and returns false if it has none
+   * @param usedBytes the size of all entries, those in use included
+   */
+  public record Cache(BooleanSupplier evictor, LongSupplier usedBytes) {}
+
+  /** A write that can be repeated after it has failed. */
+  public interface Write<E extends Exception> {
+    void run() throws E;
+  }
+
+  public SharedDisk(Path directory) {
+    this.directory = directory;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public void setCache(Cache cache) {
+    this.cache = cache;
+  }
+
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  /**
+   * Repeats {@code write} while it throws {@code DISK_FULL} or an {@link IOException}, the disk has
+   * no room for {@code byteCount}, and an entry can be evicted.
+   */
+  public <E extends Exception> void writeWithEviction(long byteCount, Write<E> write) throws E {
+    for (int attempt = 0; ; attempt++) {
+      try {
+        write.run();
+        return;
+      } catch (Exception e) {
+        // Another thread may have evicted enough since the first failure.
+        if (!mayBeFullDisk(e) || (!evictForFullDisk(byteCount) && attempt > 0)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Creates an empty file, whose name starts with {@code prefix}, in the directory. */
+  public Path createTemporaryFile(String prefix) throws IOException {
+    Path[] file = new Path[1];
+    writeWithEviction(
+        0,
+        () -> file[0] = Files.createTempFile(Files.createDirectories(directory), prefix, ".tmp"));
+    return file[0];
+  }
+
+  /**
+   * Returns the free bytes, after evicting until they are {@code requiredBytes}. Evicts nothing if
+   * the whole cache would not suffice.
+   */
+  public long freeSpace(long requiredBytes) {
+    long freeBytes = getFreeBytes();
+    return freeBytes < requiredBytes
+            && requiredBytes + MIN_FREE_BYTES <= freeBytes + cache.usedBytes().getAsLong()
+            && evictForFullDisk(requiredBytes)
+        ? getFreeBytes()
+        : freeBytes;
+  }
+
+  /** Evicts until the disk has room for {@code bytes}, and returns whether it evicted anything. */
+  private boolean evictForFullDisk(long bytes) {
+    boolean evicted = false;
+    while (getFreeBytes() < bytes + MIN_FREE_BYTES && cache.evictor().getAsBoolean()) {
+      evicted = true;
+    }
+    return evicted;
+  }
+
+  /** The JDK has no exception type for {@code ENOSPC}, and its message follows the locale. */
+  private static boolean mayBeFullDisk(Exception failure) {
+    return failure instanceof KeymineException known
+        ? known.getCode() == ErrorCode.DISK_FULL
+        : failure instanceof IOException && !(failure instanceof ClosedChannelException);
+  }
+}
