@@ -11,6 +11,7 @@ Keeping `cache-uploads` alone is not enough: the new version deletes the uploads
 The procedures that replace and retire a worker now carry its uploads over too.
 
 **Test.** `RecoveryProceduresTest` takes the commands from the pages and runs them on a cluster. It uses one version on both sides; the tester's script, changed to the
-new commands, went back to 0.2.0. The old page had no commands, so only that script shows the old loss.
+new commands, went back to 0.2.0. The old page had no commands, so only that script shows the old loss. The unchanged script still deletes the uploads, since it has the old steps built in.
+The adapted copy reads them from the page of the build that it tests, and fails on 0.3.0.
 
 **Cost.** An upgrade needs space for one more copy of each worker's uploads.

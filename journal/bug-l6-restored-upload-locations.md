@@ -14,4 +14,7 @@ A healthy upload causes no request to other workers: with a thousand workers, th
 
 **Tests.** `UploadRecoveryTest.findsACopyOnAWorkerThatTheSnapshotDoesNotName`, and `RecoveryProceduresTest`, which runs the documented restore.
 
+The tester's script waits for exactly two copies, and there are now [three](bug-k21-all-copies-lost.md). An adapted copy waits for as many as the backup had. Since a restart no longer
+moves a file, a second copy replaces the disks of the upload's workers in turn, until none that the backup names has the file. Both fail on 0.3.0, and passed three times.
+
 **Cost.** While an upload lacks a copy that could be made, or has none, each round lists the uploads of all workers.

@@ -14,6 +14,7 @@ literal, and no value of another table.
 **Rejected.** Keeping strings as they are, and tagging only the colliding numbers. It makes `'HEL'` right, but `depot = 17` and a join with integers then
 select the strings and miss the numbers. No single text serves both readings, so the input is ambiguous.
 
-**Test.** `test_refuses_a_column_whose_text_would_be_quoted_for_all_but_a_profile`. The tester's script now ends at that refusal.
+**Test.** `test_refuses_a_column_whose_text_would_be_quoted_for_all_but_a_profile`. The tester's script now ends at that refusal. An adapted copy repeats each refused call
+after the conversion that the error recommends. It gets the answers of pandas, and still shows the bug on 0.3.0.
 
 **Cost.** A program that passes such a column to those methods must convert it first.

@@ -15,4 +15,7 @@ that its driver knows are lost after it.
 
 **Tests.** `UploadRecoveryTest`: `restartsADriverThatFailsWithoutKnowingANewCopy` ended `FAILED`, and `restartsADriverThatKnowsNoneOfTheRemainingCopies` stayed `RUNNING`.
 
+The tester's script waits for the leader to delete the surplus copy during the join, which the fix prevents. An adapted copy waits at most 15 s for that, and restarts all three
+workers of the upload. Its join fails with "no readable copy" on 0.3.0, and was complete in three runs after the fix.
+
 **Cost.** Surplus copies stay until the job ends.
