@@ -26,5 +26,6 @@ night that named the faulty job as `previous`, searched all rows and refuted bot
 **Tests.** `MachineLossTest.matchesRowsOfAddedAndRemovedFilesOnSegments` failed for 5 of 24 seeds with a lost worker, and for 15 of 24 with a replaced driver.
 `RewrittenFilesTest.searchesAllRowsIfTheNewRowsContradictTheRowCounts` alters the reducers' replies; before the fix it got wrong items or a `NullPointerException`.
 `searchesAllRowsIfAddedRowsArriveWithoutTheirFlag` repeats the fault's effect. `CacheLockTest` keeps the deletion of another build's cache, which had no test.
+The history test's nightly client now also profiles a night with a rewritten, larger shard. It reaches copies only with `--small-thresholds`, and was not shown to catch this fault.
 
 **Cost.** One more pass over the records of the changed files on each reducer, and a map entry for each changed shard in a reply. A cold job does not run this code.

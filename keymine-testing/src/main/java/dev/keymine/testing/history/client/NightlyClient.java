@@ -6,7 +6,10 @@ import dev.keymine.testing.history.table.SnapshotName;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 
-/** Profiles two nights of a table in either order, so that the second job reuses the first. */
+/**
+ * Profiles two nights of a table in either order, and then one with a rewritten file, so that each
+ * job reuses an earlier one.
+ */
 final class NightlyClient {
   private final RecordingClient client;
   private final JobRequests requests;
@@ -34,7 +37,7 @@ final class NightlyClient {
 
   void runStep() throws InterruptedException {
     JsonObject options = requests.drawNightlyOptions();
-    for (int night : requests.random().nextBoolean() ? List.of(0, 1) : List.of(1, 0)) {
+    for (int night : requests.random().nextBoolean() ? List.of(0, 1, 2) : List.of(1, 0, 2)) {
       SnapshotName name = createSnapshot(night);
       Event submit = new JobRequests.Request(name, options).submitJob(client, name + ".nightly");
       if (submit.status() == Event.OK) {

@@ -18,26 +18,37 @@ final class SkewedTable implements HistoryTable {
   private static final int FIRST_NIGHT_SHARD_COUNT = 5;
   private static final int SHARD_ROW_COUNT = 600;
   private static final int LATE_ROW_COUNT = 100;
+  private static final int DELETED_ROW_COUNT = 20;
+  private static final int REWRITTEN_ROW_COUNT = 1250;
   private static final double HEAVY_SHARE = 0.45;
   private static final int VALUE_COUNT = 200;
 
   private final long seed;
-  private final boolean hasLateShard;
+  private final Night night;
   private final Map<Boolean, List<Item>> resultsByNullsDistinct = new ConcurrentHashMap<>();
 
-  SkewedTable(long seed, boolean hasLateShard) {
+  /** How the table differs from its first night. */
+  enum Night {
+    FIRST,
+    /** It has a further, small shard. */
+    APPENDED,
+    /** Its last shard lacks its first rows, and has grown to over twice the size of the others. */
+    REWRITTEN
+  }
+
+  SkewedTable(long seed, Night night) {
     this.seed = seed;
-    this.hasLateShard = hasLateShard;
+    this.night = night;
   }
 
   @Override
   public int getShardCount() {
-    return FIRST_NIGHT_SHARD_COUNT + (hasLateShard ? 1 : 0);
+    return FIRST_NIGHT_SHARD_COUNT + (night == Night.APPENDED ? 1 : 0);
   }
 
   @Override
   public long getRowCount() {
-    return IntStream.range(0, getShardCount()).map(SkewedTable::countShardRows).sum();
+    return IntStream.range(0, getShardCount()).map(this::countShardRows).sum();
   }
 
   @Override
@@ -48,7 +59,9 @@ final class SkewedTable implements HistoryTable {
   @Override
   public Stream<List<@Nullable String>> streamRows(int shardIndex) {
     SplittableRandom random = new SplittableRandom(seed + shardIndex);
-    return Stream.generate(() -> drawRow(random)).limit(countShardRows(shardIndex));
+    return Stream.generate(() -> drawRow(random))
+        .skip(isRewritten(shardIndex) ? DELETED_ROW_COUNT : 0)
+        .limit(countShardRows(shardIndex));
   }
 
   @Override
@@ -69,7 +82,14 @@ final class SkewedTable implements HistoryTable {
         .toList();
   }
 
-  private static int countShardRows(int shardIndex) {
+  private boolean isRewritten(int shardIndex) {
+    return night == Night.REWRITTEN && shardIndex == FIRST_NIGHT_SHARD_COUNT - 1;
+  }
+
+  private int countShardRows(int shardIndex) {
+    if (isRewritten(shardIndex)) {
+      return REWRITTEN_ROW_COUNT;
+    }
     return shardIndex < FIRST_NIGHT_SHARD_COUNT ? SHARD_ROW_COUNT : LATE_ROW_COUNT;
   }
 }

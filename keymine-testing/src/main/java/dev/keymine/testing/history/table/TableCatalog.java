@@ -49,8 +49,9 @@ public final class TableCatalog {
     for (int tableIndex : NEXT_NIGHT_INDEXES) {
       addNextNight(tableIndex, getSeededTable(tableIndex).createNextNight());
     }
-    tables.add(new SkewedTable(seed, /* hasLateShard= */ false));
-    addNextNight(tables.size() - 1, new SkewedTable(seed, /* hasLateShard= */ true));
+    tables.add(new SkewedTable(seed, SkewedTable.Night.FIRST));
+    addNextNight(tables.size() - 1, new SkewedTable(seed, SkewedTable.Night.APPENDED));
+    tables.add(new SkewedTable(seed, SkewedTable.Night.REWRITTEN));
   }
 
   public static TableCatalog parseJson(JsonObject json) {
@@ -74,9 +75,9 @@ public final class TableCatalog {
     return tables.size();
   }
 
-  /** Returns the index of the {@link SkewedTable} of {@code night} 0 or 1. */
+  /** Returns the index of the {@link SkewedTable} of {@code night} 0, 1 or 2. */
   public int getSkewedTableIndex(int night) {
-    return tables.size() - 2 + night;
+    return tables.size() - SkewedTable.Night.values().length + night;
   }
 
   public int getFlagTableIndex() {
@@ -105,7 +106,8 @@ public final class TableCatalog {
         .mapToObj(copyIndex ->
             new Location(
                 workerIds.get(
-                    (3 * getFirstNight(tableIndex) + shardIndex + copyIndex) % workerIds.size()),
+                    (3 * getPlacementIndex(tableIndex) + shardIndex + copyIndex)
+                        % workerIds.size()),
                 getDirectory(tableIndex)
                     + (isLateShard(tableIndex, shardIndex) ? "/late-" : "/shard-")
                     + shardIndex
@@ -149,6 +151,13 @@ public final class TableCatalog {
   /** Returns the index of the table whose files the given one has. */
   private int getFirstNight(int tableIndex) {
     return firstNightIndexes.getOrDefault(tableIndex, tableIndex);
+  }
+
+  /** A rewritten table has a directory of its own, but its files stay on their workers. */
+  private int getPlacementIndex(int tableIndex) {
+    return tableIndex == getSkewedTableIndex(2)
+        ? getSkewedTableIndex(0)
+        : getFirstNight(tableIndex);
   }
 
   private boolean isNextNight(int tableIndex) {
