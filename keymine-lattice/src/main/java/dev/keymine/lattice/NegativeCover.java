@@ -136,6 +136,21 @@ public final class NegativeCover {
     Futures.runWithPermits(listPermit, 1, () -> compactList(compute));
   }
 
+  /**
+   * Removes the sets of the runs that refute nothing that the other runs do not, whatever their
+   * highest member. It unpacks all runs.
+   */
+  public void compactRuns(Compute compute) {
+    List<Run> runs = getContents().runs;
+    if (!runs.isEmpty()) {
+      long[][] sets = concatenateRuns(rhs.words().length, runs).unpackSets(compute);
+      replaceRuns(
+          runs,
+          List.of(
+              PackedSets.packSets(MaximalSetFilter.retainMaximal(sets, rhs, compute), compute)));
+    }
+  }
+
   /** Moves the sets of the list to runs. */
   public void packList(Compute compute) {
     Futures.runWithPermits(listPermit, 1, () -> moveListToRuns(compute));

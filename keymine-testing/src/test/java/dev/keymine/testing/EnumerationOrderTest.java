@@ -2,8 +2,12 @@ package dev.keymine.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.JobOptions;
 import dev.keymine.common.Compute;
 import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.LocalEngine;
+import dev.keymine.engine.driver.SearchConfig;
+import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.NegativeCover;
@@ -11,13 +15,17 @@ import dev.keymine.lattice.PackedSets;
 import dev.keymine.lattice.Region;
 import dev.keymine.lattice.SetList;
 import dev.keymine.lattice.enumeration.ResultEnumerator;
-import dev.keymine.testsupport.ExpectedFailure;
+import dev.keymine.storage.spi.Snapshot;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Bounds the counted work of enumerating a few dozen items of a wide table. */
 class EnumerationOrderTest {
@@ -36,9 +44,8 @@ class EnumerationOrderTest {
     assertEnumeratedWithinWorkLimit(createCompactedCover(listAgreeSets()));
   }
 
-  /** A packed cover is compacted only among the sets that have the same highest member. */
+  /** The workers compact a packed cover only among the sets that have the same highest member. */
   @Test
-  @ExpectedFailure(bug = "K51", message = "the regions that remain at the work limit")
   void enumeratesAPackedCoverWithinTheWorkLimit() {
     NegativeCover cover = new NegativeCover(COLUMNS.with(ItemBlock.KEY_BIT));
     for (List<ColumnSet> sets :
@@ -49,7 +56,43 @@ class EnumerationOrderTest {
       cover.addPacked(PackedSets.packSets(maximalSets, compute), /* compacted= */ true);
     }
 
+    cover.compactRuns(compute);
+
     assertEnumeratedWithinWorkLimit(cover);
+  }
+
+  /** On several workers, a region that reaches its work limit is divided. */
+  @Test
+  @Timeout(300)
+  void listsTheResultOfAJobWithAPackedCoverInOneRegion(@TempDir Path directory) throws IOException {
+    SplittableRandom random = new SplittableRandom(70_156);
+    var _ = RandomTable.createWide(random);
+    // The draws of EnginePropertyTest.matchesReferenceOnMoreThanSixtyFourColumns.
+    int maxLhs = EngineScenario.chooseElement(random, -1, -1, 2);
+    boolean nullsDistinct = random.nextBoolean();
+    EngineScenario scenario =
+        EngineScenario.drawScenario(
+            random, EngineScenario.chooseElement(random, SearchConfig.ShuffleMode.values()), 1);
+    JobOptions options =
+        new JobOptions(
+            maxLhs,
+            0,
+            List.of(),
+            List.of(),
+            false,
+            nullsDistinct,
+            JobOptions.Priority.NORMAL,
+            scenario.reducerCount());
+    try (LocalEngine engine = scenario.startEngine(directory)) {
+      Snapshot snapshot = scenario.createSnapshot(engine, TABLE, directory, random);
+
+      JobOutcome outcome = engine.runJob(snapshot, options, _ -> {}, scenario.search());
+
+      assertThat(outcome.partialReason()).isNull();
+      assertThat(outcome.statistics().counters())
+          .containsKey("compacted_ranges")
+          .containsEntry("result_regions", 1L);
+    }
   }
 
   private void assertEnumeratedWithinWorkLimit(NegativeCover cover) {

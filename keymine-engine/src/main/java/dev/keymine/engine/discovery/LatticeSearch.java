@@ -392,7 +392,7 @@ final class LatticeSearch implements AutoCloseable {
         level == PairRegion.UNLIMITED ? "List all items" : "List the items up to level " + level,
         "every unrefuted candidate holds");
     SearchState known = Objects.requireNonNull(state);
-    known.compactCover();
+    known.compactCoverForEnumeration();
     StoredLevels enumerated;
     try (var _ =
         new InterimEnumeration(

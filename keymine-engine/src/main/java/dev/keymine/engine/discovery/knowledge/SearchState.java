@@ -49,6 +49,9 @@ public final class SearchState {
   /** The share of the driver's memory for packed sets. */
   private static final double PACKED_MEMORY_SHARE = 0.6;
 
+  /** The driver compacts this many sets in a few CPU seconds. */
+  private static final long MAX_DRIVER_COMPACTION_SET_COUNT = 1 << 22;
+
   public final SearchSpace space;
   public final NegativeCover cover;
   public final CoverReader reader;
@@ -216,6 +219,17 @@ public final class SearchState {
     session.log.logDetail(() ->
         "cover sets=%d packed_bytes=%d"
             .formatted(cover.countSets(), cover.getContents().getPackedSets().countBytes()));
+  }
+
+  /**
+   * As {@link #compactCover}, but also across highest members if the driver can afford that. A few
+   * redundant sets can multiply the work of an enumeration. No lane may be running.
+   */
+  public void compactCoverForEnumeration() {
+    compactCover();
+    if (cover.countSets() <= MAX_DRIVER_COMPACTION_SET_COUNT && canUnpackCover()) {
+      cover.compactRuns(session.compute);
+    }
   }
 
   /** Returns the number of sets that the cover has received, kept or not. Thread-safe. */
