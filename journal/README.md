@@ -68,5 +68,6 @@ its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another
 | | [second-source](second-source.md) | A second source for billions of items |
 | | [history-test](history-test.md) | Checking the promises on real processes |
 | | [test-suites](test-suites.md) | One build, and one JVM for each test class |
+| | [changed-search-tests](changed-search-tests.md) | Verdicts on changed tests of the search and the cache |
 | | [baseline](baseline.md) | The baseline, and the first runs on separate machines |
 | | [earlier-figures](earlier-figures.md) | Figures of earlier releases |

@@ -17,3 +17,6 @@ and hash collisions with the reference.
 **Cost.** One to four scans for each heavy part whose sample looks constant. Other tables do not run this code.
 
 **Limit.** A column that is only nearly constant on the heavy rows is split as before. The test's table stayed within its limit of 39 shuffles with 10 and with 4,000 rows of other NULL patterns; larger tables of that kind were not tried.
+
+**Checked.** 300 new seeds from 91000 of `matchesReferenceIfHeavyRowsAreNearlyConstant` equal the reference, with its small thresholds and with the default ones. Only the small ones make rows of those tables heavy.
+[The cost of all corrections](cost-of-corrections.md) has the times of a cold profile.

@@ -17,3 +17,15 @@ stop needs another halving, so they are few. A stopped reducer reports nothing a
 **Test.** `StaleRoundTest` forces that order on random flags. Its first version, which forced only the start of the second pivot, was stopped after 120 s before the fix. It now takes 3 s.
 
 **Limits.** A cover of over 2 million sets is not planned again. Reducers of one round still do not see each other's sets.
+
+**Checked** with four worker processes and four reducers on four shared cores, at a load average of about 100:
+
+| Tables | Outcome |
+|---|---|
+| The tester's | 30 of 30 runs complete with the expected checksum, in 7 to 10 s. 16 of them stopped a round |
+| Six random orders of its columns and rows, one run each | All complete with 8 keys and 789 dependencies, in 10 to 14 s. Three stopped a round |
+| Five new seeds of a similar shape, 70,126 x 128, two runs each | All complete with the checksum of release 0.2.0. None stopped a round, so they do not show the race |
+| 300 new seeds from 91000 of `matchesReferenceOnSmallTables`, three tables each | All equal the reference, with drawn small thresholds and with the default ones |
+
+The tester's generator is lost. The similar shape has skewed dimensions with attributes, and one near-duplicate pair for each column.
+`StaleRoundTest` also loses each reducer's first request to stop, and stops random rounds of jobs that must equal the reference.

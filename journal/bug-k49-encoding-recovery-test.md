@@ -17,3 +17,5 @@ A version that it had may be replaced only if it is a dictionary column that ano
 **A second cause** showed once in the first 90 runs of the new test: `STATE_LOST` for a cache file that had vanished. The test's workers share one JVM, so a handler of the stopped worker can run on.
 By the code, it published its file, the restarted worker recovered that file, and the old handler then found its cache closed and deleted it. A killed process cannot do that. Each
 worker of the test now reaches its cache through a symbolic link of its own, which is removed when it stops.
+
+**Checked.** The test passed 200 of 200 runs in one JVM, at a load average of about 100 on 32 cores.

@@ -7,3 +7,5 @@ file beside the file with the wrong row. The night rewrote the former or moved i
 over earlier codes only through such a file, and without them no rows can be matched. That limit is documented, and the result was exact.
 
 **Fix.** The test requires the reuse if a file stays on its worker, and otherwise requires that reason. Its seeds, tables and other assertions are unchanged, and so is the product.
+
+**Checked.** The 200 new seeds from 90000 passed, at a load average of about 100 on 32 cores.

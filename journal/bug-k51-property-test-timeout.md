@@ -1,4 +1,4 @@
-# K51: a seed of `EnginePropertyTest` can exceed its timeout (open)
+# K51: a seed of `EnginePropertyTest` exceeded its timeout
 
 **Found by** one loaded run, which recorded neither the seed nor a cause. What follows is one cause of such a timeout; whether it was that run's is unknown.
 
@@ -14,6 +14,11 @@ divided, and each part gets a new budget: one run had made 580 regions after 40 
 
 **Effect.** By default a cover is packed from 524,288 sets, and the sample is large. No table is known to show this with default thresholds. The runs that ended were exact.
 
-**Why it stays.** Compacting across highest members, or bounding the work of divided regions, changes the enumeration of the largest covers, and needs measurements on them. The test's seeds and timeout are unchanged.
+**Fix.** Before an enumeration, the driver compacts a packed cover across its groups, as it always did with an unpacked one. It does so for up to 2^22 sets, if they fit its memory unpacked. The property test's seeds and timeout
+are unchanged, and the 200 seeds from 70000 now pass, in 129 s on two processors at a load average of about 100.
 
-**Test.** `EnumerationOrderTest` counts the work on that table: a compacted cover passes, and a packed one is an expected failure.
+**Tests.** `EnumerationOrderTest` counts the work on that table's cover, and requires that the job of seed 70156 lists its result in one region. Without the fix, the class was stopped after 45 s; it now takes 9 s.
+
+**Cost.** One more compaction on the driver for each listing of a cover of about 260,000 to 4.2 million sets. It was not timed; [the filter](cover-compaction.md) takes about 1 µs of CPU a set.
+
+**Left.** A larger cover is still compacted only within its groups, which left 7% more sets on a `natural` table. No table is known on which that slows the enumeration.
