@@ -181,15 +181,15 @@ public final class Workload implements AutoCloseable {
   private void auditObjects() throws InterruptedException {
     RecordingClient client = createClient("audit");
     List<JobRequests.Request> requests =
-        new ArrayList<>(
-            new JobRequests(catalog, known, new Random(catalog.getSeed())).createAuditJobs());
-    known.liveUploads.forEach(upload -> requests.add(createUploadListing(upload)));
-    for (int index = 0; index < requests.size(); index++) {
-      Event submit = requests.get(index).submitJob(client, runId + ".audit." + index);
-      if (submit.status() == Event.OK) {
-        known.jobIds.add(submit.response().getString("id"));
-      }
+        new JobRequests(catalog, known, new Random(catalog.getSeed())).createAuditJobs();
+    submitAuditJobs(client, requests, ".audit.");
+    // A timeout includes the time in the queue, so the listings must not wait behind these jobs.
+    Set<String> awaitedIds = new LinkedHashSet<>(known.jobIds);
+    for (String jobId : awaitedIds) {
+      client.awaitResult(jobId);
     }
+    submitAuditJobs(
+        client, known.liveUploads.stream().map(this::createUploadListing).toList(), ".listing.");
     Set<String> jobIds = new LinkedHashSet<>(known.jobIds);
     for (JsonObject job : client.execute(Operation.LIST_JOBS, "").response().getObjects("jobs")) {
       if (job.getString("snapshot").startsWith(runId)) {
@@ -199,8 +199,20 @@ public final class Workload implements AutoCloseable {
     for (SnapshotName name : known.allSnapshots) {
       client.execute(Operation.GET_SNAPSHOT, name.toString());
     }
+    jobIds.removeAll(awaitedIds);
     for (String jobId : jobIds) {
       client.awaitResult(jobId);
+    }
+  }
+
+  private void submitAuditJobs(
+      RecordingClient client, List<JobRequests.Request> requests, String requestIdInfix)
+      throws InterruptedException {
+    for (int index = 0; index < requests.size(); index++) {
+      Event submit = requests.get(index).submitJob(client, runId + requestIdInfix + index);
+      if (submit.status() == Event.OK) {
+        known.jobIds.add(submit.response().getString("id"));
+      }
     }
   }
 
