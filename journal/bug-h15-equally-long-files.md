@@ -9,3 +9,5 @@
 **Test.** `EncodedShardCacheTest` looks up 50,000 equally long files in two snapshots. It takes about a second, and was stopped after 60 s before the fix.
 
 **Cost.** One more index entry for each cached shard.
+
+**Checked.** The tester's script passes: the second night takes 1.9 s, after 5.9 s for the first. The seeds of [H9](bug-h9-equal-rows-on-one-reducer.md) also use this lookup.

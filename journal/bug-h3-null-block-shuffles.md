@@ -20,3 +20,4 @@ and hash collisions with the reference.
 
 **Checked.** 300 new seeds from 91000 of `matchesReferenceIfHeavyRowsAreNearlyConstant` equal the reference, with its small thresholds and with the default ones. Only the small ones make rows of those tables heavy.
 [The cost of all corrections](cost-of-corrections.md) has the times of a cold profile.
+The tester's script passes, with 16 wide shuffles.

@@ -15,3 +15,4 @@ matches those. Memory that stays exhausted now ends the matching and not the job
 **Cost.** A second scan of the changed files, only if a row is that frequent.
 
 **Checked.** 300 new seeds from 91000 of `RewrittenFilesTest.countsExactlyTheChangedRows`, and those of [H3](bug-h3-null-block-shuffles.md), whose second night is a compaction, equal the reference with small and with default thresholds.
+The tester's script passes: its 18 million rows are matched without a retry.

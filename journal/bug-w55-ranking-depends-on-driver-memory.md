@@ -20,6 +20,8 @@ still plans on the smaller sample. `ClassMeasurer` now compares the pairs of all
 
 **Test.** `RankingMemoryTest` runs one snapshot on four sizes of driver, and compares the contract, the summary, and the statistics of the interim and the complete result. Before the fix, the contracts differed.
 
+With worker processes, `profile --workers 2 --max-lhs 3` on 400,000 rows of `dense` gave different summaries and result files for heaps of 250 MB and 3 GB. Both now give the bytes that 3 GB gave before, in 9.4 and 9.1 s (single runs).
+
 **Cost.** None for a driver that holds the full sample. A smaller one sends a further request to each worker for each batch, and writes about 0.65 MB for each column at most. If its disk cannot take that, the job ends with `disk_full`.
 The counter `spilled_sample_columns` shows this path.
 

@@ -22,3 +22,5 @@ It was committed while `EnginePropertyTest` was failing, and nobody recorded the
 - `StopRounds` is exempt from the matrix, because it needs a round that becomes stale while it runs. The driver does not wait for its reply, so its faults are a stop that is lost and one that comes late or twice. `StaleRoundTest` has both.
 
 The matrix assigns faults and seeds by the index of a site, so the new sites change which three of the twelve faults most of the others get. With four times the seeds, each site gets all twelve.
+Seeds 237 to 996 gave no wrong result. In seed 769 the fault never fired, because its worker got no `EnumerateRegion` in 12 jobs. That depends on the JVM's processors: a worker gets one in a third of the jobs on two processors, and in
+nine of ten on eight, with and without the fix of K51. The test can therefore fail on a machine with two processors, and was left as it is.
