@@ -19,6 +19,7 @@ are unchanged, and the 200 seeds from 70000 now pass, in 129 s on two processors
 
 **Tests.** `EnumerationOrderTest` counts the work on that table's cover, and requires that the job of seed 70156 lists its result in one region. Without the fix, the class was stopped after 45 s; it now takes 9 s.
 
-**Cost.** One more compaction on the driver for each listing of a cover of about 260,000 to 4.2 million sets. It was not timed; [the filter](cover-compaction.md) takes about 1 µs of CPU a set.
+**Cost.** One more compaction on the driver for each listing of a cover of about 260,000 to 4.2 million sets. `natural` seed 2027 at 100,000 rows has such a cover. In three alternating runs on five shared cores, it took
+59.2 CPU seconds (57.4 to 65.7), against 59.9 (59.8 to 60.4) at f08c3811, with equal checksums.
 
 **Left.** A larger cover is still compacted only within its groups, which left 7% more sets on a `natural` table. No table is known on which that slows the enumeration.
