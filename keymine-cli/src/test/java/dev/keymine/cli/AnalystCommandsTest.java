@@ -56,14 +56,11 @@ class AnalystCommandsTest {
     run("upload", file, "--snapshot", "replicated").assertFailure(2, "already exists");
     fixture.killNode("worker-0");
     try {
-      CommandResult refusal = run("upload", file, "--snapshot", "single", "--retry-timeout", "1s");
-      assertThat(refusal.exitStatus()).isOne();
-      // The message names the worker until the leader has noticed its death.
-      assertThat(refusal.error()).containsAnyOf("needs 2 workers", "worker-0");
-      run("snapshot", "show", "single").assertFailure(2, "does not exist");
+      var _ = assertUploadIsRefused();
       String jobId = run("job", "submit", "replicated", "--wait").assertSuccess().strip();
       assertThat(run("job", "result", jobId, "--format", "csv").assertSuccess())
           .isEqualTo("kind,lhs,level,rhs\nfd,\"id\",1,\"parity\"\nkey,\"id\",1,\n");
+      Conditions.waitUntil(() -> assertUploadIsRefused().contains("needs 2 workers, and has 1"));
       run("snapshot", "delete", "replicated").assertSuccess();
     } finally {
       fixture.cluster().startNodes();
@@ -116,6 +113,17 @@ class AnalystCommandsTest {
     return run(arguments).parseOutput().getObjects("jobs").stream()
         .map(job -> job.getString("id"))
         .toList();
+  }
+
+  /** Returns the error, which is that of the write until the leader notices the worker's death. */
+  private static String assertUploadIsRefused() {
+    CommandResult refusal = run("upload", file, "--snapshot", "single", "--retry-timeout", "1s");
+    assertThat(refusal.exitStatus()).isOne();
+    assertThat(refusal.error())
+        .containsAnyOf(
+            "needs 2 workers, and has 1", "Node worker-0 is unavailable", "worker-0 is down");
+    run("snapshot", "show", "single").assertFailure(2, "does not exist");
+    return refusal.error();
   }
 
   private static void waitUntilNoUploadIsStored() {
