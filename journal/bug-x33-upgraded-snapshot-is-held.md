@@ -1,22 +1,33 @@
 # X33: a job on an encoded snapshot of 0.3.0 is held once its largest file is gone
 
-Found by an independent tester of the fixes to the connectors; a consequence of the fix of W30. **Open; no code was changed.** After the upgrade, a first job encodes the snapshot, the file is deleted,
-and the next job is `held`. Release 0.3.0 completes it, as does a new snapshot.
+Found by an independent tester of the fixes to the connectors; a consequence of the fix of W30. **Fixed once one profile has read the file; open for the first.** After the upgrade, a first job encodes the
+snapshot, the file is deleted, and the next job is `held`. Release 0.3.0 completes it, as does a new snapshot.
 
 ## Cause
 
-Such a snapshot has no column shapes. `ShapeCollector` reads them from the largest shard for every job, and keeps them nowhere.
+Such a snapshot has no column shapes. `ShapeCollector` read them from the largest shard for every job, and kept them nowhere.
 
-## Options
+## Fix
 
-| Option | Why it was not taken |
+After a verified read, `SavedShapes` stores the shapes among the baselines of the worker that read the shard. A job that can read no copy of the file asks every reachable worker for them before it is held.
+They depend only on the snapshot's bytes, and the file has a checksum, so this cannot bring back W30.
+
+| Rejected | Because |
 |---|---|
 | Continue without shapes, or with another shard's | That is W30: other keys are judged real, in a result that later jobs reuse |
 | Cache them on the driver | The next job may have another driver, or a restarted one |
-| Add them to the stored snapshot after the first read | This is the right fix, but it needs a new command in the Raft log and a report from the driver |
+| Add them to the stored snapshot | It needs a new command in the Raft log, and does not help the first profile either |
 
-The fix of W30 stays, because that bug was worse: it gave wrong exports in silence. This job gives no wrong answer, names the shard, and continues when the file returns. A snapshot that is created again after the upgrade is not affected.
+## What remains
 
-## Test
+A profile is still held if only checks have encoded the snapshot before its file is lost, or if that worker has lost the saved shapes. It gives no wrong answer, names the shard, and continues when the file returns.
+A snapshot that is created again after the upgrade is not affected.
 
-`ColumnShapeFaultTest.needsNoFileOfAnEncodedSnapshotOfAnEarlierRelease` is an expected failure.
+## Tests
+
+In `ColumnShapeFaultTest`, `needsNoFileOfAnEncodedSnapshotOfAnEarlierRelease` failed before the fix, and `keepsTheShapesOfAnEarlierReleaseAcrossARestart` restarts the worker.
+`needsNoFileForTheFirstProfileOfAnEncodedSnapshotOfAnEarlierRelease` is an expected failure.
+
+## Cost
+
+One request and one small file for each profile of such a snapshot.

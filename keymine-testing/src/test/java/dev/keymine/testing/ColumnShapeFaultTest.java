@@ -121,11 +121,32 @@ class ColumnShapeFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "X33", message = "the job is held")
   void needsNoFileOfAnEncodedSnapshotOfAnEarlierRelease() throws IOException {
     cluster.writeShards(TABLE, 1);
     Snapshot snapshot = removeShapes(cluster.createSnapshot("snapshot"));
+    assertNeedsNoFile(snapshot, runJob(snapshot));
+  }
+
+  @Test
+  void keepsTheShapesOfAnEarlierReleaseAcrossARestart() throws IOException {
+    cluster.writeShards(TABLE, 1);
+    Snapshot snapshot = removeShapes(cluster.createSnapshot("snapshot"));
     List<ColumnShape> expected = runJob(snapshot);
+    cluster.killWorker(DRIVER_ID);
+    cluster.startWorker(DRIVER_ID);
+    assertNeedsNoFile(snapshot, expected);
+  }
+
+  /** The first job reads no shapes from the file, like a check. */
+  @Test
+  @ExpectedFailure(bug = "X33", message = "the job is held")
+  void needsNoFileForTheFirstProfileOfAnEncodedSnapshotOfAnEarlierRelease() throws IOException {
+    cluster.writeShards(TABLE, 1);
+    Snapshot snapshot = cluster.createSnapshot("snapshot");
+    assertNeedsNoFile(removeShapes(snapshot), runJob(snapshot));
+  }
+
+  private void assertNeedsNoFile(Snapshot snapshot, List<ColumnShape> expected) throws IOException {
     byte[] content = Files.readAllBytes(file);
 
     Files.delete(file);

@@ -15,7 +15,8 @@ public final class ShapeCollector {
 
   /**
    * Returns the shapes of a snapshot that has rows. If an earlier release stored it without them,
-   * the job is held until a copy of the largest shard can be read.
+   * the job is held until a copy of the largest shard can be read, unless a worker has the {@link
+   * SavedShapes} of an earlier job.
    */
   public static List<ColumnShape> collectShapes(ClusterSession session) {
     Snapshot snapshot = session.snapshot;
@@ -30,17 +31,26 @@ public final class ShapeCollector {
 
   private static List<ColumnShape> readAnyCopy(ClusterSession session, DescribeColumns request) {
     Shard shard = request.shard();
+    SavedShapes saved = new SavedShapes(session.client.getTransport(), session.snapshot.id());
     for (String workerId : session.workers.listReachableIds()) {
       if (shard.file() != null
           ? session.snapshot.source().isReadableBy(workerId)
           : shard.locations().stream().anyMatch(copy -> copy.workerId().equals(workerId))) {
         try {
-          return session.client.getTransport().call(workerId, request).shapes();
+          List<ColumnShape> shapes = session.client.getTransport().call(workerId, request).shapes();
+          saved.saveShapes(workerId, shapes);
+          return shapes;
         } catch (KeymineException e) {
           if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
             throw e;
           }
         }
+      }
+    }
+    for (String workerId : session.workers.listReachableIds()) {
+      List<ColumnShape> shapes = saved.findShapes(workerId);
+      if (shapes != null) {
+        return shapes;
       }
     }
     throw new ShardsUnreachableException(List.of(shard.id()));
