@@ -20,5 +20,5 @@ A number from 1900 to 2099, or such a year with a month, is a date if the indexe
 
 ## Cost
 
-Two incomplete sets that differ only in their suffix go unnoticed if together they have each index equally often. So does an unpadded set of about 2,000 files that has lost all above 366.
+This fix caused [W57](bug-w57-gap-beside-another-set.md). Two incomplete sets that differ only in their suffix go unnoticed if together they have each index equally often. So does an unpadded set of about 2,000 files that has lost all above 366.
 `week_1_of_26` to `week_10_of_26` is still refused, since a set that has lost its end has the same names.
