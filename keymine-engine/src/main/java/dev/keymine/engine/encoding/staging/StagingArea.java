@@ -8,6 +8,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
+import dev.keymine.engine.encoding.store.EncodedShardCache;
 import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.Memory;
@@ -45,10 +46,12 @@ public final class StagingArea implements AutoCloseable {
 
   private final WorkerContext context;
   private final BlockCache blockCache;
+  private final EncodedShardCache encodedShards;
   private final ReaderFactory readerFactory;
   private final Semaphore splitPermits;
   private final AtomicInteger activeScanCount = new AtomicInteger();
   private final TableMemory tableMemory;
+  private final ColumnBudget columnBudget;
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
@@ -105,11 +108,17 @@ public final class StagingArea implements AutoCloseable {
     }
   }
 
-  public StagingArea(WorkerContext context, BlockCache blockCache, ReaderFactory readerFactory) {
+  public StagingArea(
+      WorkerContext context,
+      BlockCache blockCache,
+      EncodedShardCache encodedShards,
+      ReaderFactory readerFactory) {
+    this.encodedShards = encodedShards;
     this.context = context;
     this.blockCache = blockCache;
     this.readerFactory = readerFactory;
     tableMemory = new TableMemory(context.memory(), new AtomicLong());
+    columnBudget = new ColumnBudget(context.memory());
     splitPermits = new Semaphore(context.config().threadCount() + 1, true);
   }
 
@@ -122,13 +131,15 @@ public final class StagingArea implements AutoCloseable {
             request.file(),
             request.schema(),
             columnIndexes);
-    unpin(entry, false);
+    // The first job parses the file again if the pinned shards leave no room for it.
+    unpin(entry, /* obsolete= */ !evictForColumnBudget());
     return entry.shard.file();
   }
 
   /**
    * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
-   * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest.
+   * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest, and {@code
+   * MEMORY_EXHAUSTED} if the shards in use exceed the {@link ColumnBudget}.
    */
   public Entry pin(PrepareShard request) {
     Shard shard = request.shard();
@@ -167,7 +178,35 @@ public final class StagingArea implements AutoCloseable {
           ErrorCode.SHARD_UNAVAILABLE,
           "%s has changed: found %s, expected %s".formatted(path, entry.shard.file(), expected));
     }
+    if (!evictForColumnBudget()) {
+      unpin(entry, true);
+      throw new KeymineException(
+          ErrorCode.MEMORY_EXHAUSTED,
+          "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
+              .formatted(context.config().workerId(), ColumnBudget.MAX_COLUMN_COUNT));
+    }
     return entry;
+  }
+
+  /**
+   * Evicts idle files and unpinned shards until the columns are within their budget, or returns
+   * false.
+   */
+  private boolean evictForColumnBudget() {
+    while (columnBudget.isExceeded(encodedShards.getColumnCount())) {
+      boolean evicted =
+          encodedShards.getColumnCount() > ColumnBudget.MAX_COLUMN_COUNT
+              && encodedShards.evictOne();
+      if (!evicted && !evictOne()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void releaseShard(Entry entry) {
+    columnBudget.changeCount(-entry.shard.columns().size());
+    entry.shard.release();
   }
 
   private static boolean isSameFile(ScanShard.Result actual, ScanShard.Result stored) {
@@ -238,7 +277,7 @@ public final class StagingArea implements AutoCloseable {
       }
       newestEntries.remove(entry.file.formatId(), entry);
     }
-    entry.shard.release();
+    releaseShard(entry);
   }
 
   private boolean releaseUnpinned(Predicate<Entry> filter, int maxCount) {
@@ -254,7 +293,7 @@ public final class StagingArea implements AutoCloseable {
         newestEntries.remove(entry.file.formatId(), entry);
       }
     }
-    released.forEach(entry -> entry.shard.release());
+    released.forEach(this::releaseShard);
     return !released.isEmpty();
   }
 
@@ -284,6 +323,7 @@ public final class StagingArea implements AutoCloseable {
     } finally {
       activeScanCount.decrementAndGet();
     }
+    columnBudget.changeCount(entry.shard.columns().size());
     Entry older;
     synchronized (this) {
       entries.add(entry);

@@ -29,6 +29,8 @@ final class ColumnFileIndex {
   /** Thousands of files can have one length, and so one lookup key. */
   private final Map<ContentKey, NavigableSet<ShardKey>> shardsByContent = new HashMap<>();
 
+  private long columnCount;
+
   private record ContentKey(String lookupKey, String checksum) {
     ContentKey(ColumnFile file) {
       this(file.content().lookupKey(), file.content().scan().checksum());
@@ -44,6 +46,9 @@ final class ColumnFileIndex {
       }
     }
     filesByShard.computeIfAbsent(key, _ -> new ArrayList<>()).add(file);
+    if (!usersByFile.containsKey(file)) {
+      columnCount += file.columns().size();
+    }
     usersByFile.computeIfAbsent(file, _ -> new TreeSet<>()).add(key);
     shardsByLookupKey.computeIfAbsent(file.content().lookupKey(), _ -> new TreeSet<>()).add(key);
     shardsByContent.computeIfAbsent(new ContentKey(file), _ -> new TreeSet<>()).add(key);
@@ -61,6 +66,7 @@ final class ColumnFileIndex {
     users.remove(key);
     if (users.isEmpty()) {
       usersByFile.remove(file);
+      columnCount -= file.columns().size();
       file.store().delete();
     } else {
       file.store().getFile().removeLink(key.formatLabel());
@@ -79,6 +85,10 @@ final class ColumnFileIndex {
 
   List<ShardKey> listUsers(ColumnFile file) {
     return List.copyOf(usersByFile.getOrDefault(file, Set.of()));
+  }
+
+  long getColumnCount() {
+    return columnCount;
   }
 
   List<ColumnFile> listAllFiles() {
@@ -150,6 +160,7 @@ final class ColumnFileIndex {
   void clear() {
     filesByShard.clear();
     usersByFile.clear();
+    columnCount = 0;
     shardsByLookupKey.clear();
     shardsByContent.clear();
   }

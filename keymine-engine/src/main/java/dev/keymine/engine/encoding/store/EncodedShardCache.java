@@ -93,6 +93,11 @@ public final class EncodedShardCache implements AutoCloseable {
     index.addUser(key, file);
   }
 
+  /** Returns the sum of the column counts of all files. */
+  public synchronized long getColumnCount() {
+    return index.getColumnCount();
+  }
+
   public synchronized boolean isEmpty() {
     return index.getLookupKeys().isEmpty();
   }

@@ -24,6 +24,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateRanges;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.TemplateReply;
 import dev.keymine.engine.encoding.protocol.ShardContent;
+import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.staging.StagedShard;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.encoding.values.ColumnSummary;
@@ -54,6 +55,9 @@ final class RunState implements JobRegistry.Resource {
   private static final long MAX_SEGMENT_BYTES = 2L << 30;
   private static final int PERMIT_BYTES = 1024;
 
+  /** The buffers of a scan in progress are outside the memory pool. */
+  private static final int MIN_SCAN_PERMIT_COUNT = 16;
+
   private final WorkerContext context;
   private final OpenRun run;
   private final WorkerCaches caches;
@@ -68,6 +72,7 @@ final class RunState implements JobRegistry.Resource {
   private final long maxSegmentBytes;
   private final Semaphore segmentPermits;
   private final Semaphore partitioningPermits;
+  private final Semaphore scanPermits;
   private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
 
   /** Null until the state is activated. */
@@ -84,6 +89,13 @@ final class RunState implements JobRegistry.Resource {
   @GuardedBy("this")
   private boolean stepsStarted;
 
+  /** The columns that this run has requested of each shard, by its index. */
+  @GuardedBy("this")
+  private final Map<Integer, Integer> columnCountsByShard = new HashMap<>();
+
+  @GuardedBy("this")
+  private long stagedColumnCount;
+
   RunState(WorkerContext context, OpenRun run, WorkerCaches caches) {
     this.context = context;
     this.run = run;
@@ -99,6 +111,7 @@ final class RunState implements JobRegistry.Resource {
     owner = new DictionaryOwner(context, run, hasher, buffers, caches.dictionaries());
     partitioningPermits =
         new Semaphore(run.workerCount() == 1 ? compute.getThreadCount() : 1, true);
+    scanPermits = new Semaphore(Math.max(MIN_SCAN_PERMIT_COUNT, compute.getThreadCount()), true);
     long segmentBudgetBytes = context.memory().getCapacityBytes() / 4;
     maxSegmentBytes = Math.min(segmentBudgetBytes, MAX_SEGMENT_BYTES);
     segmentPermits = new Semaphore(Math.toIntExact(segmentBudgetBytes / PERMIT_BYTES), true);
@@ -240,7 +253,15 @@ final class RunState implements JobRegistry.Resource {
 
   ShardSummary prepareShard(PrepareShard request) {
     var _ = activateState(request.activation());
-    StagingArea.Entry entry = caches.staging().pin(request);
+    admitColumns(request);
+    StagingArea.Entry entry =
+        Futures.callWithPermits(
+            scanPermits,
+            1,
+            () -> {
+              checkActive();
+              return caches.staging().pin(request);
+            });
     StagedShard staged = entry.getShard();
     if (!tryAddEncoder(request, entry)) {
       throw createLostFailure();
@@ -253,6 +274,23 @@ final class RunState implements JobRegistry.Resource {
           request.samplesBytes() ? ByteSampler.countBytes(staged, columnIndex) : new long[0]);
     }
     return new ShardSummary(summaries, byteCounts, staged.scanNanosPerByte());
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} if this run alone exceeds the {@link ColumnBudget}. */
+  private synchronized void admitColumns(PrepareShard request) {
+    int columnCount = request.columnIndexes().length;
+    Integer earlierCount = columnCountsByShard.put(request.shardIndex(), columnCount);
+    stagedColumnCount += columnCount - (earlierCount == null ? 0 : earlierCount);
+    if (stagedColumnCount > ColumnBudget.MAX_COLUMN_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Worker %s would encode more than the limit of %d shards of %d columns, which is one column of one shard for each %d KiB of its heap; use fewer and larger files, more workers or a larger heap"
+              .formatted(
+                  context.config().workerId(),
+                  ColumnBudget.MAX_COLUMN_COUNT / columnCount,
+                  columnCount,
+                  ColumnBudget.HEAP_BYTES_PER_COLUMN >> 10));
+    }
   }
 
   /** Unpins {@code entry} and returns false if it is too late for another shard. */

@@ -25,8 +25,8 @@ record WorkerCaches(
   static WorkerCaches openCaches(WorkerContext context, StagingArea.ReaderFactory readerFactory) {
     CacheDirectory directory = new CacheDirectory(context.disk(), context.config().cacheBytes());
     BlockCache blocks = new BlockCache(context.memory(), directory);
-    StagingArea staging = new StagingArea(context, blocks, readerFactory);
     EncodedShardCache shards = new EncodedShardCache();
+    StagingArea staging = new StagingArea(context, blocks, shards, readerFactory);
     SavedDictionaries dictionaries = new SavedDictionaries(blocks);
     SegmentCache segments = new SegmentCache(directory);
     directory.setLastEvictor(segments::evictUnused);
