@@ -35,6 +35,9 @@ record KernelFileIo(TablePaths paths) implements FileIO {
             .store()
             .listDirectory(paths.resolveLocation(parent), location.substring(parent.length()))
             .stream()
+            // Nothing shows that such a file is truncated, and it only repeats the commits beside
+            // it.
+            .filter(entry -> !entry.name().endsWith(".compacted.json"))
             .map(entry ->
                 FileStatus.of(
                     parent + entry.name(), entry.file().sizeBytes(), entry.modifiedMillis()))

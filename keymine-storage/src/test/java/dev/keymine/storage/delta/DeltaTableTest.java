@@ -171,6 +171,16 @@ class DeltaTableTest {
     assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("01.json", metric);
   }
 
+  @Test
+  void ignoresATruncatedLogCompactionFile() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    addRow(2, "");
+    addRow(3, "");
+    Files.copy(getLogFile(1, "json"), getLogFile(1, "%020d.compacted.json".formatted(2)));
+    assertThat(readLines(null, null)).containsExactlyInAnyOrder("1,", "2,", "3,");
+  }
+
   /** delta-rs counts the new schema among the files that a MERGE has added. */
   @Test
   void readsAMergeThatHasChangedTheSchema() throws Exception {

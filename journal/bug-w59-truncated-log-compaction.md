@@ -1,0 +1,13 @@
+# W59: a truncated Delta log compaction file overrode intact commits
+
+**Found by** an independent tester of the connectors; a variant of [W43](bug-w43-truncated-delta-operations.md), also in 0.3.0.
+
+**How it showed.** With `N.M.compacted.json` cut at a line end, `profile` read 4 of 8 rows, and reported a false key.
+
+**Cause.** Delta Kernel prefers that file to the commits that it covers. It has no `commitInfo`, so nothing counts its actions.
+
+**Fix.** The listing that Kernel gets omits such files. They only repeat commits, which Kernel requires anyway.
+
+**Test.** `DeltaTableTest.ignoresATruncatedLogCompactionFile` lost a row before the fix. The tester's script passes.
+
+**Cost.** Every commit since the last checkpoint is read. This was not timed.
