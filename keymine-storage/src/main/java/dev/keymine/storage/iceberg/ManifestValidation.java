@@ -6,14 +6,18 @@ import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -26,6 +30,9 @@ import org.apache.iceberg.SnapshotSummary;
 record ManifestValidation(TablePaths paths, Snapshot snapshot) {
   private static final int MAX_CONCURRENT_READS = 8;
   private static final int DELETED_STATUS = 2;
+
+  /** What a codec makes of no bytes. A larger block has records, and its count is corrupt. */
+  private static final int MAX_EMPTY_BLOCK_BYTES = 32;
 
   void checkManifests() {
     if (snapshot.manifestListLocation() != null) {
@@ -93,25 +100,38 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
 
   /** Throws {@code INVALID_INPUT} unless the last block of the Avro file is complete. */
   private long countRecords(FileReference file, Predicate<GenericRecord> filter) {
-    try (SeekableStream input = new SeekableStream(paths.store().openFile(file));
-        DataFileReader<GenericRecord> reader =
-            new DataFileReader<>(
-                new SeekableByteArrayInput(input.readAllBytes()), new GenericDatumReader<>())) {
-      long recordCount = 0;
-      for (GenericRecord record = null; reader.hasNext(); ) {
-        record = reader.next(record);
-        recordCount += filter.test(record) ? 1 : 0;
+    try (SeekableStream input = new SeekableStream(paths.store().openFile(file))) {
+      byte[] content = input.readAllBytes();
+      try (DataFileReader<GenericRecord> reader =
+          new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
+        long recordCount = 0;
+        for (GenericRecord record = null; reader.hasNext(); ) {
+          record = reader.next(record);
+          recordCount += filter.test(record) ? 1 : 0;
+        }
+        if (reader.previousSync() != file.sizeBytes()
+            && !isEmptyBlock(
+                Arrays.copyOfRange(content, (int) reader.previousSync(), content.length))) {
+          throw new IOException("it ends inside a block");
+        }
+        return recordCount;
       }
-      if (reader.previousSync() != file.sizeBytes()) {
-        throw new IOException("it ends inside a block");
-      }
-      return recordCount;
     } catch (IOException | AvroRuntimeException e) {
       throw InputErrors.createInvalidInput(
           file.path(),
           "the Avro file is truncated or corrupt: "
               + Objects.requireNonNullElse(e.getMessage(), "it ends early"));
     }
+  }
+
+  /** Avro's reader stops at a block without records, which PyIceberg writes into an empty list. */
+  private static boolean isEmptyBlock(byte[] bytes) throws IOException {
+    BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
+    long recordCount = decoder.readLong();
+    long sizeBytes = decoder.readLong();
+    return recordCount == 0
+        && sizeBytes <= MAX_EMPTY_BLOCK_BYTES
+        && decoder.inputStream().available() == sizeBytes + DataFileConstants.SYNC_SIZE;
   }
 
   private FileReference getFile(String location) {

@@ -235,6 +235,23 @@ class IcebergTableTest {
         .hasMessageContainingAll(manifest.getFileName().toString(), "corrupt");
   }
 
+  /** PyIceberg writes one such block into a manifest list without manifests. */
+  @Test
+  void readsAManifestListThatEndsWithAnEmptyBlock() throws Exception {
+    Path list = Path.of(table.currentSnapshot().manifestListLocation());
+    String text = Files.readString(list, StandardCharsets.ISO_8859_1);
+    String syncMarker = text.substring(text.length() - 16);
+    // No records, and the two bytes of an empty deflate stream.
+    String emptyBlock = "\0\4\3\0" + syncMarker;
+    Files.writeString(list, text + emptyBlock, StandardCharsets.ISO_8859_1);
+    assertThat(readLines(resolveTable())).containsExactly("1,a");
+
+    // Iceberg's reader would stop at that block, and miss the manifests after it.
+    String block = text.substring(text.indexOf(syncMarker) + syncMarker.length());
+    Files.writeString(list, text + emptyBlock + block, StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> readLines(resolveTable())).hasMessageContaining("corrupt");
+  }
+
   @Test
   void refusesTheNameOfAMetadataTable() {
     IcebergCatalogs catalogs = new IcebergCatalogs(directory.resolve("catalogs"));
