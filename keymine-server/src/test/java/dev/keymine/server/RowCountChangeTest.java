@@ -213,6 +213,22 @@ class RowCountChangeTest {
         .isEqualTo("failed same-2027-01-02");
   }
 
+  /** The second load is either within the limits of the first, or has failed its check. */
+  @ParameterizedTest
+  @CsvSource({"201, false", "5, true"})
+  void keepsThePassOfALoadThatIsCreatedAgain(int rowCount, boolean isChecked) throws Exception {
+    String series = "again-" + isChecked;
+    checkNewSnapshot(series + "-2027-01-01", 100, DECREASE_CONTRACT);
+    checkNewSnapshot(series + "-2027-01-02", 200, DECREASE_CONTRACT);
+    deleteObject("/snapshots/" + series + "-2027-01-02");
+    createSnapshot(series + "-2027-01-02", rowCount);
+    if (isChecked) {
+      runCheck(series + "-2027-01-02", DECREASE_CONTRACT, nightly);
+    }
+    assertThat(checkNewSnapshot(series + "-2027-01-03", 100, DECREASE_CONTRACT))
+        .isEqualTo("failed " + series + "-2027-01-02");
+  }
+
   @Test
   void refusesATemporarySnapshotWithoutAPreviousOne() throws Exception {
     String name = "python-0123456789ab";

@@ -123,20 +123,28 @@ public final class BaselineSelector {
         Stream.concat(history.deletedSnapshots().stream(), existing.stream())
             .filter(member -> member.access().owner().equals(current.access().owner()))
             .toList();
-    List<Member> earlier = listEarlierSnapshots(members);
+    Set<String> failedIds =
+        new LatestChecks(checks)
+            .listChecks().stream()
+                .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
+                .map(job -> job.submission().snapshotId())
+                .collect(Collectors.toSet());
+    List<Member> earlier = listEarlierSnapshots(members, approvals, failedIds);
     if (findLastIndex(earlier, recorded, _ -> true) < 0) {
       Member lost = findBaselineOfOlderFailure(checks, members);
       if (lost != null) {
         approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
-        earlier = listEarlierSnapshots(Stream.concat(Stream.of(lost), members.stream()).toList());
+        earlier =
+            listEarlierSnapshots(
+                Stream.concat(Stream.of(lost), members.stream()).toList(), approvals, failedIds);
       }
     }
     checkUnambiguous(members, earlier.isEmpty());
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, checks);
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, failedIds);
   }
 
   private Member selectSnapshot(
-      List<Member> earlier, List<Approval> approvals, List<JobRecord> checks) {
+      List<Member> earlier, List<Approval> approvals, Set<String> failedIds) {
     int start =
         findLastIndex(earlier, approvals, this::hasSameLimits) < 0
             ? findLastIndex(earlier, approvals, _ -> true)
@@ -148,12 +156,6 @@ public final class BaselineSelector {
       candidates = earlier.stream().skip(start).filter(member -> approvedIds.contains(member.id()));
     } else {
       // The rule is new to the series, so no snapshot can have passed it yet.
-      Set<String> failedIds =
-          new LatestChecks(checks)
-              .listChecks().stream()
-                  .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
-                  .map(job -> job.submission().snapshotId())
-                  .collect(Collectors.toSet());
       boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
       candidates =
           earlier.stream().filter(member -> hasOnlyFailures || !failedIds.contains(member.id()));
@@ -182,20 +184,30 @@ public final class BaselineSelector {
    *
    * @param members with the latest snapshot of each name last
    */
-  private List<Member> listEarlierSnapshots(List<Member> members) {
+  private List<Member> listEarlierSnapshots(
+      List<Member> members, List<Approval> approvals, Set<String> failedIds) {
     record Entry(Member member, SeriesName name) {}
-    // A snapshot replaces the deleted one of its name, unless it has the same row count, for which
-    // that one's pass still counts. Without a version, it succeeds that one.
+    // A snapshot replaces the deleted one of its name. That one's pass still counts if the new one
+    // is within the limits of it, or has failed its check. Without a version, it succeeds that one.
     boolean hasVersion = !name.version().isEmpty();
+    Set<String> approvedIds =
+        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
     Map<String, Member> membersById = new LinkedHashMap<>();
-    Map<String, Long> rowCountsByName = new HashMap<>();
+    Map<String, Member> latestByName = new HashMap<>();
     for (Member member : members) {
       membersById.put(member.id(), member);
-      rowCountsByName.put(member.name(), member.rowCount());
+      latestByName.put(member.name(), member);
     }
+    Predicate<Member> isRetained =
+        member -> {
+          Member latest = Objects.requireNonNull(latestByName.get(member.name()));
+          return latest.id().equals(member.id())
+              || (approvedIds.contains(member.id())
+                  && (failedIds.contains(latest.id())
+                      || rule.allowsChange(member.rowCount(), latest.rowCount())));
+        };
     return membersById.values().stream()
-        .filter(member ->
-            !hasVersion || Objects.equals(rowCountsByName.get(member.name()), member.rowCount()))
+        .filter(member -> !hasVersion || isRetained.test(member))
         .map(member -> new Entry(member, SeriesName.parseName(member.name())))
         .filter(entry -> entry.name.hasSameSeries(name))
         .filter(entry ->
