@@ -94,6 +94,25 @@ def create_slow_leader(successful_attempt: int | None) -> Responder:
     return respond
 
 
+def test_repeats_a_request_whose_connection_is_silent(
+    start_server: ServerFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("keymine.transport._FIRST_GET_TIMEOUT_SECONDS", 0.5)
+    is_first = iter([True])
+    test_end = threading.Event()
+
+    def respond(path: str) -> bytes:
+        if path == "/health":
+            return format_response(200, {"leader": True})
+        if next(is_first, False):
+            test_end.wait(20)
+            return format_response(200, {"id": "late"})
+        return CHUNKED_RESPONSE
+
+    assert create_transport(start_server(respond), 60).fetch_json(LIST_JOBS) == {"id": "1"}
+    test_end.set()
+
+
 def test_does_not_count_the_leaders_work_as_retry_time(start_server: ServerFactory) -> None:
     transport = create_transport(start_server(create_slow_leader(3)), 0.5)
     assert transport.fetch_json(LIST_JOBS) == {"id": "1"}

@@ -22,6 +22,9 @@ JsonObject = dict[str, Any]
 
 _PROBE_INTERVAL_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 3.0
+_FIRST_GET_TIMEOUT_SECONDS = 90.0
+"""Exceeds the longest poll. A download can take longer to start, so each expiry extends it."""
+_GET_TIMEOUT_FACTOR = 4
 _RETRY_DELAY_SECONDS = 0.1
 _BLOCK_BYTES = 1 << 18
 _MAX_TIMEOUT_RESTART_COUNT = 3
@@ -86,16 +89,20 @@ class Transport:
         deadline = None
         attempt_count = 0
         restart_count = 0
+        # A repeated scan reads its files again, so only the probes limit other methods.
+        timeout = _FIRST_GET_TIMEOUT_SECONDS if request.method == "GET" else None
         while True:
             url = self._leader_url
             confirmed = threading.Event()
             try:
-                return self._attempt_request(url, request, read_body, confirmed)
+                return self._attempt_request(url, request, read_body, confirmed, timeout)
             except ssl.SSLCertVerificationError as error:
                 message = f"The certificate of {url} is not trusted; check ca_certificate"
                 raise KeymineError("unauthenticated", message) from error
             except (_RetryableError, OSError, http.client.HTTPException) as error:
                 attempt_count += 1
+                if timeout and isinstance(error, TimeoutError) and confirmed.is_set():
+                    timeout *= _GET_TIMEOUT_FACTOR
                 # The time for which the leader has worked, as on a scan, is not retry time.
                 if confirmed.is_set() and restart_count < _MAX_TIMEOUT_RESTART_COUNT:
                     restart_count += 1
@@ -116,6 +123,7 @@ class Transport:
         request: Request,
         read_body: Callable[[http.client.HTTPResponse], T],
         confirmed: threading.Event,
+        timeout: float | None,
     ) -> T:
         headers = {"Authorization": f"Bearer {self._config.token}"}
         with contextlib.ExitStack() as resources:
@@ -128,8 +136,7 @@ class Transport:
                 body = json.dumps(request.body)
                 headers["Content-Type"] = "application/json"
             connection = resources.enter_context(self._open_connection(url))
-            # A scan takes any time, so the probes replace the timeout.
-            connection.sock.settimeout(None)
+            connection.sock.settimeout(timeout)
             resources.enter_context(self._monitor_leader(url, connection.sock, confirmed))
             connection.request(request.method, request.format_target(), body, headers)
             response = connection.getresponse()

@@ -25,6 +25,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's commands against mock coordinators that are slow, fail or are outdated. */
@@ -57,6 +58,23 @@ class ScriptedCoordinatorTest {
 
     assertBackupEquals(backup);
     assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  @Timeout(150)
+  void abandonsAConnectionThatIsSilentBeforeItsHeader() throws IOException {
+    byte[] backup = createBackup(1);
+    startCoordinator(
+        "coordinator-0",
+        exchange -> {
+          if (requestCount.incrementAndGet() == 1) {
+            Futures.await(testEnd);
+          } else {
+            sendResponse(exchange, 200, backup);
+          }
+        });
+
+    assertBackupEquals(backup);
   }
 
   @Test
