@@ -7,6 +7,7 @@ from uuid import UUID
 
 import numpy
 import pandas
+import polars
 import pyarrow.parquet
 import pytest
 
@@ -137,3 +138,11 @@ def test_refuses_numbers_or_times_without_a_common_type_outside_a_profile(
         open_table_file(frame),
     ):
         pass
+
+
+def test_stores_the_128_bit_integers_of_polars_as_decimals() -> None:
+    column = polars.Series([255, 256, -(10**20)], dtype=polars.Int128)
+    frame = polars.DataFrame({"a": column}).with_columns(s=polars.struct("a"))
+    assert read_columns(frame) == {"a": column.to_list(), "s.a": column.to_list()}
+    with pytest.raises(ValueError, match="38 digits"):
+        read_columns(polars.DataFrame({"a": polars.Series([10**38], dtype=polars.Int128)}))

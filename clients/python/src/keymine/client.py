@@ -10,6 +10,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Literal
 
+from keymine.category_order import check_category_order
 from keymine.config import load_config
 from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
@@ -286,6 +287,7 @@ class Client:
         allow_repr: bool = False,
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
+        check_category_order(table, options)
         with contextlib.ExitStack() as stack:
             snapshot = stack.enter_context(self._open_snapshot(table, allow_repr))
             others = {

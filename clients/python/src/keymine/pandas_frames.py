@@ -58,6 +58,20 @@ def list_columns(frame: Any) -> dict[str, Any]:
     return levels | columns
 
 
+def list_reordered_columns(frame: Any) -> list[str]:
+    """Returns the ordered categorical columns whose stored values have another order."""
+    return [
+        name
+        for name, column in list_columns(frame).items()
+        if isinstance(column.dtype, pandas.CategoricalDtype)
+        and column.cat.ordered
+        and (
+            isinstance(column.cat.categories, pandas.IntervalIndex)
+            or not column.cat.categories.is_monotonic_increasing
+        )
+    ]
+
+
 def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     """Returns ``column``, as text if no Arrow type keeps its values."""
     # The kind "O" includes periods, and the intervals of pandas.cut.

@@ -14,4 +14,30 @@ def write_frame(frame: Any, path: Path) -> None:
     for name, column_type in schema.items():
         if column_type == polars.Object:
             raise create_column_error(name, column_type, "it holds Python objects")
-    frame.lazy().sink_parquet(path)
+    stored_types = {name: convert_type(column_type) for name, column_type in schema.items()}
+    changed_types = {name: each for name, each in stored_types.items() if each != schema[name]}
+    try:
+        frame.lazy().cast(changed_types).sink_parquet(path)
+    except (polars.exceptions.InvalidOperationError, polars.exceptions.ComputeError) as error:
+        if not changed_types:
+            raise
+        raise ValueError(
+            f"The 128-bit integers of {list(changed_types)} may have at most 38 digits: {error}"
+        ) from error
+
+
+def convert_type(column_type: Any) -> Any:
+    """Replaces 128-bit integers, which Polars would store as little-endian bytes."""
+    if isinstance(column_type, polars.Struct):
+        return polars.Struct({each.name: convert_type(each.dtype) for each in column_type.fields})
+    # Older releases of Polars lack these types.
+    return polars.Decimal(38, 0) if str(column_type) in ("Int128", "UInt128") else column_type
+
+
+def list_reordered_columns(frame: Any) -> list[str]:
+    """Returns the enum columns whose texts have another order."""
+    return [
+        name
+        for name, column_type in frame.collect_schema().items()
+        if isinstance(column_type, polars.Enum) and not column_type.categories.is_sorted()
+    ]

@@ -1,0 +1,47 @@
+"""Refuses to compare categories by order, since Parquet stores their values without their order."""
+
+import re
+from collections.abc import Iterator, Mapping
+
+from keymine.tables import PandasFrame, PolarsFrame
+
+_CONDITION = r"""(?<!\w){0}["`]?\s*(<(?!>)|>|(not\s+)?between\b)|(<|(?<!<)>)=?\s*["`]?{0}(?!\w)"""
+# A contract that is YAML text is searched as one condition.
+_PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION, "contract": _CONDITION}
+
+
+def check_category_order(table: object, options: Mapping[str, object]) -> None:
+    """Raises if a job's ``options`` order a column of ``table`` that has its own order."""
+    for name in _list_reordered_columns(table):
+        for option, text in _list_texts("", options):
+            pattern = _PATTERNS_BY_OPTION.get(option)
+            if pattern and re.search(pattern.format(re.escape(name)), text, re.IGNORECASE):
+                raise ValueError(
+                    f"Column {name!r} has ordered categories, which {option} would compare by"
+                    " their text; use a column of their codes, or list the categories with IN"
+                )
+
+
+def _list_reordered_columns(table: object) -> list[str]:
+    # Each module imports an optional dependency.
+    if isinstance(table, PolarsFrame):
+        from keymine import polars_frames
+
+        return polars_frames.list_reordered_columns(table)
+    if isinstance(table, PandasFrame):
+        from keymine import pandas_frames
+
+        return pandas_frames.list_reordered_columns(table)
+    return []
+
+
+def _list_texts(key: str, value: object) -> Iterator[tuple[str, str]]:
+    """Yields each string in ``value`` with the nearest key above it."""
+    if isinstance(value, str):
+        yield key, value
+    elif isinstance(value, Mapping):
+        for child_key, child in value.items():
+            yield from _list_texts(child_key, child)
+    elif isinstance(value, list | tuple):
+        for child in value:
+            yield from _list_texts(key, child)

@@ -1,0 +1,13 @@
+# W60: 128-bit integers of Polars were compared as bytes
+
+**Found by** an independent tester of the clients. `polars.read_csv` infers that type for ids of 20 digits.
+
+**How it showed.** `keep_by="version desc"` kept 255 and marked 256 for removal, and a join with `Int64` had no rows.
+
+**Cause.** Polars writes the type as little-endian bytes without a logical type.
+
+**Fix.** The client casts it to `Decimal(38, 0)`, in structs too, and refuses a value of 39 digits.
+
+**What remains.** A Parquet file that Polars has written itself declares a binary column, and is read as one.
+
+**Test.** `test_stores_the_128_bit_integers_of_polars_as_decimals` failed before the fix. The tester's script passes.
