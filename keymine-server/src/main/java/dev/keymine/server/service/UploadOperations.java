@@ -178,6 +178,7 @@ final class UploadOperations {
       log.submitCommand(new Command.BeginUpload(upload.id()));
       int requiredCount = Math.min(placement.getRequiredCopyCount(), selectedIds.size());
       String digest = copyContent(caller, request, upload, content, workerIds, requiredCount);
+      excludeUnreadableCopies(upload, workerIds, requiredCount);
       snapshot = new SnapshotRecord(scanUpload(caller, request, upload, workerIds), digest);
       checkCopyCount(snapshot.view().snapshot().shards().getFirst().locations().size());
       if (isAbandoned.getAsBoolean()) {
@@ -368,12 +369,33 @@ final class UploadOperations {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  private static void awaitWrites(
-      Map<String, CompletableFuture<Acknowledgement>> writes,
-      List<String> workerIds,
-      int requiredCount) {
-    for (Map.Entry<String, CompletableFuture<Acknowledgement>> write :
-        Map.copyOf(writes).entrySet()) {
+  /**
+   * Removes from {@code workerIds} each worker that cannot read its copy in time. The scan
+   * tolerates no unreadable copy, and has no timeout.
+   */
+  private void excludeUnreadableCopies(Upload upload, List<String> workerIds, int requiredCount) {
+    Transport fileTransport = UploadTransport.createForFile(transport, upload);
+    Map<String, CompletableFuture<ComputeChecksum.Result>> reads = new HashMap<>();
+    for (String workerId : workerIds) {
+      reads.put(workerId, fileTransport.send(workerId, new ComputeChecksum(upload.getPath())));
+    }
+    try {
+      awaitWrites(reads, workerIds, requiredCount);
+    } catch (KeymineException failure) {
+      if (failure.getCode() == ErrorCode.CANCELLED) {
+        throw failure;
+      }
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "Fewer than %d workers can read their copy of the file; retry: %s"
+              .formatted(requiredCount, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private static <R> void awaitWrites(
+      Map<String, CompletableFuture<R>> writes, List<String> workerIds, int requiredCount) {
+    for (Map.Entry<String, CompletableFuture<R>> write : Map.copyOf(writes).entrySet()) {
       String workerId = write.getKey();
       try {
         Futures.await(write.getValue());

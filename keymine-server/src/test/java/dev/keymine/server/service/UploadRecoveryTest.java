@@ -18,6 +18,7 @@ import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.client.json.JobJson;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.server.Fixtures;
@@ -193,6 +194,27 @@ class UploadRecoveryTest {
         new ByteArrayInputStream((CONTENT + "4,\"").getBytes(StandardCharsets.UTF_8));
     assertThatThrownBy(() -> uploadFile("malformed", UploadRequest.DEFAULT_LIFETIME, malformed))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+  }
+
+  @Test
+  void skipsAWorkerThatCannotReadItsCopy() {
+    ByteArrayInputStream content =
+        new ByteArrayInputStream(CONTENT.getBytes(StandardCharsets.UTF_8)) {
+          /** The leader reads a single byte after the last chunk, to find the end. */
+          @Override
+          public synchronized int read() {
+            waitUntil(() -> findAnyCopy("orders.csv").isPresent());
+            // A deletion before the worker's sync would fail the write instead of the read.
+            Futures.sleep(Duration.ofSeconds(1));
+            assertDoesNotThrow(() -> Files.delete(findAnyCopy("orders.csv").orElseThrow()));
+            return super.read();
+          }
+        };
+
+    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME, content);
+
+    assertCompletes("orders");
+    waitUntil("the copy is replaced", () -> listIntactCopies(upload).size() >= 3);
   }
 
   @Test
