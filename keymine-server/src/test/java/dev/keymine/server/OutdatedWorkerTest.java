@@ -50,4 +50,39 @@ class OutdatedWorkerTest {
       TestApi.requireBody(api.sendJson("POST", "/snapshots", request.formatted(1), token));
     }
   }
+
+  @Test
+  void ignoresTheVersionOfAnEarlierProcessAtTheSameAddress(@TempDir Path directory)
+      throws Exception {
+    // Without handlers, this node refuses every request, as an old release refuses some.
+    try (TestApi api = new TestApi(new TestCluster(directory, 1, 1));
+        SocketTransport outdated =
+            api.getCluster().startTransport("worker-1", new RequestRouter())) {
+      outdated.call(
+          "coordinator-0",
+          new Heartbeat(
+              new WorkerRegistration(
+                  new WorkerCapacity("worker-1", 1, 1),
+                  "earlier",
+                  "127.0.0.1",
+                  outdated.getLocalAddress().getPort(),
+                  1),
+              true,
+              null,
+              0,
+              List.of(),
+              List.of(),
+              List.of(),
+              new WorkerReport(Version.CURRENT, 1, 1)));
+      api.getCluster().waitForLiveWorkers(1);
+      Files.writeString(api.getCluster().getDataRoot("worker-0").resolve("table.csv"), "id\n1\n");
+
+      TestApi.requireBody(
+          api.sendJson(
+              "POST",
+              "/snapshots",
+              "{'name': 'table', 'path': 'table.csv', 'expect_shards': 1}",
+              api.getCluster().getAdminToken()));
+    }
+  }
 }

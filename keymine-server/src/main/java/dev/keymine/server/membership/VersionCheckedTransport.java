@@ -27,7 +27,13 @@ public record VersionCheckedTransport(Transport transport, WorkerDirectory direc
     }
     WorkerReport report = directory.findReport(nodeId);
     if (report != null && Version.haveSameSources(report.version(), Version.CURRENT)) {
-      return transport.send(nodeId, request);
+      // The report is of an earlier process if an old release, whose heartbeats cannot be decoded,
+      // has started at the same address.
+      if (directory.getLiveness(nodeId) != WorkerDirectory.Liveness.DEAD
+          || directory.probeProcess(nodeId)) {
+        return transport.send(nodeId, request);
+      }
+      report = null;
     }
     return CompletableFuture.failedFuture(
         new KeymineException(

@@ -310,6 +310,15 @@ public final class WorkerDirectory {
     return heartbeat == null ? null : heartbeat.report();
   }
 
+  /** Blocks, and returns whether the process that this leader knows as the worker answers. */
+  boolean probeProcess(String workerId) {
+    Session session;
+    synchronized (this) {
+      session = sessions.get(workerId);
+    }
+    return session != null && probe.test(session.registration);
+  }
+
   /** Returns what the driver of a running job last reported. */
   public synchronized @Nullable JobProgress findProgress(JobRecord job) {
     Heartbeat heartbeat = findLastHeartbeat(job.getPlacement().workerId());
