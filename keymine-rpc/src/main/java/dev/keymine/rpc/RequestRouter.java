@@ -6,11 +6,18 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Dispatches requests by type. Handlers run on a virtual thread each, and may block. */
 public final class RequestRouter {
   private final Map<Class<?>, Function<Request<?>, ?>> handlers = new ConcurrentHashMap<>();
+  private volatile Consumer<RuntimeException> failureListener = _ -> {};
+
+  /** {@code listener} runs on the thread of a handler that has failed, before the reply is sent. */
+  public void setFailureListener(Consumer<RuntimeException> listener) {
+    failureListener = listener;
+  }
 
   public <R, Q extends Request<R>> void register(Class<Q> type, Function<Q, R> handler) {
     handlers.put(type, request -> handler.apply(type.cast(request)));
@@ -28,6 +35,11 @@ public final class RequestRouter {
           ErrorCode.INVALID_ARGUMENT,
           "No handler for request type " + request.getClass().getName());
     }
-    return (R) handler.apply(request);
+    try {
+      return (R) handler.apply(request);
+    } catch (RuntimeException e) {
+      failureListener.accept(e);
+      throw e;
+    }
   }
 }

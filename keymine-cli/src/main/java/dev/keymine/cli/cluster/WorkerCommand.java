@@ -155,6 +155,10 @@ public final class WorkerCommand extends NodeCommand {
                 addresses,
                 WorkerConfig.computeDriverMemoryBytes(heapBytes, poolBytes)),
             credentials);
+    // The workers of a cluster that ends with its owner share one disk, so none could take over.
+    if (ownerPid == null) {
+      node.monitorDisk(WorkerNode.DISK_TIMEOUT);
+    }
     // A cluster that ends with its owner runs one job at once, so it has no idle time to use.
     if (poolBytes >= MIN_WARM_UP_POOL_BYTES && ownerPid == null && !skipWarmUp) {
       node.keepPeersConnected();

@@ -15,6 +15,7 @@ final class Acceptor implements EventLoop.Handler {
   /** Bounds the sockets that unauthenticated clients hold; further ones wait in the backlog. */
   private static final int MAX_HANDSHAKES = 4096;
 
+  private final EventLoop loop;
   private final ServerSocketChannel listener;
   private final Handshake handshake;
   private final Function<Handshake.Peer, ServerConnection> connectionFactory;
@@ -28,6 +29,7 @@ final class Acceptor implements EventLoop.Handler {
       Handshake handshake,
       Function<Handshake.Peer, ServerConnection> connectionFactory)
       throws IOException {
+    this.loop = loop;
     this.listener = listener;
     this.handshake = handshake;
     this.connectionFactory = connectionFactory;
@@ -42,7 +44,11 @@ final class Acceptor implements EventLoop.Handler {
         if (channel == null) {
           return;
         }
-        startHandshake(channel);
+        if (loop.isSuspended()) {
+          EventLoop.closeChannel(channel);
+        } else {
+          startHandshake(channel);
+        }
       }
     } catch (IOException | OutOfMemoryError e) {
       TransportLog.logWarning("Cannot accept a connection: " + e);

@@ -75,6 +75,7 @@ abstract class Connection implements EventLoop.Handler, FrameDecoder.Listener {
     if (key == null || closed) {
       return;
     }
+    loop.requireNotSuspended();
     SocketChannel channel = (SocketChannel) key.channel();
     // One buffer each way, so that the loop's connections take turns.
     if ((readyOperations & SelectionKey.OP_READ) != 0) {
@@ -89,6 +90,7 @@ abstract class Connection implements EventLoop.Handler, FrameDecoder.Listener {
 
   @Override
   public final void handleTick() throws IOException {
+    loop.requireNotSuspended();
     if (checkLiveness(readSinceTick) && key != null && !wroteSinceTick && encoder.isEmpty()) {
       sendControlFrame(FrameHeader.Type.HEARTBEAT, 0);
     }

@@ -42,8 +42,9 @@ final class ConnectionPool {
     boolean submitted =
         loop.submitTask(() -> {
           try {
+            loop.requireNotSuspended();
             selectConnection(call).startCall(call, request);
-          } catch (RuntimeException | Error e) {
+          } catch (IOException | RuntimeException | Error e) {
             call.failWith(e);
           }
         });

@@ -37,6 +37,7 @@ final class EventLoop implements AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean awake = new AtomicBoolean();
   private volatile boolean stopped;
+  private volatile boolean suspended;
 
   // Used only by the loop's thread.
   private final IoBuffers buffers = new IoBuffers();
@@ -56,6 +57,21 @@ final class EventLoop implements AutoCloseable {
       selector.wakeup();
     }
     return !(stopped && tasks.remove(task));
+  }
+
+  /** See {@link SocketTransport#setSuspended}. Any thread may call this. */
+  void setSuspended(boolean isSuspended) {
+    suspended = isSuspended;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void requireNotSuspended() throws IOException {
+    if (suspended) {
+      throw new IOException("The transport of this node is suspended");
+    }
   }
 
   void addHandler(Handler handler) {

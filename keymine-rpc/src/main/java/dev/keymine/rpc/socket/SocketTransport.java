@@ -91,6 +91,15 @@ public final class SocketTransport implements Transport, AutoCloseable {
     }
   }
 
+  /**
+   * While suspended, this node is cut off from all others: it sends no further frame, and closes
+   * its connections within one tick. Requests to and from it fail with {@code UNAVAILABLE}, even if
+   * their handlers are blocked. Requests to itself continue.
+   */
+  public void setSuspended(boolean isSuspended) {
+    loops.forEach(loop -> loop.setSuspended(isSuspended));
+  }
+
   /** Closes all connections. Outstanding requests fail with {@code UNAVAILABLE}. */
   @Override
   public void close() {

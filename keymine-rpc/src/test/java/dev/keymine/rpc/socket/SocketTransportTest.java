@@ -164,6 +164,22 @@ final class SocketTransportTest {
   }
 
   @Test
+  void failsBlockedAndNewRequestsWhileSuspended() {
+    SocketTransport server = startNode("server");
+    SocketTransport client = startNode("client");
+    CompletableFuture<Acknowledgement> blocked = client.send("server", createBlock(SMALL_JOB, 1));
+    waitUntil(() -> handledCount.get() == 1);
+
+    server.setSuspended(true);
+    assertFailure(blocked, ErrorCode.UNAVAILABLE, "server");
+    assertFailure(client.send("server", new Greet("")), ErrorCode.UNAVAILABLE, "server");
+    assertFailure(server.send("client", new Greet("")), ErrorCode.UNAVAILABLE, "suspended");
+
+    server.setSuspended(false);
+    assertThat(client.call("server", new Greet("resumed"))).isEqualTo("resumed2");
+  }
+
+  @Test
   void preservesErrorCodes() {
     startNode("server");
     SocketTransport client = startNode("client");

@@ -16,12 +16,17 @@ import dev.keymine.server.service.ReplicatedClusterService;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.StateCodec;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator: the replicated state, the scheduler and the HTTP API. */
 public final class CoordinatorNode implements AutoCloseable {
+  /** The commit timeout: a leader whose write blocks for longer confirms no command anyway. */
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(30);
+
   private final NodeLifetime lifetime;
   private final ClusterService service;
 
@@ -69,6 +74,7 @@ public final class CoordinatorNode implements AutoCloseable {
     RequestRouter router = new RequestRouter();
     DeferredTransport transport = new DeferredTransport();
     List<String> memberIds = config.members().stream().map(CoordinatorConfig.Member::id).toList();
+    AtomicBoolean isLeader = new AtomicBoolean();
     ReplicatedStore store =
         lifetime.addResource(
             ReplicatedStore.start(
@@ -76,20 +82,46 @@ public final class CoordinatorNode implements AutoCloseable {
                 state,
                 transport,
                 router,
-                _ -> changeSignal.notifyWaiter()));
+                leadership -> {
+                  isLeader.set(leadership.isLeader());
+                  changeSignal.notifyWaiter();
+                }));
     var _ = store.getFailure().thenAccept(lifetime::reportFailure);
     LeaderLoop leaderLoop =
         lifetime.addResource(
             new LeaderLoop(state, store, transport, changeSignal, config.heapBytes()));
     leaderLoop.start(router);
-    transport.connect(
+    SocketTransport sockets =
         lifetime.addResource(
             SocketTransport.start(
                 config.transport(),
                 credentials,
                 router,
-                nodeId -> resolveAddress(config, state, nodeId))));
+                nodeId -> resolveAddress(config, state, nodeId)));
+    transport.connect(sockets);
+    if (memberIds.size() > 1) {
+      lifetime.addResource(monitorDisk(config, sockets, isLeader));
+    }
     return new ReplicatedClusterService(config, adminToken, state, store, leaderLoop);
+  }
+
+  /**
+   * Cuts off a leader whose disk hangs, until the disk answers, so that the others elect a new one.
+   * A follower stays connected, since a member that restarts needs its status. A failed disk needs
+   * no action here: a coordinator that cannot write its log exits.
+   */
+  private static DiskMonitor monitorDisk(
+      CoordinatorConfig config, SocketTransport sockets, AtomicBoolean isLeader) {
+    return DiskMonitor.start(
+        config.stateDirectory().resolve("disk.probe"),
+        DISK_TIMEOUT,
+        health -> {
+          if (health != DiskMonitor.Health.HUNG) {
+            sockets.setSuspended(false);
+          } else if (isLeader.get()) {
+            sockets.setSuspended(true);
+          }
+        });
   }
 
   private static @Nullable InetSocketAddress resolveAddress(

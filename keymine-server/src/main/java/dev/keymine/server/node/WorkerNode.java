@@ -1,8 +1,11 @@
 package dev.keymine.server.node;
 
 import dev.keymine.api.JobProgress;
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.result.Explanation;
 import dev.keymine.common.ComputePool;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.WorkerEngine;
 import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.discovery.DiscoveryJob;
@@ -30,20 +33,33 @@ import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WorkerAgent;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A worker: the engine's operators, the drivers that it hosts, and its link to the leader. */
 public final class WorkerNode implements AutoCloseable {
+  /** Twice the time after which Linux gives up on a command to a SCSI or NVMe disk. */
+  public static final Duration DISK_TIMEOUT = Duration.ofSeconds(60);
+
   private final NodeLifetime lifetime = new NodeLifetime();
   private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
 
   private final CompletableFuture<ComputePool> computePool = new CompletableFuture<>();
   private final CompletableFuture<PeerConnector> peerConnector = new CompletableFuture<>();
 
-  private WorkerNode() {}
+  private final CompletableFuture<SocketTransport> socketTransport = new CompletableFuture<>();
+  private final Path probeFile;
+  private volatile @Nullable DiskMonitor diskMonitor;
+
+  private WorkerNode(Path cacheDirectory) {
+    probeFile =
+        cacheDirectory.toAbsolutePath().resolveSibling(cacheDirectory.getFileName() + ".probe");
+  }
 
   /** Returns once the port is open. The worker registers as soon as the cluster has a leader. */
   public static WorkerNode start(WorkerConfig config, NodeCredentials credentials) {
@@ -53,7 +69,7 @@ public final class WorkerNode implements AutoCloseable {
   /** Starts a worker whose drivers run {@code runner} instead of the search. */
   public static WorkerNode start(
       WorkerConfig config, NodeCredentials credentials, JobRunner runner) {
-    WorkerNode node = new WorkerNode();
+    WorkerNode node = new WorkerNode(config.engine().cacheDirectory());
     try {
       node.startServices(config, credentials, runner);
       return node;
@@ -77,6 +93,20 @@ public final class WorkerNode implements AutoCloseable {
   public void keepPeersConnected() {
     Thread thread = Thread.startVirtualThread(peerConnector.join()::maintainConnections);
     lifetime.addResource(thread::interrupt);
+  }
+
+  /**
+   * Cuts this worker off while its disk fails, or has blocked a write for {@code timeout}, so that
+   * the leader and the drivers treat it as down.
+   */
+  public void monitorDisk(Duration timeout) {
+    SocketTransport sockets = socketTransport.join();
+    diskMonitor =
+        lifetime.addResource(
+            DiskMonitor.start(
+                probeFile,
+                timeout,
+                health -> sockets.setSuspended(health != DiskMonitor.Health.HEALTHY)));
   }
 
   /** Returns when the node is closed, or throws if another process has its id. */
@@ -104,10 +134,11 @@ public final class WorkerNode implements AutoCloseable {
     DriverHost driverHost =
         new DriverHost(
             (specification, listener) ->
-                ComputedResult.runJob(context, specification, listener, runner),
+                runDriver(() -> ComputedResult.runJob(context, specification, listener, runner)),
             leader,
             membership);
     RequestRouter router = new RequestRouter();
+    router.setFailureListener(this::checkDiskAfterFailure);
     engine.registerHandlers(router);
     uploads.registerHandlers(router);
     router.register(IdentifyWorker.class, _ -> registration.join());
@@ -124,6 +155,7 @@ public final class WorkerNode implements AutoCloseable {
                   return coordinator == null ? membership.resolveAddress(nodeId) : coordinator;
                 }));
     transport.connect(sockets);
+    socketTransport.complete(sockets);
     registration.complete(
         new WorkerRegistration(
             engine.getCapacity(),
@@ -159,6 +191,36 @@ public final class WorkerNode implements AutoCloseable {
             engine::listSegments,
             context.memory()::getReservedBytes,
             config.engine().cacheDirectory()));
+  }
+
+  private ComputedResult runDriver(Supplier<ComputedResult> job) {
+    ComputedResult result;
+    try {
+      result = job.get();
+    } catch (RuntimeException e) {
+      checkDiskAfterFailure(e);
+      throw e;
+    }
+    if (result.summary().partialReason() == PartialReason.DISK_FULL) {
+      checkDisk();
+    }
+    return result;
+  }
+
+  /** An I/O error has one of these codes, which end a job. */
+  private void checkDiskAfterFailure(RuntimeException failure) {
+    ErrorCode code = KeymineException.from(failure).getCode();
+    if (code == ErrorCode.DISK_FULL || code == ErrorCode.INTERNAL) {
+      checkDisk();
+    }
+  }
+
+  /** If the disk has failed, this worker is cut off before it can report the consequences. */
+  private void checkDisk() {
+    DiskMonitor monitor = diskMonitor;
+    if (monitor != null) {
+      monitor.awaitProbe();
+    }
   }
 
   /** A platform thread, so that busy virtual threads cannot delay the heartbeats. */

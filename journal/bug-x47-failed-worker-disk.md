@@ -1,0 +1,19 @@
+# X47: one worker's failed disk ended every job as `partial disk_full`
+
+**Found by** an independent tester of the cluster under faults.
+
+**Symptom.** One state directory of four returned EIO, and every shard had a replica. Each job on a new snapshot ended `partial disk_full`. The worker was listed as alive, and no log named it.
+
+**Cause.** Cache and scratch files report nearly every write error as `DISK_FULL`, which ends a job. Nothing made a worker with a broken disk count as down.
+
+**Fix.** `DiskMonitor` overwrites one block of `cache.probe` every second. While that fails with EIO, EROFS or EUCLEAN, the worker suspends its transport, which the others see as a partition. A handler or driver that
+fails with `DISK_FULL` or `INTERNAL` first waits for a new probe, so its failure cannot leave the worker before the suspension. [H23](bug-h23-hung-disks.md) uses the same mechanism.
+
+**Rejected.** Exiting would turn a short fault of shared storage into the loss of every worker. `UNAVAILABLE` from the failed write would leave the worker alive, so it would get drivers and be retried without end.
+Treating every error but ENOSPC as a fault would take a worker down for a lack of file descriptors.
+
+**Tests.** `DiskFaultTest.usesTheReplicaOfAWorkerWhoseDiskFails` and `movesADriverWhoseDiskFails` end `partial` without the wait for a probe. On an ext4 image that was shut down, the tester's three jobs are complete.
+
+**Cost.** One write of 4 KiB a second. A job whose only copy of a shard is on that worker is `held`, as after a crash.
+
+**Limits.** An error that spares the probe file, such as one bad sector, still ends a job as `disk_full`. Errors are recognized by their English messages, since Java exposes no error number.

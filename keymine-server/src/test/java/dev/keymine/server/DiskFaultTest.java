@@ -1,0 +1,192 @@
+package dev.keymine.server;
+
+import static dev.keymine.testsupport.Conditions.TIMEOUT;
+import static dev.keymine.testsupport.Conditions.pollCondition;
+import static dev.keymine.testsupport.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.api.cluster.User;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.server.node.WorkerNode;
+import dev.keymine.server.service.ClusterService;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node counts as down while its disk fails or hangs. The faults replace its probe file. */
+class DiskFaultTest {
+  /** A write at offset 0, which is never mapped, fails with EIO. */
+  private static final Path FAILING_FILE = Path.of("/proc/self/mem");
+
+  private static final Path FULL_FILE = Path.of("/dev/full");
+  private static final List<String> WORKER_IDS = List.of("worker-0", "worker-1");
+
+  @TempDir Path directory;
+
+  @Test
+  void usesTheReplicaOfAWorkerWhoseDiskFails() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      api.getCluster().getLeader().setWorkerDraining(User.ADMIN, "worker-1", true);
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            // The fault starts during the job, so only the failed write can reveal it in time.
+            Path cacheDirectory = directory.resolve("state/worker-1/encoding");
+            try {
+              Files.deleteIfExists(cacheDirectory);
+              Files.createFile(cacheDirectory);
+              linkProbeFile(FAILING_FILE);
+            } catch (IOException e) {
+              throw new AssertionError(e);
+            }
+            return DiscoveryJob.runJob(context, specification, listener);
+          });
+
+      api.awaitCompletion(submitJob(api));
+
+      api.getCluster().waitForLiveWorkers(1);
+      Files.delete(getProbeFile());
+      api.getCluster().waitForLiveWorkers(2);
+    }
+  }
+
+  @Test
+  void movesADriverWhoseDiskFails() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      ClusterService service = api.getCluster().getLeader();
+      service.setWorkerDraining(User.ADMIN, "worker-0", true);
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            if (context.config().workerId().equals("worker-0")) {
+              return DiscoveryJob.runJob(context, specification, listener);
+            }
+            service.setWorkerDraining(User.ADMIN, "worker-0", false);
+            linkProbeFile(FAILING_FILE);
+            throw new KeymineException(ErrorCode.DISK_FULL, "Input/output error");
+          });
+
+      assertThat(api.awaitCompletion(submitJob(api)).get("driver_worker").asText())
+          .isEqualTo("worker-0");
+    }
+  }
+
+  @Test
+  void treatsAWorkerAsDownWhileItsDiskHangs() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, Duration.ofSeconds(10))) {
+      createReplicatedSnapshot(api);
+      try (AutoCloseable _ = blockWrites(getProbeFile())) {
+        api.getCluster().waitForLiveWorkers(1);
+        api.awaitCompletion(submitJob(api));
+      }
+      api.getCluster().waitForLiveWorkers(2);
+    }
+  }
+
+  @Test
+  void keepsAWorkerWhoseDiskIsFullOrSlow() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      linkProbeFile(FULL_FILE);
+      assertNoWorkerIsLost(api);
+      try (AutoCloseable _ = blockWrites(getProbeFile())) {
+        assertNoWorkerIsLost(api);
+      }
+    }
+  }
+
+  @Test
+  void replacesALeaderWhoseDiskHangs() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      ClusterService hung = cluster.getLeader();
+      String hungId = hung.getNodeStatus().id();
+      try (AutoCloseable _ = blockWrites(directory.resolve("state", hungId, "disk.probe"))) {
+        assertThat(
+                pollCondition(
+                    () -> !cluster.getLeader().getNodeStatus().id().equals(hungId),
+                    TIMEOUT.plusSeconds(30)))
+            .as("another coordinator leads")
+            .isTrue();
+        cluster.waitForLiveWorkers(1);
+      }
+      waitUntil("the old leader follows", () -> hung.getNodeStatus().leaderUrl() != null);
+    }
+  }
+
+  private TestApi startCluster() throws IOException {
+    return new TestApi(new TestCluster(directory, 1, 1));
+  }
+
+  private static WorkerNode startMonitoredWorker(TestApi api, Duration timeout) throws IOException {
+    Files.createDirectories(api.getCluster().getDataRoot("worker-1"));
+    WorkerNode worker = api.getCluster().createWorker("worker-1", "worker-1");
+    worker.monitorDisk(timeout);
+    api.getCluster().waitForLiveWorkers(2);
+    return worker;
+  }
+
+  private static void createReplicatedSnapshot(TestApi api) throws Exception {
+    for (String workerId : WORKER_IDS) {
+      for (int index = 0; index < 2; index++) {
+        Files.writeString(
+            api.getCluster().getDataRoot(workerId).resolve(index + ".csv"),
+            "id,zip\n%d1,10\n%d2,10\n".formatted(index, index));
+      }
+    }
+    TestApi.requireBody(
+        api.sendJson(
+            "POST",
+            "/snapshots",
+            "{'name': 'orders', 'path': '*.csv', 'expect_shards': 2, 'equal_files': 'replicas'}",
+            api.getCluster().getAdminToken()));
+  }
+
+  private static String submitJob(TestApi api) throws Exception {
+    return api.submitJob("{'snapshot': 'orders'}", api.getCluster().getAdminToken());
+  }
+
+  private static void assertNoWorkerIsLost(TestApi api) {
+    ClusterService service = api.getCluster().getLeader();
+    assertThat(
+            pollCondition(() -> service.getMetrics().liveWorkerCount() < 2, Duration.ofSeconds(6)))
+        .isFalse();
+  }
+
+  private Path getProbeFile() {
+    return directory.resolve("state/worker-1.probe");
+  }
+
+  private void linkProbeFile(Path target) {
+    try {
+      Files.move(
+          Files.createSymbolicLink(directory.resolve("link"), target),
+          getProbeFile(),
+          StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Replaces {@code file} with a named pipe, whose writers block until the result is closed. */
+  private AutoCloseable blockWrites(Path file) throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Files.move(pipe, file, StandardCopyOption.ATOMIC_MOVE);
+    return () -> {
+      try (RandomAccessFile _ = new RandomAccessFile(file.toFile(), "rw")) {
+        Files.delete(file);
+      }
+    };
+  }
+}
