@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -73,6 +74,14 @@ final class RuleCounter {
   /** Returns the tallies by candidate and RHS, each with up to {@code groupLimit} groups. */
   List<List<Tally>> countViolations(List<Candidate> candidates, int groupLimit) {
     session.statistics.countCandidates(candidates.size());
+    return candidates.stream()
+        .gather(
+            Gatherers.windowFixed(Math.clamp(candidates.size(), 1, fingerprints.getMaxBatchSize())))
+        .flatMap(batch -> countBatch(batch, groupLimit).stream())
+        .toList();
+  }
+
+  private List<List<Tally>> countBatch(List<Candidate> candidates, int groupLimit) {
     FingerprintCheck[] checks = new FingerprintCheck[candidates.size()];
     session.compute.runAll(checks.length, i -> checks[i] = planCheck(candidates.get(i)));
     fingerprints.runChecks(List.of(checks), _ -> {});

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -184,9 +185,10 @@ public final class FingerprintValidator {
   }
 
   /** Plans each check, on only some rows if the old pairs cannot matter to it. */
-  private Map<FingerprintCheck, Check> planShuffles(List<Check> checks, boolean countsExactly) {
+  private SequencedMap<FingerprintCheck, Check> planShuffles(
+      List<Check> checks, boolean countsExactly) {
     PairScope scope = countsExactly ? null : state.pairScope;
-    Map<FingerprintCheck, Check> checksByShuffle = new LinkedHashMap<>();
+    SequencedMap<FingerprintCheck, Check> checksByShuffle = new LinkedHashMap<>();
     List<Check> scoped = new ArrayList<>();
     for (Check check : checks) {
       if (scope != null && scope.coversItem(check.item(), state)) {
@@ -217,7 +219,18 @@ public final class FingerprintValidator {
   private void runShuffles(List<Check> checks, boolean countsExactly) {
     session.statistics.countCandidates(checks.size());
     session.statistics.addCount(countsExactly ? "distinct_counts" : "narrow_checks", checks.size());
-    Map<FingerprintCheck, Check> checksByShuffle = planShuffles(checks, countsExactly);
+    SequencedMap<FingerprintCheck, Check> pending = planShuffles(checks, countsExactly);
+    while (!pending.isEmpty()) {
+      Map<FingerprintCheck, Check> batch = new LinkedHashMap<>();
+      while (!pending.isEmpty() && batch.size() < fingerprints.getMaxBatchSize()) {
+        Map.Entry<FingerprintCheck, Check> entry = pending.pollFirstEntry();
+        batch.put(entry.getKey(), entry.getValue());
+      }
+      runBatch(batch);
+    }
+  }
+
+  private void runBatch(Map<FingerprintCheck, Check> checksByShuffle) {
     fingerprints.runChecks(
         List.copyOf(checksByShuffle.keySet()),
         verified -> {

@@ -3,8 +3,7 @@ package dev.keymine.engine.validation.driver;
 import dev.keymine.engine.incremental.protocol.NewRowScope;
 import dev.keymine.engine.validation.protocol.FingerprintOutcome;
 import dev.keymine.engine.validation.protocol.FingerprintPlan;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One plan, and what its finished waves have found. Not thread-safe. */
@@ -24,7 +23,10 @@ public final class FingerprintCheck {
   @Nullable NewRowScope scope;
 
   private final int conflictLimit;
-  private final SortedSet<Long> conflictingKeys = new TreeSet<>();
+
+  /** The smallest {@code conflictLimit} distinct keys, in ascending order. */
+  private long[] conflictingKeys = new long[0];
+
   private boolean overflowed;
   private long distinctCount;
 
@@ -57,7 +59,7 @@ public final class FingerprintCheck {
 
   /** Returns whether the item holds, because all partitions are checked and none has a conflict. */
   public boolean isVerified() {
-    return pendingPartitionCount == 0 && !overflowed && conflictingKeys.isEmpty();
+    return pendingPartitionCount == 0 && !overflowed && conflictingKeys.length == 0;
   }
 
   /** Returns whether there are more conflicts than {@link #listConflictingKeys} has. */
@@ -66,14 +68,7 @@ public final class FingerprintCheck {
   }
 
   public long[] listConflictingKeys(int limit) {
-    long[] keys = new long[Math.min(limit, conflictingKeys.size())];
-    int count = 0;
-    for (long key : conflictingKeys) {
-      if (count < keys.length) {
-        keys[count++] = key;
-      }
-    }
-    return keys;
+    return Arrays.copyOf(conflictingKeys, Math.min(limit, conflictingKeys.length));
   }
 
   /** Returns the distinct keys, in which a NULL that equals nothing counts once for each row. */
@@ -85,11 +80,8 @@ public final class FingerprintCheck {
   void addOutcomes(int partitionCount, Iterable<FingerprintOutcome> outcomes, long distinctCount) {
     for (FingerprintOutcome outcome : outcomes) {
       overflowed |= outcome.overflowed();
-      for (long key : outcome.conflictingKeys()) {
-        if (conflictingKeys.add(key) && conflictingKeys.size() > conflictLimit) {
-          conflictingKeys.removeLast();
-          overflowed = true;
-        }
+      if (outcome.conflictingKeys().length > 0) {
+        addConflictingKeys(outcome.conflictingKeys());
       }
     }
     this.distinctCount += distinctCount;
@@ -97,7 +89,21 @@ public final class FingerprintCheck {
     // The remaining partitions are skipped if they would almost surely overflow.
     int checkedCount = plan.getPartitionCount() - pendingPartitionCount;
     overflowed |=
-        (long) conflictingKeys.size() * plan.getPartitionCount()
+        (long) conflictingKeys.length * plan.getPartitionCount()
             > 2L * conflictLimit * checkedCount;
+  }
+
+  private void addConflictingKeys(long[] keys) {
+    long[] merged = Arrays.copyOf(conflictingKeys, conflictingKeys.length + keys.length);
+    System.arraycopy(keys, 0, merged, conflictingKeys.length, keys.length);
+    Arrays.sort(merged);
+    int keyCount = 0;
+    for (long key : merged) {
+      if (keyCount == 0 || key != merged[keyCount - 1]) {
+        merged[keyCount++] = key;
+      }
+    }
+    overflowed |= keyCount > conflictLimit;
+    conflictingKeys = Arrays.copyOf(merged, Math.min(keyCount, conflictLimit));
   }
 }

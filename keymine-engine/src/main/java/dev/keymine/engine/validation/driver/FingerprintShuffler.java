@@ -47,6 +47,15 @@ public final class FingerprintShuffler {
   private static final int MAX_PARTS_PER_WAVE = 64;
   private static final int MAX_CONCURRENT_WAVE_COUNT = 4;
 
+  /** The conflicting keys of one batch of checks may take this share of the driver's pool size. */
+  private static final double BATCH_MEMORY_SHARE = 0.125;
+
+  /**
+   * The keys of one check on the driver, as a multiple of {@code maxConflictCount}: senders and
+   * reducers each report about four times that, and the check keeps it once.
+   */
+  private static final int CONFLICT_COPY_COUNT = 9;
+
   private final ClusterSession session;
   private final Shuffler shuffler;
 
@@ -115,6 +124,20 @@ public final class FingerprintShuffler {
         memoryBytes,
         needsPilot && plan.getPartitionCount() >= PILOT_DIVISOR,
         session.config.maxConflictCount());
+  }
+
+  /**
+   * Returns the most checks whose conflicting keys fit the driver's memory. A caller with more
+   * checks must drop each batch before it runs the next.
+   */
+  public int getMaxBatchSize() {
+    // A reported conflict has two rows, so all copies of the keys are fewer than 2 * rowCount.
+    double keyCount =
+        Math.min(
+            (double) CONFLICT_COPY_COUNT * session.config.maxConflictCount(),
+            2.0 * session.rowCount);
+    double batchBytes = BATCH_MEMORY_SHARE * session.context.config().memoryBytes();
+    return (int) Math.max(1, batchBytes / (Long.BYTES * (keyCount + 1)));
   }
 
   /**
