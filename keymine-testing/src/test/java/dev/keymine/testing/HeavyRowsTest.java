@@ -3,16 +3,24 @@ package dev.keymine.testing;
 import static dev.keymine.testing.EngineScenario.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobStatistics;
+import dev.keymine.api.RuleTask;
+import dev.keymine.api.result.RuleReport;
+import dev.keymine.engine.check.RuleJob;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobSpecification;
+import dev.keymine.engine.job.RuleOutcome;
 import dev.keymine.rpc.Routing;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,25 +36,40 @@ class HeavyRowsTest {
 
   @Test
   void needsNoShuffleForEachSubsetOfColumnsThatAreNullTogether() throws IOException {
+    assertShuffleCountIsLinear(/* independentNullShare= */ 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H28", message = "wide shuffles")
+  void needsNoShuffleForEachSubsetOfColumnsThatAlsoHaveIndependentNulls() throws IOException {
+    assertShuffleCountIsLinear(/* independentNullShare= */ 0.05);
+  }
+
+  private void assertShuffleCountIsLinear(double independentNullShare) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom nullRandom = new SplittableRandom(2);
     List<List<String>> rows = new ArrayList<>();
     for (int id = 0; id < 200_000; id++) {
       List<String> row = new ArrayList<>(List.of("" + id));
       random.ints(2, 0, 5000).forEach(value -> row.add("" + value));
       boolean isNull = random.nextInt(10) < 3;
-      random.ints(10, 0, 50).forEach(value -> row.add(isNull ? null : "" + value));
+      random
+          .ints(10, 0, 50)
+          .forEach(value ->
+              row.add(
+                  isNull || nullRandom.nextDouble() < independentNullShare ? null : "" + value));
       rows.add(row);
     }
     RandomTable table = new RandomTable(rows.getFirst().size(), rows);
 
     JobOutcome outcome = runJob(table, root.resolve("small"), 2 << 20);
 
-    assertThat(outcome.statistics().counters().get("wide_shuffles"))
-        .as("wide shuffles")
-        .isLessThanOrEqualTo(3L * table.columnCount());
     assertThat(EngineScenario.listItems(outcome.result()))
         .isEqualTo(
             EngineScenario.listItems(runJob(table, root.resolve("large"), 1 << 30).result()));
+    assertThat(outcome.statistics().counters().get("wide_shuffles"))
+        .as("wide shuffles")
+        .isLessThanOrEqualTo(3L * table.columnCount());
   }
 
   /** Single rows break the equality of the heavy rows, or share their hash bucket. */
@@ -107,12 +130,24 @@ class HeavyRowsTest {
   /** Nine in ten rows are equal, and far more than a worker's memory pool holds. */
   @Test
   void matchesTheEqualRowsOfCompactedFilesWithoutARetry() throws IOException {
+    assertEqualRowsAreMatched(List.of("1", "1"), JobOptions.DEFAULT);
+  }
+
+  @Test
+  void matchesEqualRowsWithANullIfNullsAreDistinct() throws IOException {
+    assertEqualRowsAreMatched(
+        Arrays.asList("1", null),
+        new JobOptions(-1, 0, List.of(), List.of(), false, true, JobOptions.Priority.NORMAL, 0));
+  }
+
+  private void assertEqualRowsAreMatched(List<String> frequentRow, JobOptions options)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     List<List<String>> rows = new ArrayList<>();
     for (int i = 0; i < 600_000; i++) {
       rows.add(
           random.nextInt(10) > 0
-              ? List.of("1", "1")
+              ? frequentRow
               : List.of("" + random.nextInt(1000), "" + random.nextInt(1000)));
     }
     ChangingTable table =
@@ -125,21 +160,21 @@ class HeavyRowsTest {
           NextNightPropertyTest.runDrivers(
               cluster,
               cluster.createSnapshot("first", table.listShards()),
-              JobOptions.DEFAULT,
+              options,
               List.of(),
               SearchConfig.DEFAULT);
       table.removeFile(rows);
       Collections.shuffle(rows, random);
       rows.removeIf(row -> row.getFirst().equals("7"));
       int deletedRowCount = 600_000 - rows.size();
-      rows.addAll(Collections.nCopies(5, List.of("1", "1")));
+      rows.addAll(Collections.nCopies(5, frequentRow));
       table.addFile(rows);
 
       JobStatistics statistics =
           NextNightPropertyTest.runDrivers(
                   cluster,
                   cluster.createSnapshot("second", table.listShards()),
-                  JobOptions.DEFAULT,
+                  options,
                   List.of("first"),
                   SearchConfig.DEFAULT)
               .statistics();
@@ -148,6 +183,49 @@ class HeavyRowsTest {
       assertThat(statistics.reuse().newRowCount()).isEqualTo(5);
       assertThat(statistics.reuse().deletedRowCount()).isEqualTo(deletedRowCount);
       assertThat(statistics.counters()).doesNotContainKey("retries");
+    }
+  }
+
+  /** The rows whose LHS is NULL violate nothing, but exceed a worker's memory pool. */
+  @Test
+  void countsAnApproximateDependencyWithAFrequentNullWithoutARetry() throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    for (int i = 0; i < 500_000; i++) {
+      rows.add(Arrays.asList(null, "" + i));
+    }
+    // Each of 100 values has 1,000 rows, one of which has another RHS.
+    for (int i = 0; i < 100_000; i++) {
+      rows.add(List.of("" + i % 100, i < 100 ? "other" : "" + i % 100));
+    }
+    rows.addAll(Collections.nCopies(100_000, List.of("frequent", "0")));
+    Collections.shuffle(rows, new SplittableRandom(1));
+    JobOptions options =
+        new JobOptions(1, 0, List.of(), List.of(), false, true, JobOptions.Priority.NORMAL, 0)
+            .withTask(RuleTask.ofMaxError(new ErrorLimit("1000")));
+    try (FaultyCluster cluster =
+        new FaultyCluster(
+            root, WORKER_COUNT, new FaultyCluster.Resources(8 << 20, Long.MAX_VALUE, 64 << 20))) {
+      cluster.writeShards(new RandomTable(2, rows), 1);
+
+      RuleOutcome outcome =
+          RuleJob.runJob(
+              cluster.getContext(FaultyCluster.DRIVER_ID),
+              new JobSpecification(
+                  FaultyCluster.createTag("job", 1),
+                  cluster.createSnapshot("table"),
+                  options,
+                  60_000,
+                  64 << 20),
+              cluster.createListener(),
+              SearchConfig.builder().setMaxConflictCount(4).build(),
+              RuleJob.RowOutput.NONE,
+              /* waitsForShards= */ false);
+
+      assertThat(outcome.statistics().counters())
+          .containsKey("full_counts")
+          .doesNotContainKey("retries");
+      assertThat(((RuleReport.Approximate) outcome.report()).items())
+          .containsExactly(new RuleReport.ApproximateItem(List.of("c0"), "c1", 100));
     }
   }
 

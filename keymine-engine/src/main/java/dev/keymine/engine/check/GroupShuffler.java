@@ -66,7 +66,7 @@ final class GroupShuffler {
                 bucketCount / BUCKETS_PER_TASK);
     do {
       ShuffleKey lhsKey = createKey(session, candidate.lhs(), scope.size());
-      double[] bucketBytes = sample.estimateBucketRowCounts(lhsKey, scope, bucketCount);
+      double[] bucketBytes = sample.estimateBucketRowCountsWithNulls(lhsKey, scope, bucketCount);
       double[] recordShares = estimateRecordShares(lhsKey, frequencies);
       boolean[] heavy = new boolean[bucketCount];
       int heavyCount = 0;

@@ -216,7 +216,8 @@ final class RowMatcher {
     double rowCount = (double) (addedRowCount + removedRowCount);
     double maxEqualRowCount =
         MAX_EQUAL_ROW_SHARE * shuffler.getWaveCapacityBytes() / layout.getPlannedBytes();
-    double[] tableRowCounts = sample.estimateBucketRowCounts(key, List.of(), FILTER_BUCKET_COUNT);
+    double[] tableRowCounts =
+        sample.estimateBucketRowCountsWithNulls(key, List.of(), FILTER_BUCKET_COUNT);
     double uniformRowCount = Arrays.stream(tableRowCounts).min().orElseThrow();
     boolean[] heavy = new boolean[FILTER_BUCKET_COUNT];
     boolean[] light = new boolean[FILTER_BUCKET_COUNT];
@@ -250,9 +251,10 @@ final class RowMatcher {
       shuffler.shuffleRows(
           planShuffle(shuffler, stream, Math.min(rowCount, heavyRowCount)),
           wave -> matchWave(wave, /* spread= */ true));
+      // matchWave has reserved the memory of this matcher.
       addUnmatchedRows(
           session.compute.call(() ->
-              new RecordMatcher(layout, RecordMatcher.concatenateRecords(spreadRecords))
+              new RecordMatcher(layout, RecordMatcher.concatenateRecords(spreadRecords), _ -> {})
                   .findUnmatchedRows(baseline.digestColumnIndexes())));
     }
   }

@@ -6,6 +6,8 @@ import dev.keymine.engine.incremental.protocol.KeyRequests;
 import dev.keymine.engine.incremental.protocol.NewRows;
 import dev.keymine.engine.incremental.protocol.RowRequests;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.runtime.Memory;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
@@ -25,6 +27,9 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
   private static final int PARTITION_RECORD_COUNT = 1 << 13;
 
   private static final int MAX_PARTITION_COUNT = 1 << 10;
+
+  /** A word of a reply is in its partition's result, in a stream's buffer, and in the reply. */
+  private static final int BYTES_PER_REPLY_WORD = 3 * Long.BYTES;
 
   public void registerHandlers(RequestRouter router) {
     router.register(RowRequests.SendScopedRows.class, this::sendScopedRows);
@@ -102,6 +107,14 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
   }
 
   private RowRequests.UnmatchedRows matchRows(RowRequests.MatchRows request) {
+    Memory memory = context.getMemory(request.tag());
+    try (MemoryAccount replyAccount = new MemoryAccount(memory)) {
+      return matchPartitions(request, memory, replyAccount);
+    }
+  }
+
+  private RowRequests.UnmatchedRows matchPartitions(
+      RowRequests.MatchRows request, Memory memory, MemoryAccount replyAccount) {
     Compute compute = context.getCompute(request.tag());
     long[][] partitions =
         ShuffleOperators.getExchange(context, request.tag(), request.input().exchangeId())
@@ -114,11 +127,15 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
     compute.runAll(
         parts.length,
         i -> {
-          RecordMatcher matcher = new RecordMatcher(request.input().layout(), partitions[i]);
-          parts[i] =
-              request.spread()
-                  ? matcher.findUnmatchedRecords(request.digestColumnIndexes().size())
-                  : matcher.findUnmatchedRows(request.digestColumnIndexes());
+          try (MemoryAccount account = new MemoryAccount(memory)) {
+            RecordMatcher matcher =
+                new RecordMatcher(request.input().layout(), partitions[i], account::reserve);
+            parts[i] =
+                request.spread()
+                    ? matcher.findUnmatchedRecords(request.digestColumnIndexes().size())
+                    : matcher.findUnmatchedRows(request.digestColumnIndexes());
+          }
+          replyAccount.reserve(BYTES_PER_REPLY_WORD * countWords(parts[i]));
         });
     long[][] digests = new long[request.digestColumnIndexes().size()][];
     Arrays.setAll(
@@ -135,16 +152,24 @@ public record IncrementalOperators(WorkerContext context, ShuffleOperators shuff
     return new RowRequests.UnmatchedRows(
         Arrays.stream(parts).flatMapToLong(part -> Arrays.stream(part.newRowIds())).toArray(),
         digests,
-        compute.call(() -> matchAcrossPartitions(request, parts)),
+        compute.call(() -> matchAcrossPartitions(request, parts, replyAccount)),
         comparedRowCounts);
+  }
+
+  private static long countWords(RowRequests.UnmatchedRows rows) {
+    return Arrays.stream(rows.deletedDigests()).mapToLong(digests -> digests.length).sum()
+        + rows.newRowIds().length
+        + rows.records().length;
   }
 
   /** Returns the spread records that have no match in any partition of this reducer. */
   private static long[] matchAcrossPartitions(
-      RowRequests.MatchRows request, RowRequests.UnmatchedRows[] parts) {
+      RowRequests.MatchRows request, RowRequests.UnmatchedRows[] parts, MemoryAccount account) {
     long[] records =
         RecordMatcher.concatenateRecords(
             Arrays.stream(parts).map(RowRequests.UnmatchedRows::records).toList());
-    return new RecordMatcher(request.input().layout(), records).findUnmatchedRecords(0).records();
+    return new RecordMatcher(request.input().layout(), records, account::reserve)
+        .findUnmatchedRecords(0)
+        .records();
   }
 }

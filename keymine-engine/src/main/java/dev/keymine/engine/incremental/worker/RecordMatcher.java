@@ -10,12 +10,19 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /** Executes {@link RowRequests.MatchRows} on one partition. A hash only selects a slot. */
 public final class RecordMatcher {
+  /** The scratch memory of an unmatched record: the copies of its offset, and one code. */
+  private static final int BYTES_PER_UNMATCHED_RECORD = 3 * Integer.BYTES + Long.BYTES;
+
+  /** A stream buffers each word of a result before it allocates the array. */
+  private static final int BYTES_PER_RESULT_WORD = 2 * Long.BYTES;
+
   private final RecordLayout layout;
+  private final LongConsumer reserveBytes;
   private final long[] records;
   private final int wordCount;
   private final int idField;
@@ -29,8 +36,12 @@ public final class RecordMatcher {
   /** By slot, its flagged records less its unflagged ones. */
   private final int[] surpluses;
 
-  /** {@code records} end in one word of padding. */
-  public RecordMatcher(RecordLayout layout, long[] records) {
+  /**
+   * {@code records} end in one word of padding. {@code reserveBytes} is called before each
+   * allocation that grows with them.
+   */
+  public RecordMatcher(RecordLayout layout, long[] records, LongConsumer reserveBytes) {
+    this.reserveBytes = reserveBytes;
     this.layout = layout;
     this.records = records;
     wordCount = layout.getWordCount();
@@ -41,7 +52,9 @@ public final class RecordMatcher {
         w ->
             RecordLayout.createMask(
                 Math.clamp(layout.offsets()[idField] - (long) w * Long.SIZE, 0, Long.SIZE)));
-    slots = new int[4 * Integer.highestOneBit(records.length / wordCount + 1)];
+    int slotCount = 4 * Integer.highestOneBit(records.length / wordCount + 1);
+    reserveBytes.accept(2L * Integer.BYTES * slotCount);
+    slots = new int[slotCount];
     surpluses = new int[slots.length];
   }
 
@@ -53,7 +66,7 @@ public final class RecordMatcher {
 
   /** Returns the unmatched records as ids and digests. A matcher serves one call. */
   public RowRequests.UnmatchedRows findUnmatchedRows(List<int[]> digestColumnIndexes) {
-    int[] offsets = findUnmatchedOffsets();
+    int[] offsets = findUnmatchedOffsets(Math.max(1, digestColumnIndexes.size()));
     int[] deletedOffsets = Arrays.stream(offsets).filter(offset -> getSign(offset) < 0).toArray();
     return new RowRequests.UnmatchedRows(
         Arrays.stream(offsets)
@@ -72,29 +85,39 @@ public final class RecordMatcher {
     return new RowRequests.UnmatchedRows(
         new long[0],
         new long[digestKindCount][0],
-        Arrays.stream(findUnmatchedOffsets())
+        Arrays.stream(findUnmatchedOffsets(wordCount))
             .boxed()
             .flatMapToLong(offset -> Arrays.stream(records, offset, offset + wordCount))
             .toArray(),
         countRowsByShard());
   }
 
-  /** Records with equal codes are interchangeable, so the surplus of either kind is unmatched. */
-  private int[] findUnmatchedOffsets() {
-    int[] slotsByRecord = new int[(records.length - 1) / wordCount];
+  /**
+   * Records with equal codes are interchangeable, so the surplus of either kind is unmatched. Also
+   * reserves {@code resultWordCount} words of the caller's result for each of those.
+   */
+  private int[] findUnmatchedOffsets(int resultWordCount) {
+    int recordCount = (records.length - 1) / wordCount;
+    reserveBytes.accept((long) Integer.BYTES * recordCount);
+    int[] slotsByRecord = new int[recordCount];
     for (int i = 0; i < slotsByRecord.length; i++) {
       slotsByRecord[i] = assignSlot(i * wordCount);
       surpluses[slotsByRecord[i]] += getSign(i * wordCount);
     }
-    IntStream.Builder offsets = IntStream.builder();
+    int unmatchedCount = Arrays.stream(surpluses).map(Math::abs).sum();
+    reserveBytes.accept(
+        unmatchedCount
+            * (BYTES_PER_UNMATCHED_RECORD + (long) BYTES_PER_RESULT_WORD * resultWordCount));
+    int[] offsets = new int[unmatchedCount];
+    int offsetCount = 0;
     for (int i = 0; i < slotsByRecord.length; i++) {
       int sign = getSign(i * wordCount);
       if (Integer.signum(surpluses[slotsByRecord[i]]) == sign) {
         surpluses[slotsByRecord[i]] -= sign;
-        offsets.add(i * wordCount);
+        offsets[offsetCount++] = i * wordCount;
       }
     }
-    return offsets.build().toArray();
+    return offsets;
   }
 
   /** The records of one shard arrive in runs, so few of them update the map. */

@@ -213,7 +213,11 @@ public final class RowSample implements CodeSource {
   /** Returns a few thousand of the sampled rows that pass {@code scope}. */
   public RowSample selectRows(List<BucketFilter> scope) {
     boolean[] excluded =
-        findExcludedRows(new ShuffleKey(new int[0], new int[0], 0, 0), scope, new long[rowCount]);
+        findExcludedRows(
+            new ShuffleKey(new int[0], new int[0], 0, 0),
+            scope,
+            /* nullsDistinct= */ false,
+            new long[rowCount]);
     int[] rows = IntStream.range(0, rowCount).filter(row -> !excluded[row]).toArray();
     int stride = 1 + rows.length / MIN_ROW_COUNT;
     long[][] selected = new long[session.table.getEncoding().columns().size()][];
@@ -227,7 +231,8 @@ public final class RowSample implements CodeSource {
   }
 
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
-  private boolean[] findExcludedRows(ShuffleKey key, List<BucketFilter> scope, long[] keys) {
+  private boolean[] findExcludedRows(
+      ShuffleKey key, List<BucketFilter> scope, boolean nullsDistinct, long[] keys) {
     boolean[] excluded = new boolean[rowCount];
     for (BucketFilter filter : scope) {
       filter.key().computeKeys(this, keys, null);
@@ -235,7 +240,7 @@ public final class RowSample implements CodeSource {
         excluded[row] |= !filter.acceptsKey(keys[row]);
       }
     }
-    key.computeKeys(this, keys, session.options.nullsDistinct() ? excluded : null);
+    key.computeKeys(this, keys, nullsDistinct ? excluded : null);
     return excluded;
   }
 
@@ -245,6 +250,13 @@ public final class RowSample implements CodeSource {
   public double[] estimateBucketRowCounts(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
     return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1);
+  }
+
+  /** The same for a stream that sends the rows with a NULL in {@code key} under any NULL mode. */
+  public double[] estimateBucketRowCountsWithNulls(
+      ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
+    return estimateBucketRowCounts(
+        key, scope, /* nullsDistinct= */ false, bucketCount, _ -> true, 1);
   }
 
   /**
@@ -257,8 +269,19 @@ public final class RowSample implements CodeSource {
       int bucketCount,
       LongPredicate selectsKey,
       double otherRowShare) {
+    return estimateBucketRowCounts(
+        key, scope, session.options.nullsDistinct(), bucketCount, selectsKey, otherRowShare);
+  }
+
+  private double[] estimateBucketRowCounts(
+      ShuffleKey key,
+      List<BucketFilter> scope,
+      boolean nullsDistinct,
+      int bucketCount,
+      LongPredicate selectsKey,
+      double otherRowShare) {
     long[] keys = new long[rowCount];
-    boolean[] excluded = findExcludedRows(key, scope, keys);
+    boolean[] excluded = findExcludedRows(key, scope, nullsDistinct, keys);
     int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
     int[] valueRowCounts = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
