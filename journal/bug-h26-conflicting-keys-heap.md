@@ -7,6 +7,9 @@
 **Fix.** The keys are a sorted array, a tenth of the size. `FingerprintShuffler.getMaxBatchSize` bounds a batch by the worst case of its keys, including the copies in the workers' replies. `FingerprintValidator` still plans
 all checks on one state of the cover, and then runs, follows up and drops one batch at a time. `RuleCounter` had the same mistake, and uses the same bound.
 
-**Test.** `ConflictingKeysHeapTest` compares the result of four such worker processes with that of one large heap. The tester's script passes with 64 MB (18 s) and with 128 MB and two more columns (17 s), in single runs on a loaded machine.
+**Test.** `ConflictingKeysHeapTest` compares the result of four such worker processes with that of one large heap. Without the fix, its driver logs `OutOfMemoryError` and the job does not end.
+The tester's script passes with 64 MB (18 s) and with 128 MB and two more columns (17 s), in single runs on a loaded machine.
 
 **Cost.** A batch has one check for each 9 MiB of the pool, or more on tables below 74,000 rows, so fewer checks share a wave on small workers. That was not timed.
+
+**Checked.** With a batch size of 2, 100 new seeds from 92000 of `EnginePropertyTest` and `RulePropertyTest` equal the reference, as do the default seeds of `NextNightPropertyTest`.
