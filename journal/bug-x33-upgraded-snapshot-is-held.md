@@ -9,7 +9,8 @@ Such a snapshot has no column shapes. `ShapeCollector` read them from the larges
 
 ## Fix
 
-After a verified read, `SavedShapes` stores the shapes among the baselines of the worker that read the shard. A job that can read no copy of the file asks every reachable worker for them before it is held.
+After a verified read, `SavedShapes` stores the shapes among the baselines of every reachable worker. A job that can read no copy of the file asks those workers for them before it is held, and saves them again.
+The first fix saved them only on the worker that read the shard. A tester of the core showed that the loss of that machine then held a long job whose rows all had copies.
 They depend only on the snapshot's bytes, and the file has a checksum, so this cannot bring back W30.
 
 | Rejected | Because |
@@ -20,14 +21,15 @@ They depend only on the snapshot's bytes, and the file has a checksum, so this c
 
 ## What remains
 
-A profile is still held if only checks have encoded the snapshot before its file is lost, or if that worker has lost the saved shapes. It gives no wrong answer, names the shard, and continues when the file returns.
+A profile is still held if only checks have encoded the snapshot before its file is lost, or if no reachable worker has the saved shapes. It gives no wrong answer, names the shard, and continues when the file returns.
 A snapshot that is created again after the upgrade is not affected.
 
 ## Tests
 
 In `ColumnShapeFaultTest`, `needsNoFileOfAnEncodedSnapshotOfAnEarlierRelease` failed before the fix, and `keepsTheShapesOfAnEarlierReleaseAcrossARestart` restarts the worker.
+`keepsTheShapesOfAnEarlierReleaseAfterTheLossOfTheWorkerThatReadThem` failed with the first fix.
 `needsNoFileForTheFirstProfileOfAnEncodedSnapshotOfAnEarlierRelease` is an expected failure.
 
 ## Cost
 
-One request and one small file for each profile of such a snapshot.
+One request and one small file on each worker for each profile of such a snapshot.

@@ -137,6 +137,22 @@ class ColumnShapeFaultTest {
     assertNeedsNoFile(snapshot, expected);
   }
 
+  @Test
+  void keepsTheShapesOfAnEarlierReleaseAfterTheLossOfTheWorkerThatReadThem() throws IOException {
+    cluster.writeShards(TABLE, 1);
+    Snapshot snapshot = removeShapes(cluster.createSnapshot("snapshot"));
+    List<ColumnShape> expected = runJob(snapshot);
+    cluster.killWorker(DRIVER_ID);
+    // The codes remain, as the copies of a long job would.
+    for (Path cacheFile : cluster.listCacheFiles(DRIVER_ID)) {
+      if (cacheFile.getParent().endsWith("baselines")) {
+        Files.delete(cacheFile);
+      }
+    }
+    cluster.startWorker(DRIVER_ID);
+    assertNeedsNoFile(snapshot, expected);
+  }
+
   /** The first job reads no shapes from the file, like a check. */
   @Test
   @ExpectedFailure(bug = "X33", message = "the job is held")

@@ -6,7 +6,6 @@ import dev.keymine.engine.incremental.protocol.BaselineRequests;
 import dev.keymine.engine.incremental.protocol.Page;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.rpc.Request;
-import dev.keymine.rpc.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The column shapes of a snapshot that was stored without them, in the workers' stores of
  * baselines. Such a file has a checksum, outlives a restart, and is deleted with its snapshot.
  */
-record SavedShapes(Transport transport, String snapshotId) {
+record SavedShapes(WorkerClient client, String snapshotId) {
   private static final String FILE_NAME = "shapes";
 
-  /** Does nothing if the worker does not answer. */
-  void saveShapes(String workerId, List<ColumnShape> shapes) {
+  /** Skips the workers that do not answer. */
+  void saveShapes(List<String> workerIds, List<ColumnShape> shapes) {
     List<String> texts = new ArrayList<>();
     List<long[]> arrays = new ArrayList<>();
     for (ColumnShape shape : shapes) {
@@ -29,8 +28,8 @@ record SavedShapes(Transport transport, String snapshotId) {
     }
     byte[] page = new Page(texts, arrays).encode(getKey());
     var _ =
-        tryCall(
-            workerId,
+        client.queryAvailableWorkers(
+            workerIds,
             new BaselineRequests.WritePages(
                 getKey(), FILE_NAME, List.of(page), /* appends= */ false));
   }
@@ -61,7 +60,7 @@ record SavedShapes(Transport transport, String snapshotId) {
 
   private <R> @Nullable R tryCall(String workerId, Request<R> request) {
     try {
-      return transport.call(workerId, request);
+      return client.getTransport().call(workerId, request);
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;

@@ -26,20 +26,24 @@ public final class ShapeCollector {
     DescribeColumns request =
         DescribeColumns.ofLargestShard(session.tag, snapshot.shards(), snapshot.schema())
             .orElseThrow();
-    return session.table.retryFileRead(() -> readAnyCopy(session, request));
+    SavedShapes saved = new SavedShapes(session.client, snapshot.id());
+    return session.table.retryFileRead(() -> {
+      List<ColumnShape> shapes = readAnyCopy(session, request, saved);
+      // Any worker may have the copies on which a job continues after the loss of the file.
+      saved.saveShapes(session.workers.listReachableIds(), shapes);
+      return shapes;
+    });
   }
 
-  private static List<ColumnShape> readAnyCopy(ClusterSession session, DescribeColumns request) {
+  private static List<ColumnShape> readAnyCopy(
+      ClusterSession session, DescribeColumns request, SavedShapes saved) {
     Shard shard = request.shard();
-    SavedShapes saved = new SavedShapes(session.client.getTransport(), session.snapshot.id());
     for (String workerId : session.workers.listReachableIds()) {
       if (shard.file() != null
           ? session.snapshot.source().isReadableBy(workerId)
           : shard.locations().stream().anyMatch(copy -> copy.workerId().equals(workerId))) {
         try {
-          List<ColumnShape> shapes = session.client.getTransport().call(workerId, request).shapes();
-          saved.saveShapes(workerId, shapes);
-          return shapes;
+          return session.client.getTransport().call(workerId, request).shapes();
         } catch (KeymineException e) {
           if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
             throw e;
