@@ -159,8 +159,12 @@ public final class EncodingProtocol {
       boolean savesDictionaries)
       implements Request<OpenedRun>, Relayable {}
 
-  /** The random id of a run's state on one worker, and what that worker has saved. */
-  public record OpenedRun(long stateId, List<SavedDictionary> dictionaries)
+  /**
+   * The random id of a run's state on one worker, and what that worker has saved.
+   *
+   * @param maxColumnCount the columns, summed over its shards, that the worker can encode in a run
+   */
+  public record OpenedRun(long stateId, List<SavedDictionary> dictionaries, long maxColumnCount)
       implements RelayableReply {}
 
   /**

@@ -190,6 +190,16 @@ final class EncodingInventory {
     return locations;
   }
 
+  /**
+   * Returns the ids of the shards that have an excluded copy, or one on a worker that is not live.
+   */
+  synchronized List<String> listShardsWithUnavailableCopy() {
+    return IntStream.range(0, firstCopyIndexes.length)
+        .filter(i -> listLiveLocations(i).size() < snapshot.shards().get(i).locations().size())
+        .mapToObj(i -> snapshot.shards().get(i).id())
+        .toList();
+  }
+
   /** Returns a random id that sorts after those of all runs whose columns are cached. */
   String createRunId() {
     int generation = 0;

@@ -16,6 +16,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.job.JobTag;
+import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.RelayRouter;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +147,10 @@ final class EncodingRun {
     } catch (RuntimeException | Error e) {
       participants.abortRun();
       if (e instanceof KeymineException failure) {
+        // A worker also counts the shards that an earlier plan of this run gave it.
+        if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+          requireAllCopies();
+        }
         throw participants.findCause(failure);
       }
       throw e;
@@ -177,6 +183,10 @@ final class EncodingRun {
               catalog,
               planner,
               rejectedColumns);
+      // Otherwise each attempt of a held job would fill the limit, which other jobs need too.
+      if (exceedsColumnLimit(reuse)) {
+        requireAllCopies();
+      }
       Set<String> activeIds = ConcurrentHashMap.newKeySet();
       balancer.clearShards();
       Arrays.fill(summaries, ColumnSummary.EMPTY);
@@ -192,12 +202,37 @@ final class EncodingRun {
     }
   }
 
+  private boolean exceedsColumnLimit(ReusePlan reuse) {
+    List<ShardLocation> locations = reuse.getSelection().locations();
+    Map<String, Long> columnCounts = new HashMap<>();
+    for (int shardIndex = 0; shardIndex < locations.size(); shardIndex++) {
+      long columnCount = listPendingColumns(reuse, shardIndex).length;
+      columnCounts.merge(locations.get(shardIndex).workerId(), columnCount, Long::sum);
+    }
+    return columnCounts.entrySet().stream()
+        .anyMatch(entry -> entry.getValue() > participants.getMaxColumnCount(entry.getKey()));
+  }
+
+  /**
+   * Holds the job while a copy is unavailable, since a worker may then exceed its limit only
+   * because it has taken over shards.
+   */
+  private void requireAllCopies() {
+    List<String> shardIds = inventory.listShardsWithUnavailableCopy();
+    if (!shardIds.isEmpty()) {
+      throw new ShardsUnreachableException(shardIds);
+    }
+  }
+
+  private int[] listPendingColumns(ReusePlan reuse, int shardIndex) {
+    return IntStream.range(0, summaries.length)
+        .filter(i -> reuse.getPendingShards(i).get(shardIndex))
+        .toArray();
+  }
+
   /** Returns false, and excludes the shard's copy, if its file is not the manifest's. */
   private boolean prepareShard(ReusePlan reuse, int shardIndex, Set<String> activeIds) {
-    int[] columnIndexes =
-        IntStream.range(0, summaries.length)
-            .filter(i -> reuse.getPendingShards(i).get(shardIndex))
-            .toArray();
+    int[] columnIndexes = listPendingColumns(reuse, shardIndex);
     if (columnIndexes.length == 0) {
       return true;
     }

@@ -94,6 +94,10 @@ final class RunParticipants {
     return ownerIds.indexOf(workerId);
   }
 
+  long getMaxColumnCount(String workerId) {
+    return getOpenedRun(workerId).maxColumnCount();
+  }
+
   ActivateRun createActivation(String workerId, Set<ColumnVersion> reusedVersions) {
     return new ActivateRun(tag, getOpenedRun(workerId).stateId(), reusedVersions);
   }

@@ -99,6 +99,10 @@ final class SharedPlacement {
       }
       if (holderIds.isEmpty() || failedShardIds.contains(shard.id())) {
         unplacedSizes.put(index, shard.sizeBytes());
+        if (!replies.containsKey(scannerId) && snapshot.source().isReadableBy(scannerId)) {
+          // As an unavailable copy, it tells the run that another worker has taken over the shard.
+          holderIds.add(scannerId);
+        }
       } else {
         loads.addShard(holderIds.iterator().next(), shard.sizeBytes());
       }

@@ -27,6 +27,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
 import dev.keymine.engine.encoding.run.SharedRuns;
+import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.staging.StagingArea;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.WorkerContext;
@@ -186,7 +187,9 @@ public final class EncodingOperators implements AutoCloseable {
                 RunState.class,
                 () -> new RunState(context, request, caches));
     return new OpenedRun(
-        run.getStateId(), caches.dictionaries().listDictionaries(request.snapshotId()));
+        run.getStateId(),
+        caches.dictionaries().listDictionaries(request.snapshotId()),
+        ColumnBudget.MAX_COLUMN_COUNT);
   }
 
   private RunStatus finishRun(FinishRun request) {
