@@ -8,6 +8,9 @@
 
 **Fix.** The listing that Kernel gets omits such files. They only repeat commits, which Kernel requires anyway.
 
+**The first fix caused another wrong answer.** Kernel had refused a log whose compaction file names a commit that is lost. With the file hidden, the next tester read an old version. Its name now counts like `_last_checkpoint`,
+at the cost of one more listing of the log (`refusesALogThatEndsBeforeItsLastCompactionFile`).
+
 **Test.** `DeltaTableTest.ignoresATruncatedLogCompactionFile` lost a row before the fix. The tester's script passes.
 
 **Cost.** Every commit since the last checkpoint is read. This was not timed.

@@ -77,7 +77,8 @@ public final class DeltaTable implements TableSource {
     try {
       Engine engine = new KernelEngine(new KernelFileIo(paths));
       LogDirectory log = new LogDirectory(paths);
-      long checkpointVersion = options.version() == null ? log.readCheckpointVersion() : -1;
+      LogDirectory.RecordedVersion recorded =
+          options.version() == null ? log.readRecordedVersion() : null;
       SnapshotBuilder builder = TableManager.loadSnapshot(KERNEL_LOCATION);
       Snapshot snapshot =
           (options.version() == null ? builder : builder.atVersion(options.version()))
@@ -92,8 +93,8 @@ public final class DeltaTable implements TableSource {
             paths.directory(),
             "it has both a Delta log and Iceberg metadata, and either may be stale; pass its _delta_log directory, or the Iceberg table's iceberg:// name or metadata file");
       }
-      if (options.version() == null) {
-        log.checkCheckpointVersion(checkpointVersion, snapshot.getVersion());
+      if (recorded != null) {
+        log.checkRecordedVersion(recorded, snapshot.getVersion());
         log.checkBackfilled(snapshot.getVersion());
       }
       List<TableColumn> columns = DeltaColumns.listColumns(snapshot);

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The evidence in {@code _delta_log} that a replay has missed commits or actions. */
@@ -20,16 +22,21 @@ record LogDirectory(TablePaths paths) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String LAST_CHECKPOINT = "/_last_checkpoint";
   private static final int VERSION_DIGIT_COUNT = 20;
+  private static final Pattern COMPACTION_NAME =
+      Pattern.compile("\\d{20}\\.(\\d{20})\\.compacted\\.json");
+
+  /** A version that must exist, according to the file at {@code path}. */
+  record RecordedVersion(String path, long version) {}
 
   /** Returns a file of the newest version: its commit, or else its checkpoint or checksum file. */
   @Nullable String findLastCommit() {
-    long checkpointVersion = readCheckpointVersion();
+    RecordedVersion recorded = readRecordedVersion();
     List<FileStore.Entry> entries = paths.store().listDirectory(getPath(""), "");
     FileStore.Entry commit = findLastEntry(entries, "\\d{20}\\.json");
     if (commit == null) {
       return null;
     }
-    checkCheckpointVersion(checkpointVersion, parseVersion(commit));
+    checkRecordedVersion(recorded, parseVersion(commit));
     FileStore.Entry derived =
         findLastEntry(entries, "\\d{20}\\.(crc|checkpoint\\..*(parquet|json))");
     FileStore.Entry last =
@@ -50,21 +57,31 @@ record LogDirectory(TablePaths paths) {
   }
 
   /**
-   * Returns the version in {@code _last_checkpoint}, or -1. Call it before the log is listed, since
-   * a writer may advance both.
+   * Returns the latest version that {@code _last_checkpoint} or a compaction file's name records,
+   * or -1. Call it before the commits are listed, since a writer may advance both.
    */
-  long readCheckpointVersion() {
+  RecordedVersion readRecordedVersion() {
     FileReference file = paths.store().findFile(getPath(LAST_CHECKPOINT));
-    return file == null ? -1 : readOptionalJson(file).path("version").asLong(-1);
+    RecordedVersion latest =
+        new RecordedVersion(
+            getPath(LAST_CHECKPOINT),
+            file == null ? -1 : readOptionalJson(file).path("version").asLong(-1));
+    for (FileStore.Entry entry : paths.store().listDirectory(getPath(""), "")) {
+      Matcher name = COMPACTION_NAME.matcher(entry.name());
+      if (name.matches() && Long.parseLong(name.group(1)) > latest.version()) {
+        latest = new RecordedVersion(entry.file().path(), Long.parseLong(name.group(1)));
+      }
+    }
+    return latest;
   }
 
-  /** Refuses {@code version} as the current one if it precedes {@code checkpointVersion}. */
-  void checkCheckpointVersion(long checkpointVersion, long version) {
-    if (version < checkpointVersion) {
+  /** Refuses {@code version} as the current one if it precedes {@code recorded}. */
+  void checkRecordedVersion(RecordedVersion recorded, long version) {
+    if (version < recorded.version()) {
       throw InputErrors.createInvalidInput(
-          paths.store().normalizePath(getPath(LAST_CHECKPOINT)),
+          paths.store().normalizePath(recorded.path()),
           "it records version=%d, but the log ends at version %d; restore the missing log files, or pass --table-version %d"
-              .formatted(checkpointVersion, version, version));
+              .formatted(recorded.version(), version, version));
     }
   }
 

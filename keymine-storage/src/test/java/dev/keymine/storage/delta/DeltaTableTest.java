@@ -181,6 +181,16 @@ class DeltaTableTest {
     assertThat(readLines(null, null)).containsExactlyInAnyOrder("1,", "2,", "3,");
   }
 
+  @Test
+  void refusesALogThatEndsBeforeItsLastCompactionFile() throws Exception {
+    createTable("long", "");
+    addRow(1, "");
+    Files.copy(getLogFile(1, "json"), getLogFile(1, "%020d.compacted.json".formatted(2)));
+    assertThatThrownBy(() -> readLines(null, null))
+        .hasMessageContainingAll("compacted.json", "version=2");
+    assertThat(readLines(1L, null)).containsExactly("1,");
+  }
+
   /** delta-rs counts the new schema among the files that a MERGE has added. */
   @Test
   void readsAMergeThatHasChangedTheSchema() throws Exception {
