@@ -11,6 +11,8 @@
 **Rejected.** Keeping the pass until the replacement has passed: a first load that was too large, and was corrected without a check, would fail every later night ([W39](bug-w39-rejected-load-is-baseline.md)). In a first version of the fix,
 a failed replacement displaced no snapshot at all, so a deleted load that had never passed could become the baseline.
 
+The next tester found that only the latest check counted, and only if it failed. Any stored check does now, also a warning of this rule (`keepsThePassOfALoadWhoseReplacementOnceBrokeTheRule`).
+
 **What remains.** A replacement beyond the limits, without a stored check, counts as a correction.
 
 **Test.** `RowCountChangeTest.keepsThePassOfALoadThatIsCreatedAgain` failed in both cases before the fix. The tester's script passes.

@@ -229,6 +229,21 @@ class RowCountChangeTest {
         .isEqualTo("failed " + series + "-2027-01-02");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"warn", "fail"})
+  void keepsThePassOfALoadWhoseReplacementOnceBrokeTheRule(String severity) throws Exception {
+    String series = "broken-" + severity;
+    String contract =
+        "{'row_count_change': {'max_decrease': '10%', 'severity': '" + severity + "'}}";
+    checkNewSnapshot(series + "-2027-01-01", 100, contract);
+    checkNewSnapshot(series + "-2027-01-02", 200, contract);
+    deleteObject("/snapshots/" + series + "-2027-01-02");
+    checkNewSnapshot(series + "-2027-01-02", 5, contract);
+    runCheck(series + "-2027-01-02", "{'min_rows': 1}", nightly);
+    assertThat(checkNewSnapshot(series + "-2027-01-03", 100, contract))
+        .isEqualTo(severity + "ed " + series + "-2027-01-02");
+  }
+
   @Test
   void refusesATemporarySnapshotWithoutAPreviousOne() throws Exception {
     String name = "python-0123456789ab";

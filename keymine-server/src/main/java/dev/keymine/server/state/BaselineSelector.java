@@ -123,28 +123,29 @@ public final class BaselineSelector {
         Stream.concat(history.deletedSnapshots().stream(), existing.stream())
             .filter(member -> member.access().owner().equals(current.access().owner()))
             .toList();
-    Set<String> failedIds =
-        new LatestChecks(checks)
-            .listChecks().stream()
-                .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
-                .map(job -> job.submission().snapshotId())
-                .collect(Collectors.toSet());
-    List<Member> earlier = listEarlierSnapshots(members, approvals, failedIds);
+    Set<String> rejectedIds =
+        checks.stream()
+            .filter(job ->
+                job.findVerdict() == RuleVerdict.Status.FAILED
+                    || SeriesHistory.findChangeStatus(job) == RuleVerdict.Status.WARNED)
+            .map(job -> job.submission().snapshotId())
+            .collect(Collectors.toSet());
+    List<Member> earlier = listEarlierSnapshots(members, approvals, rejectedIds);
     if (findLastIndex(earlier, recorded, _ -> true) < 0) {
       Member lost = findBaselineOfOlderFailure(checks, members);
       if (lost != null) {
         approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
         earlier =
             listEarlierSnapshots(
-                Stream.concat(Stream.of(lost), members.stream()).toList(), approvals, failedIds);
+                Stream.concat(Stream.of(lost), members.stream()).toList(), approvals, rejectedIds);
       }
     }
     checkUnambiguous(members, earlier.isEmpty());
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, failedIds);
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, checks);
   }
 
   private Member selectSnapshot(
-      List<Member> earlier, List<Approval> approvals, Set<String> failedIds) {
+      List<Member> earlier, List<Approval> approvals, List<JobRecord> checks) {
     int start =
         findLastIndex(earlier, approvals, this::hasSameLimits) < 0
             ? findLastIndex(earlier, approvals, _ -> true)
@@ -156,6 +157,12 @@ public final class BaselineSelector {
       candidates = earlier.stream().skip(start).filter(member -> approvedIds.contains(member.id()));
     } else {
       // The rule is new to the series, so no snapshot can have passed it yet.
+      Set<String> failedIds =
+          new LatestChecks(checks)
+              .listChecks().stream()
+                  .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
+                  .map(job -> job.submission().snapshotId())
+                  .collect(Collectors.toSet());
       boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
       candidates =
           earlier.stream().filter(member -> hasOnlyFailures || !failedIds.contains(member.id()));
@@ -185,10 +192,10 @@ public final class BaselineSelector {
    * @param members with the latest snapshot of each name last
    */
   private List<Member> listEarlierSnapshots(
-      List<Member> members, List<Approval> approvals, Set<String> failedIds) {
+      List<Member> members, List<Approval> approvals, Set<String> rejectedIds) {
     record Entry(Member member, SeriesName name) {}
     // A snapshot replaces the deleted one of its name. That one's pass still counts if the new one
-    // is within the limits of it, or has failed its check. Without a version, it succeeds that one.
+    // is within the limits of it, or has failed any check. Without a version, it succeeds that one.
     boolean hasVersion = !name.version().isEmpty();
     Set<String> approvedIds =
         approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
@@ -203,7 +210,7 @@ public final class BaselineSelector {
           Member latest = Objects.requireNonNull(latestByName.get(member.name()));
           return latest.id().equals(member.id())
               || (approvedIds.contains(member.id())
-                  && (failedIds.contains(latest.id())
+                  && (rejectedIds.contains(latest.id())
                       || rule.allowsChange(member.rowCount(), latest.rowCount())));
         };
     return membersById.values().stream()
