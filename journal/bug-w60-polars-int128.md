@@ -8,6 +8,8 @@
 
 **Fix.** The client casts it to `Decimal(38, 0)`, in structs too, and refuses a value of 39 digits.
 
+The first fix also refused a `profile` of UUIDs, most of which have 39 digits. A profile needs only equality, and keeps the bytes.
+
 **What remains.** A Parquet file that Polars has written itself declares a binary column, and is read as one.
 
 **Test.** `test_stores_the_128_bit_integers_of_polars_as_decimals` failed before the fix. The tester's script passes.

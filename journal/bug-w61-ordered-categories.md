@@ -9,6 +9,9 @@
 **Fix.** If the two orders differ, the client refuses a job that names the column in `keep_by`, or beside `<`, `>` or `BETWEEN`. It searches the condition's text, since the parser is on the server. A literal with such text is therefore
 refused too.
 
+**The first fix was incomplete.** It searched a YAML contract as text, so it missed an escaped quote, and refused `where: >` and comments. The client now searches the options that the server returns for the job, and cancels that.
+The next tester also found Arrow's ordered dictionaries and struct fields. The former are refused by their type alone, since a stream can be read only once; a stream without a `schema` attribute is not examined.
+
 **Rejected.** Storing the codes would change listings, joins and `=`. Storing the order with the snapshot would be a new format.
 
 **What remains.** A frame that was stored with `upload`, or as a file, has a string column, and the manual says so.

@@ -1,15 +1,20 @@
+from pathlib import Path
 from typing import Any
 
 import pandas
 import polars
+import pyarrow
 import pytest
 
 import keymine
 
 STATES = ["ordered", "shipped", "delivered"]
 COLUMNS = {"id": [1, 1, 1], "weight": [1, 2, 3], "status": STATES}
+FRAME = pandas.DataFrame(COLUMNS).astype({"status": pandas.CategoricalDtype(STATES, ordered=True)})
 FRAMES = [
-    pandas.DataFrame(COLUMNS).astype({"status": pandas.CategoricalDtype(STATES, ordered=True)}),
+    FRAME,
+    pyarrow.table(FRAME),
+    pyarrow.table(FRAME).to_pandas(types_mapper=pandas.ArrowDtype),
     polars.DataFrame(COLUMNS, schema_overrides={"status": polars.Enum(STATES)}),
 ]
 
@@ -19,7 +24,7 @@ def test_refuses_to_order_categories_by_their_text(client: keymine.Client, frame
     message = "'status' has ordered categories"
     with pytest.raises(ValueError, match=message):
         client.violations(frame, ["id"], keep_by="weight, status desc")
-    for condition in ["status >= 'shipped'", "\"status\" not between 'a' and 'b'", "'a' < status"]:
+    for condition in ["status >= 'shipped'", "\"status\" between 'a' and 'b'", "'a' < status"]:
         with pytest.raises(ValueError, match=message):
             client.violations(frame, ["id"], where=condition)
         with pytest.raises(ValueError, match=message):
@@ -35,3 +40,22 @@ def test_compares_ordered_categories_for_equality(client: keymine.Client, frame:
 def test_orders_categories_that_are_in_the_order_of_their_text(client: keymine.Client) -> None:
     frame = pandas.DataFrame(COLUMNS).astype({"status": pandas.CategoricalDtype(ordered=True)})
     assert client.check(frame, {"keys": [{"columns": ["id"], "where": "status > 'p'"}]}).passed
+
+
+def test_refuses_to_order_the_categories_of_a_struct(client: keymine.Client) -> None:
+    frame = FRAMES[-1].select("id", order=polars.struct("status"))
+    for table in [frame, frame.to_arrow()]:
+        with pytest.raises(ValueError, match="'status' has ordered categories"):
+            client.violations(table, ["id"], keep_by="order.status")
+
+
+def test_searches_only_the_conditions_of_a_yaml_contract(
+    client: keymine.Client, tmp_path: Path
+) -> None:
+    contract = tmp_path / "contract.yml"
+    rule = "# id -> status\nkeys:\n- columns: [id]\n  where: "
+    contract.write_text(rule + ">\n    status = 'shipped'")
+    assert client.check(FRAME, contract).passed
+    contract.write_text(rule + r'''"\"status\" >= 'shipped'"''')
+    with pytest.raises(ValueError, match="'status' has ordered categories"):
+        client.check(FRAME, contract)

@@ -143,6 +143,14 @@ def test_refuses_numbers_or_times_without_a_common_type_outside_a_profile(
 def test_stores_the_128_bit_integers_of_polars_as_decimals() -> None:
     column = polars.Series([255, 256, -(10**20)], dtype=polars.Int128)
     frame = polars.DataFrame({"a": column}).with_columns(s=polars.struct("a"))
-    assert read_columns(frame) == {"a": column.to_list(), "s.a": column.to_list()}
-    with pytest.raises(ValueError, match="38 digits"):
-        read_columns(polars.DataFrame({"a": polars.Series([10**38], dtype=polars.Int128)}))
+    with open_table_file(frame) as path:
+        columns = pyarrow.parquet.read_table(path).flatten().to_pydict()
+    assert columns == {"a": column.to_list(), "s.a": column.to_list()}
+
+
+def test_stores_integers_of_39_digits_only_for_a_profile() -> None:
+    frame = polars.DataFrame({"a": polars.Series([10**38, 10**38 + 1], dtype=polars.Int128)})
+    with open_table_file(frame, allow_repr=True) as path:
+        assert polars.read_parquet(path).equals(frame)
+    with pytest.raises(ValueError, match="38 digits"), open_table_file(frame):
+        pass

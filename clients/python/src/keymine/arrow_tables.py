@@ -34,6 +34,23 @@ def write_stream(stream: Any, path: Path) -> None:
             writer.write_table(pyarrow.Table.from_batches(batches))
 
 
+def list_reordered_columns(stream: Any) -> list[str]:
+    """Returns the ordered dictionary columns, if ``stream`` has a schema that is free to read."""
+    schema = getattr(stream, "schema", None)
+    return list_ordered_fields(schema) if isinstance(schema, pyarrow.Schema) else []
+
+
+def list_ordered_fields(fields: Any) -> list[str]:
+    """Returns the names of the ordered dictionaries among ``fields``, and in their structs."""
+    names = []
+    for field in fields:
+        if pyarrow.types.is_struct(field.type):
+            names += list_ordered_fields(field.type)
+        elif pyarrow.types.is_dictionary(field.type) and field.type.ordered:
+            names.append(field.name)
+    return names
+
+
 def check_field(field: Any) -> None:
     try:
         pyarrow.parquet.ParquetWriter(io.BytesIO(), pyarrow.schema([field])).close()

@@ -3,11 +3,10 @@
 import re
 from collections.abc import Iterator, Mapping
 
-from keymine.tables import PandasFrame, PolarsFrame
+from keymine.tables import ArrowStream, PandasFrame, PolarsFrame
 
-_CONDITION = r"""(?<!\w){0}["`]?\s*(<(?!>)|>|(not\s+)?between\b)|(<|(?<!<)>)=?\s*["`]?{0}(?!\w)"""
-# A contract that is YAML text is searched as one condition.
-_PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION, "contract": _CONDITION}
+_CONDITION = r"""(?<!\w){0}["`]?\s*(<(?!>)|>|between\b)|(<|(?<!<)>)=?\s*["`]?{0}(?!\w)"""
+_PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION}
 
 
 def check_category_order(table: object, options: Mapping[str, object]) -> None:
@@ -32,6 +31,10 @@ def _list_reordered_columns(table: object) -> list[str]:
         from keymine import pandas_frames
 
         return pandas_frames.list_reordered_columns(table)
+    if isinstance(table, ArrowStream):
+        from keymine import arrow_tables
+
+        return arrow_tables.list_reordered_columns(table)
     return []
 
 

@@ -287,7 +287,6 @@ class Client:
         allow_repr: bool = False,
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
-        check_category_order(table, options)
         with contextlib.ExitStack() as stack:
             snapshot = stack.enter_context(self._open_snapshot(table, allow_repr))
             others = {
@@ -304,12 +303,14 @@ class Client:
             self._check_snapshot_ids(job, others.values())
             poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
             try:
+                # Unlike the request, the job has a YAML contract in parsed form.
+                check_category_order(table, job["options"])
                 while job["state"] in _ACTIVE_STATES:
                     job = self._transport.fetch_json(poll)
             except KeymineError:
                 raise
             except BaseException:
-                # An interrupt, or the exception with which a scheduler stops a task.
+                # A refusal, an interrupt, or the exception with which a scheduler stops a task.
                 self._transport.fetch_json(Request("POST", ("jobs", job["id"], "cancel")))
                 raise
         if job["state"] not in ("complete", "partial"):

@@ -11,7 +11,7 @@ import numpy
 import pandas
 import pyarrow
 
-from keymine.arrow_tables import write_stream
+from keymine.arrow_tables import list_ordered_fields, write_stream
 from keymine.columns import check_column_names, create_column_error
 
 LOSSLESS_OBJECT_TYPES = {"empty", "string", "bytes", "boolean"}
@@ -60,9 +60,15 @@ def list_columns(frame: Any) -> dict[str, Any]:
 
 def list_reordered_columns(frame: Any) -> list[str]:
     """Returns the ordered categorical columns whose stored values have another order."""
-    return [
+    columns = list_columns(frame)
+    arrow_fields = [
+        pyarrow.field(name, column.dtype.pyarrow_dtype)
+        for name, column in columns.items()
+        if isinstance(column.dtype, pandas.ArrowDtype)
+    ]
+    return list_ordered_fields(arrow_fields) + [
         name
-        for name, column in list_columns(frame).items()
+        for name, column in columns.items()
         if isinstance(column.dtype, pandas.CategoricalDtype)
         and column.cat.ordered
         and (

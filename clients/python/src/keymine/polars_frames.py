@@ -8,13 +8,14 @@ import polars
 from keymine.columns import check_column_names, create_column_error
 
 
-def write_frame(frame: Any, path: Path) -> None:
+def write_frame(frame: Any, path: Path, *, allow_repr: bool) -> None:
     schema = frame.collect_schema()
     check_column_names(schema.names())
     for name, column_type in schema.items():
         if column_type == polars.Object:
             raise create_column_error(name, column_type, "it holds Python objects")
-    stored_types = {name: convert_type(column_type) for name, column_type in schema.items()}
+    # A profile tests only equality, which the bytes keep.
+    stored_types = {} if allow_repr else {name: convert_type(each) for name, each in schema.items()}
     changed_types = {name: each for name, each in stored_types.items() if each != schema[name]}
     try:
         frame.lazy().cast(changed_types).sink_parquet(path)
@@ -22,7 +23,8 @@ def write_frame(frame: Any, path: Path) -> None:
         if not changed_types:
             raise
         raise ValueError(
-            f"The 128-bit integers of {list(changed_types)} may have at most 38 digits: {error}"
+            f"The 128-bit integers of {list(changed_types)} may have at most 38 digits;"
+            f" cast identifiers to polars.String ({error})"
         ) from error
 
 
@@ -35,9 +37,15 @@ def convert_type(column_type: Any) -> Any:
 
 
 def list_reordered_columns(frame: Any) -> list[str]:
-    """Returns the enum columns whose texts have another order."""
-    return [
-        name
-        for name, column_type in frame.collect_schema().items()
-        if isinstance(column_type, polars.Enum) and not column_type.categories.is_sorted()
-    ]
+    """Returns the enum columns and struct fields whose texts have another order."""
+    return list_reordered_fields(frame.collect_schema())
+
+
+def list_reordered_fields(types_by_name: Any) -> list[str]:
+    names = []
+    for name, field_type in types_by_name.items():
+        if isinstance(field_type, polars.Struct):
+            names += list_reordered_fields(field_type.to_schema())
+        elif isinstance(field_type, polars.Enum) and not field_type.categories.is_sorted():
+            names.append(name)
+    return names

@@ -67,7 +67,7 @@ def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
     if isinstance(table, PolarsFrame):
         from keymine import polars_frames
 
-        polars_frames.write_frame(table, path)
+        polars_frames.write_frame(table, path, allow_repr=allow_repr)
     elif isinstance(table, PandasFrame):
         from keymine import pandas_frames
 
