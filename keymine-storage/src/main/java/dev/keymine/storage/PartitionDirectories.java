@@ -104,6 +104,11 @@ public final class PartitionDirectories {
         .toList();
   }
 
+  /** Returns whether {@code target} has all the {@code name=value} directories of {@code link}. */
+  public static boolean hasDirectoriesOf(String target, String link) {
+    return listDirectories(target).containsAll(listDirectories(link));
+  }
+
   private static @Nullable String findText(String path, String name) {
     byte[] value = findValue(path, name);
     return value == null ? null : new String(value, StandardCharsets.UTF_8);

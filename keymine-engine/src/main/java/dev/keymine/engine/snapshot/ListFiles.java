@@ -2,6 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.NamedFiles;
+import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
@@ -78,7 +79,13 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
       // A data root may itself lie in a table.
       FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
       List<String> realPaths = paths.keySet().stream().map(Path::toString).toList();
-      TableDirectories.checkPlainFiles(store, realPaths, table);
+      // The filter is about the names of links, so it may not apply to their targets.
+      boolean isFilterValid =
+          paths.entrySet().stream()
+              .allMatch(path ->
+                  PartitionDirectories.hasDirectoriesOf(path.getKey().toString(), path.getValue()));
+      TableDirectories.checkPlainFiles(
+          store, realPaths, isFilterValid ? table : table.withoutFilter());
       if (!realPaths.isEmpty()) {
         TableDirectories.checkNotIcebergData(store, realPaths.getFirst());
       }
