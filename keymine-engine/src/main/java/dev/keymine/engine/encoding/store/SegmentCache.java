@@ -14,6 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +22,34 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCache implements AutoCloseable {
   private record Key(String encodingId, int segmentId) {}
 
+  /** The heap of a block's index entry, and of a column's statistics. */
+  private static final int HEAP_BYTES_PER_OBJECT = 48;
+
+  /** The file, store and keys of a segment. */
+  private static final int HEAP_BYTES_PER_SEGMENT = 1024;
+
+  private static final int HEAP_DIVISOR = 16;
+
   private final CacheDirectory directory;
+  private final long maxHeapBytes;
+  private final long activeNanos;
+
+  /** The estimated heap of the entries, which is outside the memory pool. */
+  private final AtomicLong heapBytes = new AtomicLong();
 
   // Heartbeats list these, so no lock is held while a file is deleted.
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   public SegmentCache(CacheDirectory directory) {
+    this(
+        directory, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, EncodedShardCache.ACTIVE_NANOS);
+  }
+
+  /** Above {@code maxHeapBytes}, it evicts segments that were not used for {@code activeNanos}. */
+  SegmentCache(CacheDirectory directory, long maxHeapBytes, long activeNanos) {
     this.directory = directory;
+    this.maxHeapBytes = maxHeapBytes;
+    this.activeNanos = activeNanos;
   }
 
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
@@ -50,12 +72,24 @@ public final class SegmentCache implements AutoCloseable {
     segment.completeFile();
     segment.store().markUsed();
     indexSegment(segment);
+    evictForHeapLimit();
+  }
+
+  /** Keeps the segments of running jobs, and evicts the others in the order of a full disk. */
+  private void evictForHeapLimit() {
+    while (heapBytes.get() > maxHeapBytes) {
+      if (!evictIdle() && !evictOldest(Entry::isIdle)) {
+        return;
+      }
+    }
   }
 
   private void indexSegment(StoredSegment segment) {
     Entry entry = new Entry(segment);
     if (entries.putIfAbsent(entry.key, entry) != null) {
       segment.store().delete();
+    } else {
+      heapBytes.addAndGet(entry.estimateHeapBytes());
     }
   }
 
@@ -130,6 +164,7 @@ public final class SegmentCache implements AutoCloseable {
 
   /** Releases the memory and the descriptors of the idle segments. */
   public void expireIdle() {
+    evictForHeapLimit();
     for (Entry entry : entries.values()) {
       if (entry.isIdle()) {
         entry.segment.store().evictBlocks(Long.MAX_VALUE);
@@ -200,11 +235,17 @@ public final class SegmentCache implements AutoCloseable {
     }
 
     boolean isIdle() {
-      return segment.store().getIdleNanos() > EncodedShardCache.ACTIVE_NANOS;
+      return segment.store().getIdleNanos() > activeNanos;
+    }
+
+    long estimateHeapBytes() {
+      long objectCount = (getChunkCount() + 1L) * segment.encoding().columns().size();
+      return HEAP_BYTES_PER_SEGMENT + objectCount * HEAP_BYTES_PER_OBJECT + key.encodingId.length();
     }
 
     void deleteSegment() {
       if (entries.remove(key, this)) {
+        heapBytes.addAndGet(-estimateHeapBytes());
         segment.store().delete();
       }
     }

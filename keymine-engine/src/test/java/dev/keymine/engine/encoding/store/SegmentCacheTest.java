@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.EncodingId;
@@ -12,6 +13,7 @@ import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -25,7 +27,40 @@ class SegmentCacheTest {
           new EncodingId("snapshot", List.of(new ColumnVersion(0, "run"))).format(),
           List.of(new Encoding.Column(8, 0, 0, 0)));
 
+  /** Fits the entries of four segments of one column and chunk. */
+  private static final int MAX_HEAP_BYTES = 5000;
+
   @TempDir Path path;
+
+  @Test
+  void evictsTheOldestIdleCopiesAboveTheHeapLimit() {
+    assertThat(addTenSegments(/* activeNanos= */ -1)).containsExactlyInAnyOrder(6, 7, 8, 9);
+  }
+
+  @Test
+  void keepsActiveCopiesAboveTheHeapLimit() {
+    assertThat(addTenSegments(/* activeNanos= */ Long.MAX_VALUE)).hasSize(10);
+  }
+
+  /** Returns the ids of the segments that remain. */
+  private List<Integer> addTenSegments(long activeNanos) {
+    CacheDirectory directory =
+        new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1 << 30, true, 64));
+    BlockCache blocks = new BlockCache(new MemoryPool(1 << 20), directory);
+    try (SegmentCache segments = new SegmentCache(directory, MAX_HEAP_BYTES, activeNanos)) {
+      byte[] data = BitPacking.pack(new long[] {1}, 1);
+      for (int segmentId = 0; segmentId < 10; segmentId++) {
+        BlockStore store = blocks.createPersistentStore(0);
+        BlockStore.Block[] chunk = {store.appendVerified(data, BlockStore.computeChecksum(data))};
+        segments.addSegment(
+            new StoredSegment(
+                ENCODING, segmentId, 0, new int[] {1}, List.<BlockStore.Block[]>of(chunk), store));
+        // The order of eviction needs distinct times of use.
+        Futures.sleep(Duration.ofMillis(100));
+      }
+      return segments.retainSegments(ENCODING.id());
+    }
+  }
 
   @Test
   void onlyOtherFilesDisplaceAnActiveCopyAndNeverOneThatAJobReads() {
