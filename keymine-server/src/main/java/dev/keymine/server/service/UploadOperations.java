@@ -293,20 +293,31 @@ final class UploadOperations {
   private boolean restoreCopy(
       String workerId, @Nullable Upload staged, Upload upload, Shard shard) {
     try {
-      if (UploadRepairer.matchesChecksum(transport, workerId, upload, shard)) {
+      if (isVerifiedIntact(workerId, upload, shard)) {
         return true;
       }
       if (staged == null) {
         return false;
       }
       UploadTransport.createForFile(transport, upload)
-          .call(workerId, new RestoreUploadFile(staged, upload));
+          .call(workerId, new RestoreUploadFile(staged, upload, shard.checksum()));
       return UploadRepairer.matchesChecksum(transport, workerId, upload, shard);
     } catch (KeymineException failure) {
       LOGGER.log(
           Level.WARNING,
           "upload=%s: cannot restore the copy on %s: %s"
               .formatted(upload.id(), workerId, failure.getMessage()));
+      return false;
+    }
+  }
+
+  private boolean isVerifiedIntact(String workerId, Upload upload, Shard shard) {
+    try {
+      return UploadRepairer.matchesChecksum(transport, workerId, upload, shard);
+    } catch (KeymineException failure) {
+      if (failure.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
+        throw failure;
+      }
       return false;
     }
   }
@@ -348,7 +359,7 @@ final class UploadOperations {
         digest.update(data);
         // The previous chunk was written while this one was received.
         awaitWrites(writes, workerIds, requiredCount);
-        WriteUploadChunk chunk = new WriteUploadChunk(upload, offset, data);
+        WriteUploadChunk chunk = new WriteUploadChunk(upload, offset, data, null);
         workerIds.forEach(workerId -> writes.put(workerId, fileTransport.send(workerId, chunk)));
         offset += data.length;
       } while (offset < request.sizeBytes());

@@ -52,6 +52,11 @@ final class UploadRepairer {
   /** A copy whose verification has timed out is not read again for this long. */
   private static final Duration TIMEOUT_RETRY_INTERVAL = Duration.ofMinutes(5);
 
+  /** A copy is read again this long after a read error, plus the delay for its size. */
+  private static final Duration READ_RETRY_INTERVAL = Duration.ofSeconds(5);
+
+  private static final long RETRY_BYTES_PER_SECOND = 8 << 20;
+
   private static final System.Logger LOGGER = System.getLogger(UploadRepairer.class.getName());
 
   /** A file as one worker process lists it. Any change of these makes it a new copy to verify. */
@@ -62,6 +67,8 @@ final class UploadRepairer {
     INTACT,
     DAMAGED,
     MISSING,
+    /** May be intact, so it is never deleted. A verified copy may replace it. */
+    UNREADABLE,
     UNKNOWN
   }
 
@@ -222,11 +229,30 @@ final class UploadRepairer {
       surplusIds.addAll(listWorkers(copies, CopyStatus.DAMAGED));
       surplusIds.removeAll(selectedIds);
     }
+    if (!surplusIds.isEmpty()
+        && !selectedIds.stream().allMatch(id -> reverifyCopy(id, upload, shard))) {
+      surplusIds.clear();
+    }
     copies.keySet().removeAll(surplusIds);
     var _ = updateManifest(snapshot, listedIds, copies);
     for (String workerId : surplusIds) {
       callWorker(workerId, upload, new DeleteUpload(upload.id()));
     }
+  }
+
+  /** Reads the copy again, since it may have been damaged after its cached verification. */
+  private boolean reverifyCopy(String workerId, Upload upload, Shard shard) {
+    try {
+      if (!timedOutIds.contains(workerId) && matchesChecksum(transport, workerId, upload, shard)) {
+        return true;
+      }
+    } catch (KeymineException e) {
+      Futures.throwIfInterrupted();
+      recordTimeout(workerId, e);
+    }
+    // The next round verifies it, and logs the cause.
+    discardVerifications(workerId, upload);
+    return false;
   }
 
   /** Records the new copy in {@code copies}, or the worker that has failed in {@code failedIds}. */
@@ -240,7 +266,6 @@ final class UploadRepairer {
     String sourceId = listSources(copies, failedIds).getFirst();
     String calledId = targetId;
     try {
-      callWorker(targetId, upload, new DeleteUpload(upload.id()));
       long offset = 0;
       do {
         int length = (int) Math.min(UploadOperations.CHUNK_BYTES, upload.sizeBytes() - offset);
@@ -248,21 +273,19 @@ final class UploadRepairer {
         byte[] data =
             callWorker(sourceId, upload, new ReadUploadChunk(upload, offset, length)).data();
         calledId = targetId;
-        callWorker(targetId, upload, new WriteUploadChunk(upload, offset, data));
+        callWorker(targetId, upload, new WriteUploadChunk(upload, offset, data, shard.checksum()));
         offset += length;
       } while (offset < upload.sizeBytes());
-      if (!matchesChecksum(transport, targetId, upload, shard)) {
-        // The source may have been damaged since its verification.
-        discardVerifications(sourceId, upload);
-        calledId = checkCopy(sourceId, upload, shard) == CopyStatus.INTACT ? targetId : sourceId;
-        throw new KeymineException(ErrorCode.STATE_LOST, "The copy has a wrong checksum");
-      }
+      discardVerifications(targetId, upload);
       // Last in the order of preference.
       copies.remove(targetId);
       copies.put(targetId, CopyStatus.INTACT);
       LOGGER.log(Level.INFO, "snapshot=%s copied to %s".formatted(snapshot.name(), targetId));
     } catch (KeymineException e) {
       Futures.throwIfInterrupted();
+      if (e.getCode() == ErrorCode.STATE_LOST && !reverifyCopy(sourceId, upload, shard)) {
+        calledId = sourceId;
+      }
       recordTimeout(calledId, e);
       failedIds.add(calledId);
       discardVerifications(calledId, upload);
@@ -306,14 +329,18 @@ final class UploadRepairer {
         .anyMatch(binding -> binding.id().equals(snapshot.id()));
   }
 
-  /** Returns the new locations. A listed worker that is down stays, since its copy may return. */
+  /**
+   * Returns the new locations. A listed copy that cannot be verified stays, since it may return.
+   */
   private List<String> updateManifest(
       Snapshot snapshot, List<String> listedIds, Map<String, CopyStatus> copies) {
     List<String> keptIds =
         copies.keySet().stream()
             .filter(id ->
                 copies.get(id) == CopyStatus.INTACT
-                    || (copies.get(id) == CopyStatus.UNKNOWN && listedIds.contains(id)))
+                    || (listedIds.contains(id)
+                        && (copies.get(id) == CopyStatus.UNKNOWN
+                            || copies.get(id) == CopyStatus.UNREADABLE)))
             .toList();
     if (!keptIds.equals(listedIds)) {
       log.submitCommand(new Command.SetUploadWorkers(snapshot.name(), snapshot.id(), keptIds));
@@ -363,7 +390,9 @@ final class UploadRepairer {
           Level.WARNING,
           "upload=%s: cannot verify the copy on %s: %s"
               .formatted(upload.id(), workerId, e.getMessage()));
-      return CopyStatus.UNKNOWN;
+      return e.getCode() == ErrorCode.SHARD_UNAVAILABLE
+          ? CopyStatus.UNREADABLE
+          : CopyStatus.UNKNOWN;
     }
   }
 
@@ -391,7 +420,9 @@ final class UploadRepairer {
       } catch (KeymineException e) {
         recordTimeout(workerId, e);
         LOGGER.log(
-            UploadTransport.isTimeout(e) ? Level.WARNING : Level.DEBUG,
+            UploadTransport.isTimeout(e) || e.getCode() != ErrorCode.UNAVAILABLE
+                ? Level.WARNING
+                : Level.DEBUG,
             "worker=%s lists no uploads: %s".formatted(workerId, e.getMessage()));
       }
     });
@@ -407,7 +438,7 @@ final class UploadRepairer {
 
   private CopyStatus verifyCopy(
       WorkerRegistration worker, StoredUpload file, Upload upload, Shard shard) {
-    if (file.sizeBytes() != upload.sizeBytes()) {
+    if (file.sizeBytes() != upload.sizeBytes() && file.sizeBytes() != StoredUpload.UNKNOWN_SIZE) {
       return CopyStatus.DAMAGED;
     }
     String workerId = worker.getWorkerId();
@@ -431,25 +462,24 @@ final class UploadRepairer {
             copy,
             new Verification(
                 CopyStatus.UNKNOWN, System.nanoTime() + TIMEOUT_RETRY_INTERVAL.toNanos()));
+      } else if (e.getCode() == ErrorCode.SHARD_UNAVAILABLE) {
+        Duration delay =
+            READ_RETRY_INTERVAL.plusSeconds(upload.sizeBytes() / RETRY_BYTES_PER_SECOND);
+        verifications.put(
+            copy, new Verification(CopyStatus.UNREADABLE, System.nanoTime() + delay.toNanos()));
       }
       throw e;
     }
   }
 
+  /** Throws {@code SHARD_UNAVAILABLE} if the worker cannot read the file, or does not have it. */
   static boolean matchesChecksum(Transport transport, String workerId, Upload upload, Shard shard) {
-    try {
-      // A shard's checksum may have a suffix that does not depend on the file's bytes.
-      return shard
-          .checksum()
-          .startsWith(
-              UploadTransport.createForFile(transport, upload)
-                  .call(workerId, new ComputeChecksum(upload.getPath()))
-                  .checksum());
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.SHARD_UNAVAILABLE) {
-        throw e;
-      }
-      return false;
-    }
+    // A shard's checksum may have a suffix that does not depend on the file's bytes.
+    return shard
+        .checksum()
+        .startsWith(
+            UploadTransport.createForFile(transport, upload)
+                .call(workerId, new ComputeChecksum(upload.getPath()))
+                .checksum());
   }
 }

@@ -1,6 +1,5 @@
 package dev.keymine.server.worker;
 
-import dev.keymine.common.KeymineException;
 import dev.keymine.server.protocol.FindDeletedSnapshots;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -49,7 +48,7 @@ public final class CacheReconciler {
       while (true) {
         var _ = requests.tryAcquire(INTERVAL.toSeconds(), TimeUnit.SECONDS);
         requests.drainPermits();
-        dropDeletedSnapshots();
+        runLoggingFailure(this::dropDeletedSnapshots);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -57,19 +56,23 @@ public final class CacheReconciler {
   }
 
   private void dropDeletedSnapshots() {
+    FindDeletedSnapshots request =
+        new FindDeletedSnapshots(List.copyOf(listSnapshotIds.get()), uploads.listUploads());
+    if (request.snapshotIds().isEmpty() && request.uploads().isEmpty()) {
+      return;
+    }
+    for (String id : leader.callUntilAnswered(request).deletedIds()) {
+      runLoggingFailure(() -> uploads.deleteUpload(id));
+      runLoggingFailure(() -> dropSnapshot.accept(id));
+    }
+  }
+
+  private static void runLoggingFailure(Runnable step) {
     try {
-      FindDeletedSnapshots request =
-          new FindDeletedSnapshots(List.copyOf(listSnapshotIds.get()), uploads.listUploads());
-      if (request.snapshotIds().isEmpty() && request.uploads().isEmpty()) {
-        return;
-      }
-      for (String id : leader.callUntilAnswered(request).deletedIds()) {
-        uploads.deleteUpload(id);
-        dropSnapshot.accept(id);
-      }
-    } catch (KeymineException e) {
+      step.run();
+    } catch (RuntimeException e) {
       if (!Thread.currentThread().isInterrupted()) {
-        LOGGER.log(Level.WARNING, "Cannot reconcile the cache: " + e.getMessage());
+        LOGGER.log(Level.WARNING, "Cannot reconcile the cache: " + e);
       }
     }
   }

@@ -13,17 +13,28 @@ import dev.keymine.server.protocol.ReadUploadChunk;
 import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.storage.ShardChecksums;
+import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.DirectoryDataRoot;
-import java.io.File;
+import dev.keymine.storage.spi.ShardFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The uploaded files of a worker, as {@code directory/ID/NAME}, in front of its data root. */
@@ -34,14 +45,37 @@ public final class UploadStore implements DataRoot {
    */
   private static final String EXPIRY_PREFIX = ".expires-";
 
+  private static final Pattern EXPIRY_NAME =
+      Pattern.compile(Pattern.quote(EXPIRY_PREFIX) + "([0-9]{1,18})");
+
+  /** The name of an upload's file until it is complete, verified and synced. */
+  private static final String PARTIAL_NAME = ".partial";
+
+  /** Flushes a file or a directory to the disk. */
+  interface Syncer {
+    void syncPath(Path path) throws IOException;
+  }
+
   private final Path directory;
   private final DataRoot uploadedFiles;
   private final DataRoot dataRoot;
+  private final Syncer syncer;
+
+  /** The uploads with a write in progress, which may outlast its timeout on the leader. */
+  private final Set<String> writingIds = ConcurrentHashMap.newKeySet();
+
+  /** The uploads whose rename a power loss could undo. They are unreadable, so that none counts. */
+  private final Set<String> unsyncedIds = ConcurrentHashMap.newKeySet();
 
   public UploadStore(Path directory, DataRoot dataRoot) {
+    this(directory, dataRoot, DurableFiles::sync);
+  }
+
+  UploadStore(Path directory, DataRoot dataRoot, Syncer syncer) {
     this.directory = directory;
     this.uploadedFiles = DirectoryDataRoot.createConfined(directory);
     this.dataRoot = dataRoot;
+    this.syncer = syncer;
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -59,9 +93,14 @@ public final class UploadStore implements DataRoot {
 
   @Override
   public Path resolveFile(String path) {
-    return path.startsWith(Upload.PATH_PREFIX)
-        ? uploadedFiles.resolveFile(path.substring(Upload.PATH_PREFIX.length()))
-        : dataRoot.resolveFile(path);
+    if (!path.startsWith(Upload.PATH_PREFIX)) {
+      return dataRoot.resolveFile(path);
+    }
+    String relativePath = path.substring(Upload.PATH_PREFIX.length());
+    if (unsyncedIds.contains(relativePath.split("/", 2)[0])) {
+      throw new KeymineException(ErrorCode.SHARD_UNAVAILABLE, path + " is not synced to the disk");
+    }
+    return uploadedFiles.resolveFile(relativePath);
   }
 
   @Override
@@ -91,22 +130,43 @@ public final class UploadStore implements DataRoot {
   }
 
   synchronized List<StoredUpload> listUploads() {
-    return listUploadIds().stream().map(this::describeUpload).toList();
+    List<StoredUpload> uploads = new ArrayList<>();
+    for (String uploadId : listUploadIds()) {
+      try {
+        uploads.add(describeUpload(uploadId));
+      } catch (NotDirectoryException _) {
+        // A stray file is no upload.
+      } catch (IOException | UncheckedIOException _) {
+        // The leader's verification of this copy reports the cause.
+        uploads.add(new StoredUpload(uploadId, StoredUpload.UNKNOWN_SIZE, 0, Long.MAX_VALUE));
+      }
+    }
+    return uploads;
   }
 
-  private StoredUpload describeUpload(String uploadId) {
-    File uploadDirectory = directory.resolve(uploadId).toFile();
+  private StoredUpload describeUpload(String uploadId) throws IOException {
+    Path uploadDirectory = directory.resolve(uploadId);
+    int fileCount = 0;
     long sizeBytes = 0;
     long modifyTimeMillis = 0;
-    // Release 0.1.0 stored no expiry on workers.
-    long expireTimeMillis = uploadDirectory.lastModified() + UploadRequest.MAX_LIFETIME.toMillis();
-    for (File file : Objects.requireNonNullElse(uploadDirectory.listFiles(), new File[0])) {
-      if (file.getName().startsWith(EXPIRY_PREFIX)) {
-        expireTimeMillis = Long.parseLong(file.getName().substring(EXPIRY_PREFIX.length()));
-      } else {
-        sizeBytes = file.length();
-        modifyTimeMillis = file.lastModified();
+    long expireTimeMillis = -1;
+    for (String name : DurableFiles.listNames(uploadDirectory)) {
+      Matcher expiry = EXPIRY_NAME.matcher(name);
+      if (expiry.matches()) {
+        expireTimeMillis = Math.max(expireTimeMillis, Long.parseLong(expiry.group(1)));
+      } else if (!name.startsWith(".")) {
+        BasicFileAttributes attributes =
+            Files.readAttributes(uploadDirectory.resolve(name), BasicFileAttributes.class);
+        fileCount++;
+        sizeBytes = fileCount == 1 ? attributes.size() : StoredUpload.UNKNOWN_SIZE;
+        modifyTimeMillis = Math.max(modifyTimeMillis, attributes.lastModifiedTime().toMillis());
       }
+    }
+    if (expireTimeMillis < 0) {
+      // Release 0.1.0 stored no expiry on workers.
+      expireTimeMillis =
+          Files.getLastModifiedTime(uploadDirectory).toMillis()
+              + UploadRequest.MAX_LIFETIME.toMillis();
     }
     return new StoredUpload(uploadId, sizeBytes, modifyTimeMillis, expireTimeMillis);
   }
@@ -125,8 +185,10 @@ public final class UploadStore implements DataRoot {
 
   private Set<String> listUploadIds() {
     try {
-      return Files.isDirectory(directory) ? DurableFiles.listNames(directory) : Set.of();
-    } catch (IOException failure) {
+      return DurableFiles.listNames(directory);
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return Set.of();
+    } catch (IOException | UncheckedIOException failure) {
       throw DurableFiles.classifyFailure(directory, failure);
     }
   }
@@ -140,48 +202,104 @@ public final class UploadStore implements DataRoot {
           Files.delete(uploadDirectory.resolve(name));
         }
         Files.delete(uploadDirectory);
+        unsyncedIds.remove(uploadId);
       } catch (IOException failure) {
         throw DurableFiles.classifyFailure(directory, failure);
       }
     }
   }
 
-  private Acknowledgement writeChunk(WriteUploadChunk chunk) {
+  Acknowledgement writeChunk(WriteUploadChunk chunk) {
     Upload upload = chunk.upload();
-    Path uploadDirectory = directory.resolve(upload.id());
-    Path file = getFile(upload);
+    Path partialFile = directory.resolve(upload.id()).resolve(PARTIAL_NAME);
+    beginWrite(upload);
     try {
       if (chunk.offset() == 0) {
-        DurableFiles.createDirectories(uploadDirectory);
-        Files.createFile(uploadDirectory.resolve(EXPIRY_PREFIX + upload.expireTimeMillis()));
-        Files.createFile(file);
+        createUploadDirectory(upload);
+        // A new file, since a second fsync can succeed for pages that the first failed to write.
+        Files.deleteIfExists(partialFile);
+        Files.createFile(partialFile);
       }
-      if (file.toFile().length() != chunk.offset()) {
+      if (partialFile.toFile().length() != chunk.offset()) {
         throw new KeymineException(
             ErrorCode.UNAVAILABLE,
             "Upload %s does not end at offset=%d".formatted(upload.id(), chunk.offset()));
       }
-      Files.write(file, chunk.data(), StandardOpenOption.APPEND);
+      Files.write(partialFile, chunk.data(), StandardOpenOption.APPEND);
       if (chunk.offset() + chunk.data().length == upload.sizeBytes()) {
-        DurableFiles.syncRecursively(uploadDirectory);
+        try {
+          publishCopy(partialFile, upload, chunk.shardChecksum());
+        } finally {
+          var _ = partialFile.toFile().delete();
+        }
       }
       return Acknowledgement.INSTANCE;
     } catch (IOException failure) {
       throw DurableFiles.classifyFailure(directory, failure);
+    } finally {
+      writingIds.remove(upload.id());
     }
   }
 
-  private synchronized Acknowledgement restoreFile(RestoreUploadFile request) {
+  Acknowledgement restoreFile(RestoreUploadFile request) {
     Upload target = request.target();
-    Path targetDirectory = directory.resolve(target.id());
+    beginWrite(target);
     try {
-      DurableFiles.createDirectories(targetDirectory);
-      Files.write(targetDirectory.resolve(EXPIRY_PREFIX + target.expireTimeMillis()), new byte[0]);
-      DurableFiles.publishFile(getFile(request.source()), getFile(target));
+      createUploadDirectory(target);
+      publishCopy(getFile(request.source()), target, request.shardChecksum());
       return Acknowledgement.INSTANCE;
     } catch (IOException failure) {
       throw DurableFiles.classifyFailure(directory, failure);
+    } finally {
+      writingIds.remove(target.id());
     }
+  }
+
+  private void beginWrite(Upload upload) {
+    if (!writingIds.add(upload.id())) {
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE,
+          "An earlier write of upload %s has not ended".formatted(upload.id()));
+    }
+  }
+
+  private void createUploadDirectory(Upload upload) throws IOException {
+    Path uploadDirectory = directory.resolve(upload.id());
+    DurableFiles.createDirectories(uploadDirectory);
+    syncer.syncPath(
+        Files.write(
+            uploadDirectory.resolve(EXPIRY_PREFIX + upload.expireTimeMillis()), new byte[0]));
+  }
+
+  /** Replaces the copy of {@code upload} only if {@code file} is verified and synced. */
+  private void publishCopy(Path file, Upload upload, @Nullable String shardChecksum)
+      throws IOException {
+    if (shardChecksum != null && !shardChecksum.startsWith(computeChecksum(file))) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "The new copy of upload %s has a wrong checksum".formatted(upload.id()));
+    }
+    syncer.syncPath(file);
+    // An earlier attempt may have created the directories, and failed to sync them.
+    syncer.syncPath(directory);
+    syncer.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    boolean wasSynced = unsyncedIds.add(upload.id());
+    try {
+      Files.move(file, getFile(upload), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      if (wasSynced) {
+        unsyncedIds.remove(upload.id());
+      }
+      throw failure;
+    }
+    syncer.syncPath(directory.resolve(upload.id()));
+    unsyncedIds.remove(upload.id());
+  }
+
+  private String computeChecksum(Path file) {
+    Storage storage = new Storage(uploadedFiles, directory, null);
+    return ShardChecksums.computeFileChecksum(
+        storage.openFile(ShardFile.ofLocalPath(directory.relativize(file).toString())));
   }
 
   private Path getFile(Upload upload) {

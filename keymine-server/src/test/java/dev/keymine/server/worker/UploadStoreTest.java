@@ -1,0 +1,116 @@
+package dev.keymine.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.api.snapshot.Upload;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.server.protocol.RestoreUploadFile;
+import dev.keymine.server.protocol.StoredUpload;
+import dev.keymine.server.protocol.WriteUploadChunk;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The uploaded files of one worker, with failing syncs and stray files. */
+class UploadStoreTest {
+  private static final String CONTENT = "id\n1\n";
+  private static final Upload UPLOAD = new Upload("abc", "orders.csv", CONTENT.length(), 1234);
+
+  @TempDir Path directory;
+  private UploadStore store;
+  private Predicate<Path> isSyncFailing = _ -> false;
+
+  @BeforeEach
+  void openStore() {
+    store =
+        new UploadStore(
+            directory,
+            DirectoryDataRoot.createConfined(directory),
+            path -> {
+              if (isSyncFailing.test(path)) {
+                throw new IOException("Input/output error");
+              }
+              DurableFiles.sync(path);
+            });
+  }
+
+  @Test
+  void hasNoCopyAfterAFailedSyncOfItsContentEvenAfterARestart() {
+    isSyncFailing = path -> Files.isRegularFile(path) && path.toFile().length() > 0;
+    assertThatThrownBy(() -> writeFile(UPLOAD, CONTENT, null)).hasMessageContaining("Input/output");
+
+    openStore();
+    assertUnavailable();
+  }
+
+  @Test
+  void servesNoCopyAfterAFailedSyncOfItsDirectoryUntilItIsWrittenAgain() {
+    isSyncFailing = path -> path.endsWith(UPLOAD.id());
+    assertThatThrownBy(() -> writeFile(UPLOAD, CONTENT, null)).hasMessageContaining("Input/output");
+    assertUnavailable();
+
+    isSyncFailing = _ -> false;
+    writeFile(UPLOAD, CONTENT, null);
+    assertThat(store.resolveFile(UPLOAD.getPath())).hasContent(CONTENT);
+  }
+
+  @Test
+  void keepsItsCopyIfTheReplacementHasAWrongChecksum() {
+    Upload staged = new Upload("def", "orders.csv", CONTENT.length(), 1234);
+    writeFile(UPLOAD, CONTENT, null);
+    writeFile(staged, "id\n2\n", null);
+
+    assertThatThrownBy(() -> writeFile(UPLOAD, "id\n2\n", "other"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+    assertThatThrownBy(() -> store.restoreFile(new RestoreUploadFile(staged, UPLOAD, "other")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+
+    assertThat(store.resolveFile(UPLOAD.getPath())).hasContent(CONTENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "abc/.expires-1234.Xa3kQz",
+        "abc/.expires-99999999999999999999",
+        "abc/.orders.csv.Xa3kQz",
+        "notes.txt"
+      })
+  void ignoresAStrayFile(String path) throws IOException {
+    writeFile(UPLOAD, CONTENT, null);
+    StoredUpload expected = store.listUploads().getFirst();
+
+    Files.createFile(directory.resolve(path));
+
+    assertThat(store.listUploads()).containsExactly(expected);
+  }
+
+  @Test
+  void reportsNoSizeIfAnotherFileCouldBeTheCopy() throws IOException {
+    writeFile(UPLOAD, CONTENT, null);
+    Files.createFile(directory.resolve("abc/orders.csv.bak"));
+
+    assertThat(store.listUploads().getFirst().sizeBytes()).isEqualTo(StoredUpload.UNKNOWN_SIZE);
+  }
+
+  private void writeFile(Upload upload, String content, @Nullable String shardChecksum) {
+    store.writeChunk(
+        new WriteUploadChunk(upload, 0, content.getBytes(StandardCharsets.UTF_8), shardChecksum));
+  }
+
+  private void assertUnavailable() {
+    assertThatThrownBy(() -> store.resolveFile(UPLOAD.getPath()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SHARD_UNAVAILABLE);
+  }
+}
