@@ -52,12 +52,33 @@ final class FileDownloader {
       Futures.await(other.copy());
     }
     try {
-      if (!localFiles.isIntact(file)) {
-        downloadFromAnyPeer(file, preferredSourceId);
-      }
+      downloadUnlessIntact(file, preferredSourceId);
     } finally {
       downloadsById.remove(file.id(), download);
       download.complete(true);
+    }
+  }
+
+  private void downloadUnlessIntact(FileReference file, @Nullable String preferredSourceId) {
+    KeymineException localFailure = null;
+    try {
+      if (localFiles.isIntact(file)) {
+        if (localFiles.isSynced(file)) {
+          return;
+        }
+        localFailure =
+            new KeymineException(
+                ErrorCode.UNAVAILABLE, "File " + file.id() + " is not synced to the disk");
+      }
+    } catch (KeymineException e) {
+      Futures.throwIfInterrupted();
+      localFailure = e;
+    }
+    try {
+      downloadFromAnyPeer(file, preferredSourceId);
+    } catch (KeymineException e) {
+      // The local copy may be intact, so the file is not known to be lost.
+      throw localFailure != null && e.getCode() == ErrorCode.STATE_LOST ? localFailure : e;
     }
   }
 

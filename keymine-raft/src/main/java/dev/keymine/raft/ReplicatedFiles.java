@@ -1,6 +1,7 @@
 package dev.keymine.raft;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
 import dev.keymine.raft.disk.LocalFiles;
@@ -99,12 +100,18 @@ public final class ReplicatedFiles {
    *     state no longer references the file, or {@code STATE_LOST} if no member has one
    */
   Path getVerifiedPath(FileReference file) {
-    if (!localFiles.isIntact(file)) {
-      try {
-        downloader.ensureIntact(file, null);
-      } catch (KeymineException e) {
-        throw classifyReadFailure(file, e);
+    try {
+      if (localFiles.isIntact(file)) {
+        return localFiles.getPath(file);
       }
+    } catch (KeymineException _) {
+      // The downloader reads the copy again, and reports the error unless it can replace the copy.
+      Futures.throwIfInterrupted();
+    }
+    try {
+      downloader.ensureIntact(file, null);
+    } catch (KeymineException e) {
+      throw classifyReadFailure(file, e);
     }
     return localFiles.getPath(file);
   }

@@ -4,6 +4,7 @@ import static dev.keymine.raft.TestCluster.assertFailsWith;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
@@ -18,6 +19,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +88,36 @@ class ReplicatedFilesTest {
       assertFailsWith(ErrorCode.UNAVAILABLE, () -> files.getVerifiedPath(file));
       cluster.deliverAllCalls();
       assertFailsWith(ErrorCode.STATE_LOST, () -> files.getVerifiedPath(file));
+    }
+  }
+
+  @Test
+  void reportsNoLossWhileTheLastCopyIsUnreadable() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      waitForCopies(cluster, file);
+      cluster.dropCalls(call -> call.request() instanceof ReadFileChunk);
+      for (String id : cluster.getOtherIds(leaderId)) {
+        corruptCopy(cluster, id, file);
+      }
+      // Each read of a link to itself fails with ELOOP.
+      Path path = getPath(cluster, leaderId, file);
+      Path detached = Files.move(path, root.resolve("detached"));
+      Files.createSymbolicLink(path, path);
+      cluster.deliverAllCalls();
+      cluster.waitForValues(cluster.getState(leaderId).getValues());
+
+      for (String id : cluster.getMemberIds()) {
+        assertThatThrownBy(() -> cluster.getStore(id).getFiles().getVerifiedPath(file))
+            .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+            .hasMessageContaining("Cannot read");
+      }
+
+      Files.move(detached, path, StandardCopyOption.ATOMIC_MOVE);
+      for (String id : cluster.getMemberIds()) {
+        assertThat(cluster.getStore(id).getFiles().getVerifiedPath(file)).hasBinaryContent(CONTENT);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keymine.raft.model.ContentWriter;
 import dev.keymine.raft.model.FileReference;
 import dev.keymine.rpc.ByteSlice;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,16 +17,20 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
- * The replicated files on this member's disk. A file under its final name is complete and durable.
+ * The replicated files on this member's disk. A file under its final name is complete, and durable
+ * if {@link #isSynced}.
  */
 public final class LocalFiles {
   public static final int CHUNK_BYTES = 1 << 20;
@@ -38,9 +43,18 @@ public final class LocalFiles {
   private final Path directory;
   private final FileStore fileStore;
   private final long reservedDiskBytes;
+  private final PathSyncer syncer;
+
+  /** The files whose rename is not synced, so that a power loss could undo it. */
+  private final Set<String> unsyncedIds = ConcurrentHashMap.newKeySet();
 
   public LocalFiles(Path directory, long reservedDiskBytes) throws IOException {
+    this(directory, reservedDiskBytes, DurableFiles::sync);
+  }
+
+  LocalFiles(Path directory, long reservedDiskBytes, PathSyncer syncer) throws IOException {
     this.directory = directory;
+    this.syncer = syncer;
     this.reservedDiskBytes = reservedDiskBytes;
     DurableFiles.createDirectories(directory);
     fileStore = Files.getFileStore(directory);
@@ -70,9 +84,18 @@ public final class LocalFiles {
 
   public void delete(String id) throws IOException {
     Files.deleteIfExists(directory.resolve(id));
+    unsyncedIds.remove(id);
   }
 
-  /** Returns whether {@code file} is readable and matches its checksum. */
+  /** Returns false if {@code file} is present, but a power loss could remove it. */
+  public boolean isSynced(FileReference file) {
+    return !unsyncedIds.contains(file.id());
+  }
+
+  /**
+   * Returns whether {@code file} is present and matches its checksum. Throws {@code UNAVAILABLE}
+   * after a read error.
+   */
   public boolean isIntact(FileReference file) {
     try (FileChannel channel = FileChannel.open(getPath(file))) {
       CRC32C checksum = new CRC32C();
@@ -81,11 +104,14 @@ public final class LocalFiles {
         checksum.update(buffer.flip());
       }
       return channel.size() == file.sizeBytes() && checksum.getValue() == file.checksum();
+    } catch (NoSuchFileException e) {
+      return false;
     } catch (IOException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw DurableFiles.classifyFailure(directory, e);
       }
-      return false;
+      throw new KeymineException(
+          ErrorCode.UNAVAILABLE, "Cannot read " + getPath(file) + ": " + e, e);
     }
   }
 
@@ -96,8 +122,11 @@ public final class LocalFiles {
       input.readFully(chunk.data(), chunk.offset(), chunk.length());
       return chunk;
     } catch (IOException e) {
+      boolean isLost = e instanceof EOFException || Files.notExists(getPath(file));
       throw new KeymineException(
-          ErrorCode.STATE_LOST, "Cannot read " + getPath(file) + " at offset " + offset, e);
+          isLost ? ErrorCode.STATE_LOST : ErrorCode.UNAVAILABLE,
+          "Cannot read " + getPath(file) + " at offset " + offset + ": " + e,
+          e);
     }
   }
 
@@ -118,7 +147,11 @@ public final class LocalFiles {
       }
       FileReference file = new FileReference(id, channel.size(), output.checksum.getValue());
       beforePublish.accept(file);
-      DurableFiles.publishFile(temporaryFile, getPath(file));
+      syncer.syncPath(temporaryFile);
+      Files.move(temporaryFile, getPath(file), StandardCopyOption.ATOMIC_MOVE);
+      unsyncedIds.add(id);
+      syncer.syncPath(directory);
+      unsyncedIds.remove(id);
       return file;
     } catch (IOException | UncheckedIOException e) {
       throw DurableFiles.classifyFailure(directory, e);

@@ -5,6 +5,7 @@ import dev.keymine.api.snapshot.UploadRequest;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.disk.DurableFiles;
+import dev.keymine.raft.disk.PathSyncer;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.server.protocol.DeleteUpload;
@@ -51,15 +52,10 @@ public final class UploadStore implements DataRoot {
   /** The name of an upload's file until it is complete, verified and synced. */
   private static final String PARTIAL_NAME = ".partial";
 
-  /** Flushes a file or a directory to the disk. */
-  interface Syncer {
-    void syncPath(Path path) throws IOException;
-  }
-
   private final Path directory;
   private final DataRoot uploadedFiles;
   private final DataRoot dataRoot;
-  private final Syncer syncer;
+  private final PathSyncer syncer;
 
   /** The uploads with a write in progress, which may outlast its timeout on the leader. */
   private final Set<String> writingIds = ConcurrentHashMap.newKeySet();
@@ -71,7 +67,7 @@ public final class UploadStore implements DataRoot {
     this(directory, dataRoot, DurableFiles::sync);
   }
 
-  UploadStore(Path directory, DataRoot dataRoot, Syncer syncer) {
+  UploadStore(Path directory, DataRoot dataRoot, PathSyncer syncer) {
     this.directory = directory;
     this.uploadedFiles = DirectoryDataRoot.createConfined(directory);
     this.dataRoot = dataRoot;
