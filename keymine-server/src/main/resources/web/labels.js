@@ -37,7 +37,7 @@ const REASON_LABELS = {
   result_too_large: 'the result is too large',
   out_of_memory: 'a worker ran out of memory',
   memory_exhausted: 'a worker ran out of memory',
-  disk_full: 'a worker\'s disk is full',
+  disk_full: 'the disk of a worker or a coordinator is full',
   driver_lost: 'its worker was lost repeatedly',
   shard_unavailable: 'a shard cannot be read',
   invalid_argument: 'an option needs to change',

@@ -34,7 +34,7 @@ public enum PartialReason {
       case TIMEOUT -> "timeout";
       case RESULT_TOO_LARGE -> "the result is too large; limit it with --max-lhs or --columns";
       case OUT_OF_MEMORY -> "a worker ran out of memory";
-      case DISK_FULL -> "a worker's disk is full";
+      case DISK_FULL -> "the disk of a worker or a coordinator is full";
       case INTERRUPTED -> "interrupted";
     };
   }

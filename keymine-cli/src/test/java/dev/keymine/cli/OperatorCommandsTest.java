@@ -158,6 +158,42 @@ class OperatorCommandsTest {
     }
   }
 
+  @Test
+  void continuesToPruneAfterAJobAndASnapshotThatAreDeletedMeanwhile() throws IOException {
+    Path file = Files.writeString(directory.resolve("one.csv"), "a,b\n1,2\n1,3\n");
+    try (ClusterFixture cluster = ClusterFixture.start(directory.resolve("cluster"))) {
+      List<String> jobIds = new ArrayList<>();
+      for (String name : List.of("oldest", "deleted", "newest")) {
+        cluster.runCommand("upload", file, "--snapshot", name).assertSuccess();
+        jobIds.add(cluster.runCommand("job", "submit", name, "--wait").assertSuccess().strip());
+      }
+      ByteArrayOutputStream output =
+          new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] data, int offset, int length) {
+              if (size() == 0) {
+                cluster.runCommand("job", "delete", jobIds.get(1)).assertSuccess();
+                cluster.runCommand("snapshot", "delete", "deleted").assertSuccess();
+              }
+              super.write(data, offset, length);
+            }
+          };
+      Map<String, String> variables =
+          Map.of("KEYMINE_CONFIG", cluster.cluster().getClientConfigFile().toString());
+
+      int exitStatus =
+          Main.execute(
+              new ProcessEnvironment(output, new PrintWriter(Writer.nullWriter()), variables),
+              "prune",
+              "--older-than",
+              "1ms");
+
+      assertThat(exitStatus).isZero();
+      assertThat(output.toString(StandardCharsets.UTF_8))
+          .contains("job " + jobIds.getFirst(), "snapshot oldest");
+    }
+  }
+
   /** The first attempt of the restore breaks off before the last result, as when a leader fails. */
   private void assertRefusesDamage(ClusterFixture target, Path backup) throws IOException {
     byte[] bytes = Files.readAllBytes(backup);

@@ -85,6 +85,18 @@ class CheckpointStorageTest {
   }
 
   @Test
+  void savesACheckpointBesideAStrayFileWithTheNameOfARun() throws IOException {
+    String workerId = HOLDER_IDS.getFirst();
+    Path checkpoints = Files.createDirectories(directory.resolve(workerId, "checkpoints"));
+    Files.createFile(checkpoints.resolve("job.run1.bak"));
+
+    callWorker(workerId, new Checkpoint.Save(createTag("job", 1), checkpoint));
+
+    assertThat(callWorker(workerId, new Checkpoint.Load(createTag("job", 2), false)).checkpoint())
+        .isNotNull();
+  }
+
+  @Test
   void storesACoverThatIsLargerThanTheMemoryPool() {
     Checkpoint large = checkpoint;
     long[][] agreeSets = large.agreeSets();

@@ -100,11 +100,10 @@ public final class PruneCommand extends ClientCommand {
                       job.getString("owner") + "/" + job.getString("kind"), 1, Integer::sum)
                   <= keptCount;
       if (isCandidate && !isKept && Instant.parse(job.getString("finished_at")).isBefore(cutoff)) {
-        if (!dryRun) {
-          client.send(ApiRequest.create("DELETE", "jobs", job.getString("id")));
+        if (dryRun || tryDeleteJob(client, job)) {
+          printDeletion("job", job.getString("id"), job, "finished_at");
+          jobCount++;
         }
-        printDeletion("job", job.getString("id"), job, "finished_at");
-        jobCount++;
         listSnapshotIds(job).forEach(id -> deletedJobCounts.merge(id, 1L, Long::sum));
       } else {
         usedSnapshotIds.addAll(listSnapshotIds(job));
@@ -133,14 +132,31 @@ public final class PruneCommand extends ClientCommand {
     return ExitStatus.SUCCESS;
   }
 
+  /** Returns false if the job was deleted since the listing. */
+  private static boolean tryDeleteJob(ApiClient client, JsonObject job) {
+    try {
+      client.send(ApiRequest.create("DELETE", "jobs", job.getString("id")));
+      return true;
+    } catch (KeymineException failure) {
+      if (failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
   /**
-   * Returns false if the cluster refuses, as when a job has used the snapshot since the listing.
+   * Returns false if the snapshot is already deleted, or the cluster refuses, as when a job has
+   * used the snapshot since the listing.
    */
   private boolean tryDeleteSnapshot(ApiClient client, JsonObject snapshot) {
     try {
       new RemoteSnapshots(client).deleteUnusedSnapshot(snapshot);
       return true;
     } catch (KeymineException refusal) {
+      if (refusal.getCode() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
       if (refusal.getCode() != ErrorCode.CONFLICT) {
         throw refusal;
       }

@@ -164,7 +164,9 @@ public final class CheckpointStore {
     String prefix = getPath(jobId, RUN_SUFFIX).getFileName().toString();
     return listFileNames().stream()
         .filter(name -> name.startsWith(prefix))
-        .map(name -> Long.valueOf(name.substring(prefix.length())))
+        .map(name -> name.substring(prefix.length()))
+        .filter(suffix -> suffix.matches("-?[0-9]+"))
+        .map(Long::valueOf)
         .toList();
   }
 

@@ -183,7 +183,7 @@ public final class WorkerRequests {
         && driverUploads.restartIfOutdated(job)) {
       return Acknowledgement.INSTANCE;
     }
-    if (request.code() == ErrorCode.DISK_FULL && tryCommitPartialResult(job)) {
+    if (request.code() == ErrorCode.DISK_FULL && tryCommitPartialResult(job, request.message())) {
       return Acknowledgement.INSTANCE;
     }
     JobExecution.WithdrawalCause cause =
@@ -214,11 +214,13 @@ public final class WorkerRequests {
   }
 
   /** Returns false if {@code job} is no search, or not even its partial result can be stored. */
-  private boolean tryCommitPartialResult(JobRecord job) {
+  private boolean tryCommitPartialResult(JobRecord job, String cause) {
     if (job.submission().options().readsRowValues()) {
       return false;
     }
-    LOGGER.log(Level.WARNING, "job=%s: the disk is too full for its result".formatted(job.getId()));
+    LOGGER.log(
+        Level.WARNING,
+        "job=%s: the disk is too full for its result: %s".formatted(job.getId(), cause));
     try {
       new PartialResults(state, log).commitPartialResult(job, PartialReason.DISK_FULL, List.of());
       return true;

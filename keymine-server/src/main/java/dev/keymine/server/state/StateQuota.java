@@ -76,6 +76,8 @@ public final class StateQuota {
 
   /** The same for a snapshot. */
   public String admitSnapshot(SnapshotRecord snapshot, Supplier<String> submit) {
+    // The restore could not add a snapshot of the same name, and refuses deletions.
+    state.checkRestoreFinished("no snapshot can be created");
     return admit(
         snapshot.view().owner(),
         INDEX_BYTES + StateSizes.checkSnapshot(snapshot),

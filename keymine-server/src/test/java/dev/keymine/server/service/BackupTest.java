@@ -99,6 +99,39 @@ class BackupTest {
   }
 
   @Test
+  void refusesANewSnapshotUntilARestoreHasFinished() throws IOException {
+    byte[] backup = createBackup(source);
+    int lastResultIndex = new String(backup, StandardCharsets.ISO_8859_1).lastIndexOf("PK\3\4");
+    try (TestCluster restored = new TestCluster(directory.resolve("restored"), 1, 1)) {
+      ClusterService service = restored.getLeader();
+      Files.writeString(restored.getDataRoot("worker-0").resolve("orders.csv"), "id\n1\n");
+      SnapshotDefinition definition =
+          new SnapshotDefinition(
+              "orders",
+              List.of("orders.csv"),
+              List.of(),
+              1,
+              SnapshotDefinition.EqualFiles.REFUSE,
+              InputOptions.DEFAULT);
+      assertThatThrownBy(() ->
+              service.restoreBackup(
+                  User.ADMIN, new ByteArrayInputStream(backup, 0, lastResultIndex)))
+          .hasMessageContaining("lacks the entry");
+
+      assertThatThrownBy(() -> service.createSnapshot(User.ADMIN, definition, List.of(), null))
+          .hasMessageContaining("repeat 'backup restore'");
+
+      service.restoreBackup(User.ADMIN, new ByteArrayInputStream(backup));
+      assertThat(
+              service
+                  .createSnapshot(User.ADMIN, definition, List.of(), null)
+                  .snapshot()
+                  .countRows())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
   void reliesOnARestoredClusterSizeOnlyOnceItIsDeclaredAgain() throws IOException {
     source.getLeader().setClusterSize(User.ADMIN, 1);
     try (TestCluster grown = new TestCluster(directory.resolve("grown"), 1, 1)) {

@@ -22,10 +22,8 @@ import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
 import dev.keymine.server.Fixtures;
-import dev.keymine.server.TestCluster;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.storage.spi.InputOptions;
-import dev.keymine.storage.spi.ShardLocation;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -43,30 +41,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What happens to uploads, and to their jobs, when workers or the coordinators' state are lost. */
-class UploadRecoveryTest {
-  private static final String CONTENT = "id,zip\n1,10\n2,20\n3,20\n";
-  private static final List<String> WORKER_IDS =
-      List.of("worker-0", "worker-1", "worker-2", "worker-3", "worker-4");
-
-  @TempDir Path directory;
-  private TestCluster cluster;
-
-  @BeforeEach
-  void startCluster() throws IOException {
-    cluster = new TestCluster(directory, 1, WORKER_IDS.size());
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
-  }
-
+class UploadRecoveryTest extends UploadClusterFixture {
   @Test
   void keepsUploadsThroughARestoreUntilTheyExpire() throws IOException {
     Upload saved = uploadFile("saved", UploadRequest.DEFAULT_LIFETIME);
@@ -378,57 +356,6 @@ class UploadRecoveryTest {
   }
 
   @Test
-  void keepsAnUnreadableCopyWhileTheSourceIsCorruptAndRepairsFromItLater() throws IOException {
-    WORKER_IDS.subList(2, 5).forEach(cluster::stopWorker);
-    cluster.waitForLiveWorkers(2);
-    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
-    // This repair leaves a cached verification of the copy on worker-1.
-    Files.delete(getFile("worker-0", upload));
-    waitUntil(() -> listIntactCopies(upload).size() == 2);
-    corruptCopyUndetected("worker-1", upload);
-
-    // Reads of a dangling link fail with the same code as those of a failing disk.
-    cluster.stopWorker("worker-0");
-    Path copy = getFile("worker-0", upload);
-    Path detached = Files.move(copy, directory.resolve("detached"));
-    Path linkTarget = copy.resolveSibling(".content");
-    Files.createSymbolicLink(copy, linkTarget);
-    cluster.startWorker("worker-0");
-    cluster.waitForLiveWorkers(2);
-    assertThat(pollCondition(() -> !Files.isSymbolicLink(copy), Duration.ofSeconds(10)))
-        .as("the unreadable copy is deleted or replaced")
-        .isFalse();
-
-    Files.move(detached, linkTarget);
-    waitUntil("both copies are intact", () -> listIntactCopies(upload).size() == 2);
-  }
-
-  @Test
-  void keepsASurplusCopyIfTheOthersAreCorruptSinceTheirVerification() throws IOException {
-    Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
-    String absentId = listLocationsInOrder("orders").getFirst();
-    cluster.stopWorker(absentId);
-    waitUntil(() -> listLocations("orders").size() == 4);
-    // The substitute is the surplus copy once the absent worker returns.
-    List<String> originalIds = listLocationsInOrder("orders").subList(0, 3);
-    for (String workerId : originalIds.subList(1, 3)) {
-      corruptCopyUndetected(workerId, upload);
-    }
-
-    cluster.startWorker(absentId);
-
-    waitUntilReplicated("orders", upload);
-  }
-
-  /** Keeps the size and the time, as a bit error on the disk does. */
-  private void corruptCopyUndetected(String workerId, Upload upload) throws IOException {
-    Path copy = getFile(workerId, upload);
-    Path corrupt = Files.writeString(directory.resolve("corrupt"), CONTENT.replace("3,", "2,"));
-    Files.setLastModifiedTime(corrupt, Files.getLastModifiedTime(copy));
-    Files.move(corrupt, copy, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  @Test
   void repairsWhileTheDiskOfAnotherWorkerHangs() throws IOException {
     Upload upload = uploadFile("orders", UploadRequest.DEFAULT_LIFETIME);
     List<String> holderIds = listLocations("orders");
@@ -543,63 +470,6 @@ class UploadRecoveryTest {
         .filter(file -> file.length() == CONTENT.length())
         .map(File::toPath)
         .findFirst();
-  }
-
-  private Upload uploadFile(String name, Duration lifetime) {
-    return uploadFile(
-        name, lifetime, new ByteArrayInputStream(CONTENT.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private Upload uploadFile(String name, Duration lifetime, ByteArrayInputStream content) {
-    UploadRequest request =
-        new UploadRequest(
-            name,
-            name + ".csv",
-            content.available(),
-            lifetime.toMillis(),
-            InputOptions.DEFAULT,
-            List.of(),
-            null);
-    return Objects.requireNonNull(
-        cluster.getLeader().uploadFile(User.ADMIN, request, content, () -> false).upload());
-  }
-
-  private void waitUntilReplicated(String name, Upload upload) {
-    waitUntil(() ->
-        listLocations(name).size() == 3 && listLocations(name).equals(listIntactCopies(upload)));
-  }
-
-  private List<String> listLocations(String name) {
-    return listLocationsInOrder(name).stream().sorted().toList();
-  }
-
-  private List<String> listLocationsInOrder(String name) {
-    return cluster
-        .getLeader()
-        .getSnapshot(User.ADMIN, name)
-        .snapshot()
-        .shards()
-        .getFirst()
-        .locations()
-        .stream()
-        .map(ShardLocation::workerId)
-        .toList();
-  }
-
-  private List<String> listIntactCopies(Upload upload) {
-    return WORKER_IDS.stream()
-        .filter(workerId -> {
-          try {
-            return Files.readString(getFile(workerId, upload)).equals(CONTENT);
-          } catch (IOException e) {
-            return false;
-          }
-        })
-        .toList();
-  }
-
-  private Path getFile(String workerId, Upload upload) {
-    return directory.resolve("state", workerId + "-uploads", upload.id(), upload.fileName());
   }
 
   private JobView runJob(String name, JobOptions options) {

@@ -1,0 +1,17 @@
+# L20: a copy of an upload counted although its sync had failed
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** After a failed fsync, the next round verified the copy from the page cache. `remove-worker` then accepted the only durable holder, and an emulated power loss destroyed the upload.
+
+**Cause.** The worker wrote the file under its final name.
+
+**Fix.** The file is renamed only after its sync. From the rename until the sync of its directory has succeeded, the worker refuses to read it, so it does not count and is written again.
+
+**Rejected.** A sync at each verification: on Linux a second fsync can succeed although the pages were dropped, and a disk that has become read-only would be no source.
+
+**Limit.** A failed sync of the directory is remembered only until the worker restarts. The content is synced in that case. A file that an operator puts back is assumed to be synced.
+
+**Tests.** `UploadStoreTest`, with a sync that fails for the content, and one that fails for the directory.
+
+**Cost.** Up to two more directory syncs and a rename for each copy.
