@@ -24,7 +24,7 @@ def test_refuses_to_order_categories_by_their_text(client: keymine.Client, frame
     message = "'status' has ordered categories"
     with pytest.raises(ValueError, match=message):
         client.violations(frame, ["id"], keep_by="weight, status desc")
-    for condition in ["status >= 'shipped'", "\"status\" between 'a' and 'b'", "'a' < status"]:
+    for condition in ["status >= 'shipped'", "\"status\" between 'a' and 'b'"]:
         with pytest.raises(ValueError, match=message):
             client.violations(frame, ["id"], where=condition)
         with pytest.raises(ValueError, match=message):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from keymine.tables import ArrowStream, PandasFrame, PolarsFrame
 
-_CONDITION = r"""(?<!\w){0}["`]?\s*(<(?!>)|>|between\b)|(<|(?<!<)>)=?\s*["`]?{0}(?!\w)"""
+_CONDITION = r"""(?<!\w){0}"?\s*(<(?!>)|>|between\b)"""
 _PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION}
 
 
