@@ -9,8 +9,10 @@
 **Fix.** The subshell runs in the foreground, and the main shell traps INT, TERM and HUP. Bash delays a trap until the foreground command ends, so the nodes stop first. The trap raises the signal again, because the launcher
 would otherwise take the exit for a failed training and run the user's command.
 
+**The first fix was incomplete.** The next tester closed a real terminal, which sends SIGHUP twice; the second ended `cluster stop`. The cleanup now ignores further signals.
+
 **Rejected.** Waiting for the background jobs in the exit trap would ignore Ctrl-C until the training is complete.
 
-**Test.** `InstallationTest.stopsTheTrainingClusterAtASignal` failed for both INT and HUP before the fix. The tester's script passed three times after it.
+**Test.** `InstallationTest.stopsTheTrainingClusterAtASignal` failed for both INT and HUP before the fix, and with repeated signals before the second one. The tester's script passed three times after it.
 
 **Cost.** The command exits only once its nodes have stopped. SIGKILL still leaves them running.

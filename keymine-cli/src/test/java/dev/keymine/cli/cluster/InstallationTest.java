@@ -94,9 +94,10 @@ final class InstallationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"INT, 130", "HUP, 129"})
-  void stopsTheTrainingClusterAtASignal(String signal, int expectedStatus) throws Exception {
-    Path home = Files.createDirectory(directory.resolve(signal)).toRealPath();
+  @CsvSource({"INT, 130, false", "HUP, 129, false", "HUP, 129, true"})
+  void stopsTheTrainingClusterAtASignal(String signal, int expectedStatus, boolean isRepeated)
+      throws Exception {
+    Path home = Files.createDirectory(directory.resolve(signal + isRepeated)).toRealPath();
     Path distribution = ProcessResult.ROOT.resolve("build/keymine");
     ProcessResult.runCommand(distribution, Map.of(), Path.of("cp"), "-R bin lib " + home)
         .requireOutput();
@@ -111,6 +112,11 @@ final class InstallationTest {
         assertThat(launcher.waitFor(50, TimeUnit.MILLISECONDS)).as("launcher exited").isFalse();
       }
       assertThat(signalProcessGroup(launcher, signal)).isZero();
+      // A terminal that closes sends its signal twice, and so do users.
+      for (int i = 0; i < 20 && isRepeated; i++) {
+        signalProcessGroup(launcher, signal);
+        Thread.sleep(50);
+      }
       assertThat(launcher.waitFor()).isEqualTo(expectedStatus);
       Conditions.waitUntil("the nodes exit", () -> findNodes(home).isEmpty());
     } finally {
