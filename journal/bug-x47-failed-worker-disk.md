@@ -17,3 +17,6 @@ Treating every error but ENOSPC as a fault would take a worker down for a lack o
 **Cost.** One write of 4 KiB a second. A job whose only copy of a shard is on that worker is `held`, as after a crash.
 
 **Limits.** An error that spares the probe file, such as one bad sector, still ends a job as `disk_full`. Errors are recognized by their English messages, since Java exposes no error number.
+
+**Other languages.** The next tester showed that under `de_DE.UTF-8` the C library translates those messages, so the disk counted as healthy. The launcher now sets `LC_MESSAGES=C`, and keeps the locale's encoding
+(`LocaleTest.getsTheSystemsMessagesInEnglish`). A JVM that is started without the launcher needs that variable too.

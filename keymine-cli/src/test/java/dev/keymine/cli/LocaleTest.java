@@ -3,6 +3,7 @@ package dev.keymine.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.cli.process.ExitStatus;
+import dev.keymine.testsupport.Prerequisites;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -36,6 +37,21 @@ class LocaleTest {
                 + " violations t.csv --lhs id --rule-where $'city <> \\'Troms\\xf8\\''");
     assertThat(readOutput(process)).contains("is not valid UTF-8");
     assertThat(process.waitFor()).isEqualTo(ExitStatus.BAD_USAGE);
+  }
+
+  /** Nodes recognize a full or failed disk by the system's message. */
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=de_DE.UTF-8", "LC_ALL=de_DE.UTF-8 LANGUAGE=de"})
+  void getsTheSystemsMessagesInEnglish(String variables) throws Exception {
+    Prerequisites.requireProgram(
+        startScript("localedef -i de_DE -f UTF-8 ./de_DE.UTF-8").waitFor() == 0,
+        "needs localedef and the sources of locales");
+    Process process =
+        startScript(
+            "printf 'größe\\n1\\n2\\n' > t.csv; LOCPATH=$PWD "
+                + variables
+                + " \"$1/bin/keymine\" profile t.csv --columns größe --output /dev/full");
+    assertThat(readOutput(process)).contains("No space left on device");
   }
 
   private Process startScript(String text) throws IOException {
