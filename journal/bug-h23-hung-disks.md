@@ -17,6 +17,9 @@ returns. The event loops close the connections, so this also fails the requests 
 
 A follower is not suspended, since a coordinator that restarts needs its status. Nor is the only coordinator.
 
+**The first fix failed under load.** The next tester showed that a busy leader is deposed within seconds of the hang, so it was no leader at 30 s and stayed connected. The workers' heartbeats were blocked in it, and the new leader
+had no live worker. A coordinator that led at its last successful probe is now suspended too (`cutsOffALeaderThatIsDeposedWhileItsDiskHangs`). The workers are still down until then.
+
 **Rejected.** A timeout for the steps of an encoding cannot tell a large shard from a hang. A leader that only steps down must first write to the same disk to vote.
 
 **Tests.** `DiskFaultTest.replacesALeaderWhoseDiskHangs` failed before. `treatsAWorkerAsDownWhileItsDiskHangs`, `keepsAWorkerWhoseDiskIsFullOrSlow` and `SocketTransportTest.failsBlockedAndNewRequestsWhileSuspended`

@@ -18,5 +18,8 @@ Treating every error but ENOSPC as a fault would take a worker down for a lack o
 
 **Limits.** An error that spares the probe file, such as one bad sector, still ends a job as `disk_full`. Errors are recognized by their English messages, since Java exposes no error number.
 
+**An unmounted disk.** A failed disk that was then unmounted gave ENOENT, and so counted as healthy again. Only a successful write now ends a failure (`keepsAWorkerDownWhoseFailedDiskIsUnmounted`). The same tester found
+that the modes of the probe files were not corrected at the start.
+
 **Other languages.** The next tester showed that under `de_DE.UTF-8` the C library translates those messages, so the disk counted as healthy. The launcher now sets `LC_MESSAGES=C`, and keeps the locale's encoding
 (`LocaleTest.getsTheSystemsMessagesInEnglish`). A JVM that is started without the launcher needs that variable too.

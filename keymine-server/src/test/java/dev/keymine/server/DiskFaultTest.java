@@ -4,11 +4,15 @@ import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.snapshot.ListFiles;
+import dev.keymine.rpc.RequestRouter;
+import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
@@ -18,6 +22,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -121,6 +127,50 @@ class DiskFaultTest {
         cluster.waitForLiveWorkers(1);
       }
       waitUntil("the old leader follows", () -> hung.getNodeStatus().leaderUrl() != null);
+    }
+  }
+
+  /** Requests of workers can be blocked in it, and end only with their connections. */
+  @Test
+  void cutsOffALeaderThatIsDeposedWhileItsDiskHangs() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 0);
+        SocketTransport worker = cluster.startTransport("worker-0", new RequestRouter())) {
+      ClusterService hung = cluster.getLeader();
+      String hungId = hung.getNodeStatus().id();
+      // The monitor must have seen it as the leader.
+      Thread.sleep(3000);
+      try (AutoCloseable _ = blockWrites(directory.resolve("state", hungId, "disk.probe"))) {
+        Thread.sleep(3000);
+        Stream.of("coordinator-0", "coordinator-1", "coordinator-2")
+            .filter(id -> !id.equals(hungId))
+            .forEach(cluster::stopCoordinator);
+        BooleanSupplier isCutOff =
+            () ->
+                catchThrowableOfType(
+                            KeymineException.class,
+                            () -> worker.call(hungId, new ListFiles(List.of("*"))))
+                        .getCode()
+                    == ErrorCode.UNAVAILABLE;
+        assertThat(isCutOff.getAsBoolean()).isFalse();
+        assertThat(pollCondition(isCutOff, TIMEOUT.plusSeconds(30))).as("it is cut off").isTrue();
+      }
+    }
+  }
+
+  @Test
+  void keepsAWorkerDownWhoseFailedDiskIsUnmounted() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      linkProbeFile(FAILING_FILE);
+      api.getCluster().waitForLiveWorkers(1);
+      linkProbeFile(directory.resolve("unmounted/probe"));
+      ClusterService service = api.getCluster().getLeader();
+      assertThat(
+              pollCondition(
+                  () -> service.getMetrics().liveWorkerCount() > 1, Duration.ofSeconds(8)))
+          .isFalse();
+      Files.createDirectory(directory.resolve("unmounted"));
+      api.getCluster().waitForLiveWorkers(2);
     }
   }
 

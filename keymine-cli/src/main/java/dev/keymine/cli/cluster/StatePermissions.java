@@ -30,6 +30,8 @@ final class StatePermissions {
           "cache",
           "cache-uploads",
           "cache.lock",
+          "cache.probe",
+          "disk.probe",
           "warm-up",
           NodeCommand.ADDRESS_FILE);
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StatePermissionsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"cache-uploads", "damaged"})
+  @ValueSource(strings = {"cache-uploads", "damaged", "cache.probe", "disk.probe"})
   void restrictsFilesThatWereCopiedWithoutTheirModes(String name, @TempDir Path directory)
       throws IOException {
     Path entry = Files.createDirectory(directory.resolve(name));

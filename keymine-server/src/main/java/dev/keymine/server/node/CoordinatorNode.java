@@ -112,13 +112,16 @@ public final class CoordinatorNode implements AutoCloseable {
    */
   private static DiskMonitor monitorDisk(
       CoordinatorConfig config, SocketTransport sockets, AtomicBoolean isLeader) {
+    // Under load, the hang itself deposes the leader, while requests of workers stay blocked in it.
+    AtomicBoolean wasLeader = new AtomicBoolean();
     return DiskMonitor.start(
         config.stateDirectory().resolve("disk.probe"),
         DISK_TIMEOUT,
         health -> {
           if (health != DiskMonitor.Health.HUNG) {
+            wasLeader.set(isLeader.get());
             sockets.setSuspended(false);
-          } else if (isLeader.get()) {
+          } else if (wasLeader.get() || isLeader.get()) {
             sockets.setSuspended(true);
           }
         });

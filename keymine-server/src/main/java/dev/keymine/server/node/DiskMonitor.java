@@ -60,8 +60,8 @@ final class DiskMonitor implements AutoCloseable {
   /** Opens once the listener has the result of a probe that has not started yet. */
   private volatile CountDownLatch nextProbe = new CountDownLatch(1);
 
-  /** Used only by {@link #thread}. */
-  private Health health = Health.HEALTHY;
+  /** Written only by {@link #thread}. */
+  private volatile Health health = Health.HEALTHY;
 
   private DiskMonitor(Path probeFile, Duration timeout, Consumer<Health> listener) {
     this.probeFile = probeFile;
@@ -162,7 +162,8 @@ final class DiskMonitor implements AutoCloseable {
       }
       return Status.HEALTHY;
     } catch (IOException e) {
-      return isDiskFailure(e)
+      // Only a successful write ends a failure: an unmounted disk gives other errors.
+      return isDiskFailure(e) || health == Health.FAILED
           ? new Status(Health.FAILED, "has failed: " + e.getMessage())
           : Status.HEALTHY;
     }
