@@ -10,6 +10,9 @@ import java.util.function.LongPredicate;
 
 /** The rows of one chunk that have passed the filters so far, with their keys. Reusable. */
 public final class RowSelection implements CodeSource {
+  /** The size of all arrays, for each row of the largest chunk. */
+  static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES + 1;
+
   /** Valid only after a row of the chunk has been removed. */
   private final int[] rowIndexes;
 

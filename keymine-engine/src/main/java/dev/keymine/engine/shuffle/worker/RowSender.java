@@ -40,8 +40,11 @@ final class RowSender {
   /** With a single flight in the network, a lane would wait for each slowest round trip. */
   private static final int MIN_FLIGHT_COUNT = 2;
 
-  /** The lanes of one sender reserve at most this fraction of the memory pool. */
+  /** The lanes of one sender take this fraction of the memory pool, unless the fewest exceed it. */
   private static final long POOL_DIVISOR = 12;
+
+  /** A small pool reduces the lanes to no fewer than this, so that packing and sending overlap. */
+  private static final int MIN_LANE_COUNT = 2;
 
   /** A batch is in the record buffer, which doubles, and in a flushed copy. */
   private static final int BATCH_COPY_COUNT = 3;
@@ -58,6 +61,7 @@ final class RowSender {
   private final List<StreamState> streams = new ArrayList<>();
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final AtomicInteger nextSequence = new AtomicInteger();
+  private final long chunkBufferBytes;
   private final long batchBytes;
   private final long flightBytes;
   private final long windowBytes;
@@ -99,8 +103,8 @@ final class RowSender {
     for (StreamPlan plan : request.streams()) {
       streams.add(new StreamState(plan));
     }
-    long budgetBytes =
-        context.memory().getCapacityBytes() / POOL_DIVISOR / compute.getThreadCount();
+    chunkBufferBytes = estimateChunkBufferBytes();
+    long budgetBytes = getShareBytes() / compute.getThreadCount() - chunkBufferBytes;
     int reducerCount = request.reducerIds().size();
     flightBytes =
         Math.max(
@@ -122,13 +126,18 @@ final class RowSender {
   }
 
   SendRows.Receipt sendRows() {
-    int laneCount = Math.min(compute.getThreadCount(), chunks.size() * streams.size());
     long rowCount = Chunk.countRows(chunks);
     long totalBytes = 0;
     for (StreamState stream : streams) {
       totalBytes += rowCount * stream.plan.layout().getWordCount() * Long.BYTES;
     }
     long laneBytes = Math.min(getUnsentBytes() + windowBytes, BATCH_COPY_COUNT * totalBytes);
+    int laneCount = countLanes(laneBytes + chunkBufferBytes);
+    // A pool whose share is below the chunk buffers of the fewest lanes must still be able to send.
+    long reservedBytes =
+        Math.max(
+            laneCount * laneBytes,
+            Math.min(laneCount * (laneBytes + chunkBufferBytes), getShareBytes()));
     Memory memory = context.getMemory(request.tag());
     List<BlockWindow> windows = new ArrayList<>();
     for (int lane = 0; lane < laneCount; lane++) {
@@ -137,7 +146,7 @@ final class RowSender {
     }
     String failedReducerId = null;
     long startNanos = System.nanoTime();
-    memory.reserve(laneCount * laneBytes);
+    memory.reserve(reservedBytes);
     try {
       Futures.runForEach(
           IntStream.range(0, laneCount).boxed().toList(),
@@ -151,7 +160,7 @@ final class RowSender {
         throw e;
       }
     } finally {
-      memory.release(laneCount * laneBytes);
+      memory.release(reservedBytes);
     }
     List<SendRows.StreamReceipt> receipts = new ArrayList<>();
     for (StreamState stream : streams) {
@@ -162,6 +171,31 @@ final class RowSender {
         receipts,
         estimateReceiveNanos(windows, System.nanoTime() - startNanos),
         failedReducerId);
+  }
+
+  private long getShareBytes() {
+    return context.memory().getCapacityBytes() / POOL_DIVISOR;
+  }
+
+  /**
+   * Returns the size of a lane's selection, and of the records by which a chunk exceeds a batch.
+   */
+  private long estimateChunkBufferBytes() {
+    long maxRowCount = 0;
+    for (Chunk chunk : chunks) {
+      maxRowCount = Math.max(maxRowCount, chunk.getRowCount());
+    }
+    long maxWordCount = 0;
+    for (StreamState stream : streams) {
+      maxWordCount = Math.max(maxWordCount, stream.plan.layout().getWordCount());
+    }
+    return maxRowCount * (RowSelection.BYTES_PER_ROW + maxWordCount * Long.BYTES + Short.BYTES);
+  }
+
+  private int countLanes(long bytesPerLane) {
+    long fittingCount = Math.max(MIN_LANE_COUNT, getShareBytes() / Math.max(1, bytesPerLane));
+    return (int)
+        Math.min(fittingCount, Math.min(compute.getThreadCount(), chunks.size() * streams.size()));
   }
 
   /** Returns the most bytes of one lane that are not in the network yet. */

@@ -102,18 +102,18 @@ final class GroupStack {
 
   /**
    * Moves about half of the work to a new stack, unless that has fewer than {@code minRowCount}
-   * rows. A move copies the rows, so a group of over {@code maxGroupSize} stays, with those below
-   * it.
+   * rows. A move copies the rows, so it takes at most {@code maxGroupSize} of them in all. A larger
+   * group stays, with those below it.
    */
   @Nullable GroupStack splitOffHalf(int minRowCount, long maxGroupSize) {
     int firstIndex = groups.size();
     while (firstIndex > 0 && groups.get(firstIndex - 1).getSize() <= maxGroupSize) {
       firstIndex--;
     }
-    return moveHalf(groups.subList(firstIndex, groups.size()), minRowCount);
+    return moveHalf(groups.subList(firstIndex, groups.size()), minRowCount, maxGroupSize);
   }
 
-  private @Nullable GroupStack moveHalf(List<Group> movable, int minRowCount) {
+  private @Nullable GroupStack moveHalf(List<Group> movable, int minRowCount, long maxRowCount) {
     long remainingWork = 0;
     for (Group group : movable) {
       remainingWork += group.estimateWork();
@@ -124,8 +124,13 @@ final class GroupStack {
     }
     GroupStack other = new GroupStack(partition, new int[0]);
     int movedCount = 0;
+    long copiedRowCount = 0;
     while (remainingWork > 0) {
       Group group = movable.get(movedCount);
+      copiedRowCount += group.getSize();
+      if (copiedRowCount > maxRowCount) {
+        break;
+      }
       int middle = (group.branchIndex + group.endBranchIndex) / 2;
       if (group.estimateWork() > remainingWork && middle > group.branchIndex) {
         movable.set(movedCount, group.selectBranches(group.branchIndex, middle));

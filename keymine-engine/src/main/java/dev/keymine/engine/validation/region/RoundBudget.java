@@ -8,7 +8,7 @@ import dev.keymine.engine.validation.protocol.ValidationLimits;
  *
  * @param treeBytes the size at which a {@link PlanTree} is replaced by an empty one
  * @param maxWitnessCount the task's witness budget, or fewer if the threads' copies need that
- * @param maxSharedGroupSize the rows of a group of which every thread can hold a copy
+ * @param maxSharedGroupSize the rows, of all groups together, of which every thread can hold a copy
  * @param totalBytes what the round must reserve, beyond the reservation of its exchange
  */
 record RoundBudget(
