@@ -12,7 +12,7 @@
 
 **Fix.** A sender counts the chunk buffers, reserves them, and starts only the lanes that fit its twelfth of the pool, but at least two. A move copies at most `maxSharedGroupSize` rows in all.
 
-**Measurements.** The test's table and options, on 12 cores of a loaded machine. The live heap is the most after a full collection. Most runs were cut off at 60 s by the load, after the peak.
+**Measurements.** The test's table and options, on 12 cores of a loaded machine. The live heap is the most after a full collection. Most runs were cut off at 60 s under a load of 160, so their peaks are lower bounds.
 
 | Build | Live heap, MiB | Errors with `-XX:NewRatio=2` |
 |---|---|---|
@@ -24,6 +24,7 @@
 The error never repeated with the test's own options, and the counts are too small to prove a rate. After the fix, the largest of 16 dumps had 51 MiB live, with 41 MiB reserved.
 
 **Tests.** `RowSenderTest` and `GroupStackTest` fail without the fix.
+Under that load, `MemoryFairnessTest` outlasted its leases and two seeds of `EnginePropertyTest` timed out. At a lower load both passed, in about the same time with and without the fix.
 
 **Still outside the pool.** Replaced plan trees that a search's path keeps, a few MiB in these dumps. The JVM's jar indexes, about 6 MiB. The selections of `ChunkScan`, one for each thread.
 If two lanes exceed a sender's share, their chunk buffers are reserved only up to that share.
