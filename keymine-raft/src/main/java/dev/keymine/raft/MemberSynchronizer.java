@@ -53,6 +53,7 @@ final class MemberSynchronizer implements Runnable {
   private final Parts parts;
   private final Map<String, Instant> nextVerifyTimesById = new HashMap<>();
   private final Set<String> lostIds = new HashSet<>();
+  private final Set<String> uncopiedIds = new HashSet<>();
   private String lastFailureMessage = "";
 
   MemberSynchronizer(String memberId, Parts parts) {
@@ -127,18 +128,24 @@ final class MemberSynchronizer implements Runnable {
     KeymineException failure = null;
     for (FileReference file : live.files()) {
       try {
-        if (!parts.localFiles().contains(file)
+        if (!(parts.localFiles().contains(file) && parts.localFiles().isSynced(file))
             && (!lostIds.contains(file.id()) || isVerificationDue(file))) {
           verifyFile(file, leaderId);
         }
       } catch (KeymineException e) {
         // One file without a reachable copy must not keep the others from being copied.
         failure = e;
+        if (uncopiedIds.add(file.id())) {
+          LOGGER.warning(
+              "Coordinator %s cannot copy file %s yet: %s"
+                  .formatted(memberId, file.id(), e.getMessage()));
+        }
       }
     }
     if (failure != null) {
       throw failure;
     }
+    uncopiedIds.clear();
     return live.lastCommit().index();
   }
 

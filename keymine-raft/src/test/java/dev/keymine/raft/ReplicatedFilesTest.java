@@ -14,9 +14,12 @@ import dev.keymine.raft.model.FileReference;
 import dev.keymine.raft.peer.MemberMessages.CopyFile;
 import dev.keymine.raft.peer.MemberMessages.LiveFiles;
 import dev.keymine.raft.peer.MemberMessages.ReadFileChunk;
+import dev.keymine.testsupport.Conditions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +31,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +93,30 @@ class ReplicatedFilesTest {
       assertFailsWith(ErrorCode.UNAVAILABLE, () -> files.getVerifiedPath(file));
       cluster.deliverAllCalls();
       assertFailsWith(ErrorCode.STATE_LOST, () -> files.getVerifiedPath(file));
+    }
+  }
+
+  @Test
+  void logsWhyItCannotCopyAFile() throws IOException {
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    StreamHandler handler = new StreamHandler(log, new SimpleFormatter());
+    Logger logger = Logger.getLogger(MemberSynchronizer.class.getName());
+    logger.addHandler(handler);
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      waitForCopies(cluster, file);
+      cluster.dropCalls(call -> call.request() instanceof ReadFileChunk);
+      Files.delete(getPath(cluster, cluster.getOtherIds(leaderId).getFirst(), file));
+
+      Conditions.waitUntil(
+          "the log names the failure",
+          () -> {
+            handler.flush();
+            return log.toString(StandardCharsets.UTF_8).contains("cannot copy file " + file.id());
+          });
+    } finally {
+      logger.removeHandler(handler);
     }
   }
 

@@ -238,6 +238,8 @@ public final class ReplicatedClusterService implements ClusterService {
     if (repeated != null) {
       return term.jobViews().createView(repeated, caller);
     }
+    // A check would not see the passes and failures that the restore has yet to add.
+    state.checkRestoreFinished("no job can be submitted");
     if (options.previous() != null && !options.previous().equals(JobOptions.NO_PREVIOUS)) {
       checkReader(caller, getVisibleJob(caller, options.previous()).submission());
     }

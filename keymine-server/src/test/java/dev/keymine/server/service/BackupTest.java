@@ -120,6 +120,8 @@ class BackupTest {
 
       assertThatThrownBy(() -> service.createSnapshot(User.ADMIN, definition, List.of(), null))
           .hasMessageContaining("repeat 'backup restore'");
+      assertThatThrownBy(() -> service.submitJob(User.ADMIN, "orders", JobOptions.DEFAULT, null))
+          .hasMessageContaining("no job can be submitted");
 
       service.restoreBackup(User.ADMIN, new ByteArrayInputStream(backup));
       assertThat(
