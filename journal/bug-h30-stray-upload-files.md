@@ -10,4 +10,7 @@
 
 **Tests.** `UploadStoreTest.ignoresAStrayFile` and `reportsNoSizeIfAnotherFileCouldBeTheCopy`; `CheckpointStorageTest.savesACheckpointBesideAStrayFileWithTheNameOfARun`.
 
+**Second find.** A tester of this fix left rsync's `.rsync-partial/` in an upload's directory. The deletion stopped there, and the uploaded file stayed. It is now recursive, and follows no link.
+`UploadStoreTest.deletesAnUploadWithAStrayDirectoryButNoTargetOfALink` failed before. That tester's script was not run again.
+
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** No job is admitted until the restore has finished. `submitJob` tests this before it selects a baseline. A first attempt tested it at admission, where the restore could have finished after the selection.
 
-**Test.** `BackupTest.refusesANewSnapshotUntilARestoreHasFinished` failed before the fix.
+**Test.** `BackupTest.refusesANewSnapshotUntilARestoreHasFinished` failed before the fix. The tester's script was not run again.
 
 **Cost.** The admin cannot run a job before the restore is repeated. Other users could not before, either.

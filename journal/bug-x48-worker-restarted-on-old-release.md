@@ -10,4 +10,6 @@
 
 **Tests.** `OutdatedWorkerTest.ignoresTheVersionOfAnEarlierProcessAtTheSameAddress` failed before. The tester's script passes with 0.3.0.
 
+**Remainder.** A tester of this fix still got the refusal for under a second, until the leader had declared the worker dead. A repeated request succeeds. No fix was tried.
+
 **Cost.** One more round trip for each request to a dead worker. `cluster workers` still lists a dead worker with the version that it last reported.

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The uploaded files of a worker, as {@code directory/ID/NAME}, in front of its data root. */
@@ -192,12 +193,8 @@ public final class UploadStore implements DataRoot {
   /** Does nothing for an unknown {@code uploadId}. */
   public synchronized void deleteUpload(String uploadId) {
     if (listUploadIds().contains(uploadId)) {
-      Path uploadDirectory = directory.resolve(uploadId);
       try {
-        for (String name : DurableFiles.listNames(uploadDirectory)) {
-          Files.delete(uploadDirectory.resolve(name));
-        }
-        Files.delete(uploadDirectory);
+        PathUtils.delete(directory.resolve(uploadId));
         unsyncedIds.remove(uploadId);
       } catch (IOException failure) {
         throw DurableFiles.classifyFailure(directory, failure);

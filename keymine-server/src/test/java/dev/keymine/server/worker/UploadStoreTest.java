@@ -97,6 +97,21 @@ class UploadStoreTest {
   }
 
   @Test
+  void deletesAnUploadWithAStrayDirectoryButNoTargetOfALink(@TempDir Path linkTarget)
+      throws IOException {
+    writeFile(UPLOAD, CONTENT, null);
+    Path strayDirectory = Files.createDirectory(directory.resolve("abc/.rsync-partial"));
+    Files.writeString(strayDirectory.resolve("orders.csv"), CONTENT);
+    Path otherFile = Files.writeString(linkTarget.resolve("other.csv"), CONTENT);
+    Files.createSymbolicLink(strayDirectory.resolve("link"), linkTarget);
+
+    store.deleteUpload(UPLOAD.id());
+
+    assertThat(directory.resolve(UPLOAD.id())).doesNotExist();
+    assertThat(otherFile).hasContent(CONTENT);
+  }
+
+  @Test
   void reportsNoSizeIfAnotherFileCouldBeTheCopy() throws IOException {
     writeFile(UPLOAD, CONTENT, null);
     Files.createFile(directory.resolve("abc/orders.csv.bak"));
