@@ -2,13 +2,14 @@
 
 **Found by** a full test run on an otherwise idle machine. Seed 42 of `EnginePropertyTest.matchesReferenceOnMoreThanSixtyFourColumns` exceeded its 120 s. The same code had passed just before.
 
-**Wrong guess.** A hang from the fix for H33. Alone, that seed takes 11.1 s, and 11.0 s on release 0.3.0, with about 70 s of CPU time (one run each, with a profiler).
+**First guess.** A hang from the fix for H33; a timeout of this method had also led to K51, and H33's file notes two more under load. By itself, the seed took 11.1 s, and 11.0 s on release 0.3.0 (one run each).
+On four shared cores it passed 20 of 20 runs, in 10 to 41 s, with 33 to 76 s of CPU time. The failure left no thread dump, so a rare hang is not excluded.
 
 **Cause.** `bin/test` plans three cores for a suite, but `SeedRunner` runs one seed for each core of the machine. The suite took 225 s for 740 s of CPU time, so 32 seeds shared 3.3 cores.
-It had taken 60 s in a clone without the optional datasets, whose two suites use every core too.
+It had taken 60 s in a clone without the optional datasets, with which two suites beside it use 1,150 s more CPU time.
 
-**Fix.** The suites that use every core run alone. No seed, workload, timeout or thread count has changed.
+**Fix.** The suites that use every core run alone. No seed, workload, timeout or thread count has changed. An independent reviewer accepted it, and showed with stubs that each suite runs once, and that each failure fails the run.
 
 **Not chosen.** `-XX:ActiveProcessorCount=3` would also shrink the thread pools under test, and so hide faults that need many cores, as H33 did.
 
-**Cost.** Those suites no longer see the scheduling noise of other processes. Their own seeds still compete for the cores.
+**Cost.** The full run is longer. Those suites no longer see the scheduling noise of other processes. Their own seeds still compete for the cores.
