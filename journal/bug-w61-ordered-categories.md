@@ -10,7 +10,7 @@
 refused too.
 
 **The first fix was incomplete.** It searched a YAML contract as text, so it missed an escaped quote, and refused `where: >` and comments. The client now searches the options that the server returns for the job, and cancels that.
-The next tester also found Arrow's ordered dictionaries and struct fields. The former are refused by their type alone, since a stream can be read only once; a stream without a `schema` attribute is not examined.
+The next tester also found Arrow's ordered dictionaries and struct fields. The former are refused by their type alone, since a stream can be read only once. [W70](bug-w70-category-order-of-streams.md) has the remaining kinds of table.
 
 **Rejected.** Storing the codes would change listings, joins and `=`. Storing the order with the snapshot would be a new format.
 

@@ -1,6 +1,7 @@
 from pathlib import Path
 from typing import Any
 
+import duckdb
 import pandas
 import polars
 import pyarrow
@@ -47,6 +48,36 @@ def test_refuses_to_order_the_categories_of_a_struct(client: keymine.Client) -> 
     for table in [frame, frame.to_arrow()]:
         with pytest.raises(ValueError, match="'status' has ordered categories"):
             client.violations(table, ["id"], keep_by="order.status")
+
+
+class StreamWithoutSchema:
+    """Can be read only once."""
+
+    def __init__(self) -> None:
+        self._reader = pyarrow.table(FRAME).to_reader()
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object:
+        return self._reader.__arrow_c_stream__(requested_schema)
+
+
+def test_refuses_to_order_the_categories_of_any_stream(client: keymine.Client) -> None:
+    with pytest.raises(ValueError, match="'status' has ordered categories"):
+        client.violations(StreamWithoutSchema(), ["id"], keep_by="status desc")
+    assert len(client.violations(StreamWithoutSchema(), ["id"]).fetch_rows(9)) == 3
+
+
+def test_refuses_to_order_a_duckdb_enum(client: keymine.Client) -> None:
+    relation = duckdb.from_df(FRAME).select("id, status, {'state': status} AS shipment")
+    for keep_by in ["status", "shipment.state"]:
+        with pytest.raises(ValueError, match="has ordered categories"):
+            client.violations(relation, ["id"], keep_by=keep_by)
+    assert len(client.violations(relation, ["id"]).fetch_rows(9)) == 3
+
+
+def test_refuses_to_order_categories_whose_name_has_a_quote(client: keymine.Client) -> None:
+    frame = FRAME.rename(columns={"status": 'a "b" c'})
+    with pytest.raises(ValueError, match="has ordered categories"):
+        client.violations(frame, ["id"], keep_by='"a ""b"" c" desc')
 
 
 def test_searches_only_the_conditions_of_a_yaml_contract(

@@ -61,6 +61,16 @@ def test_keeps_objects_distinct_in_categories_structs_and_the_index() -> None:
     assert counts == {"level": 3, "category": 3, "struct.at": 3}
 
 
+@pytest.mark.parametrize("origin", [pandas.Timestamp("2027-01-08"), pandas.Timedelta(0)])
+def test_keeps_nanoseconds_in_structs(origin: Any) -> None:
+    values = [origin + pandas.Timedelta(nanoseconds=count) for count in (1, 2)]
+    structs = [{"at": value, "inner": {"at": value}} for value in values]
+    assert read_columns(pandas.DataFrame({"event": [*structs, {}, None]})) == {
+        "event.at": [*values, None, None],
+        "event.inner": [*({"at": value} for value in values), None, None],
+    }
+
+
 def test_stores_categories_of_intervals_as_text() -> None:
     frame = pandas.DataFrame({"band": pandas.cut([1, 5, 2, 99], [0, 2, 9])})
     assert read_columns(frame) == {"band": ["(0, 2]", "(2, 9]", "(0, 2]", None]}

@@ -12,12 +12,16 @@ from keymine.columns import check_column_names, create_column_error
 _ROW_GROUP_BYTES = 64 << 20
 
 
-def write_stream(stream: Any, path: Path) -> None:
-    """Writes an object that has ``__arrow_c_stream__``, one row group at a time."""
+def open_reader(stream: Any) -> Any:
     try:
-        reader = pyarrow.RecordBatchReader.from_stream(stream)
+        return pyarrow.RecordBatchReader.from_stream(stream)
     except pyarrow.ArrowInvalid as error:
         raise TypeError(f"Expected a table, not {type(stream)}: {error}") from error
+
+
+def write_stream(stream: Any, path: Path) -> None:
+    """Writes an object that has ``__arrow_c_stream__``, one row group at a time."""
+    reader = open_reader(stream)
     check_column_names(reader.schema.names)
     for field in reader.schema:
         check_field(field)
@@ -32,12 +36,6 @@ def write_stream(stream: Any, path: Path) -> None:
                 batches, byte_count = [], 0
         if batches:
             writer.write_table(pyarrow.Table.from_batches(batches))
-
-
-def list_reordered_columns(stream: Any) -> list[str]:
-    """Returns the ordered dictionary columns, if ``stream`` has a schema that is free to read."""
-    schema = getattr(stream, "schema", None)
-    return list_ordered_fields(schema) if isinstance(schema, pyarrow.Schema) else []
 
 
 def list_ordered_fields(fields: Any) -> list[str]:

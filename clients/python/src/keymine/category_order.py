@@ -2,19 +2,26 @@
 
 import re
 from collections.abc import Iterator, Mapping
+from typing import Any
 
-from keymine.tables import ArrowStream, PandasFrame, PolarsFrame
+from keymine import duckdb_relations
+from keymine.tables import ArrowStream, DuckDbRelation, PandasFrame, PolarsFrame
 
 _CONDITION = r"""(?<!\w){0}"?\s*(<(?!>)|>|between\b)"""
 _PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION}
 
 
 def check_category_order(table: object, options: Mapping[str, object]) -> None:
-    """Raises if a job's ``options`` order a column of ``table`` that has its own order."""
+    """Raises if a job's ``options`` order a column of ``table`` that has its own order.
+
+    ``table`` is a result of ``open_stream``.
+    """
     for name in _list_reordered_columns(table):
+        # A quoted name doubles its quotes.
+        name_pattern = re.escape(name).replace('"', '"+')
         for option, text in _list_texts("", options):
             pattern = _PATTERNS_BY_OPTION.get(option)
-            if pattern and re.search(pattern.format(re.escape(name)), text, re.IGNORECASE):
+            if pattern and re.search(pattern.format(name_pattern), text, re.IGNORECASE):
                 raise ValueError(
                     f"Column {name!r} has ordered categories, which {option} would compare by"
                     " their text; use a column of their codes, or list the categories with IN"
@@ -31,10 +38,13 @@ def _list_reordered_columns(table: object) -> list[str]:
         from keymine import pandas_frames
 
         return pandas_frames.list_reordered_columns(table)
+    if isinstance(table, DuckDbRelation):
+        return duckdb_relations.list_reordered_fields(zip(table.columns, table.types, strict=True))
     if isinstance(table, ArrowStream):
         from keymine import arrow_tables
 
-        return arrow_tables.list_reordered_columns(table)
+        reader: Any = table
+        return arrow_tables.list_ordered_fields(reader.schema)
     return []
 
 

@@ -16,7 +16,7 @@ from keymine.errors import KeymineError
 from keymine.joins import ForeignKeys, JoinReport, fetch_join_report
 from keymine.results import ApproximateProfile, Profile
 from keymine.rules import CheckReport, Violations, fetch_check_report
-from keymine.tables import LocalTable, Snapshot, Table, open_table_file
+from keymine.tables import LocalTable, Snapshot, Table, open_stream, open_table_file
 from keymine.transport import JsonObject, Request, Transport
 
 Nulls = Literal["equal", "distinct"]
@@ -288,7 +288,8 @@ class Client:
     ) -> JsonObject:
         """Returns the status of a complete or partial job. An interrupt cancels the job."""
         with contextlib.ExitStack() as stack:
-            snapshot = stack.enter_context(self._open_snapshot(table, allow_repr))
+            source = open_stream(table)
+            snapshot = stack.enter_context(self._open_snapshot(source, allow_repr))
             others = {
                 name: snapshot if each is table else stack.enter_context(self._open_snapshot(each))
                 for name, each in (tables or {}).items()
@@ -304,7 +305,7 @@ class Client:
             poll = Request("GET", ("jobs", job["id"]), {"wait_millis": _POLL_MILLIS})
             try:
                 # Unlike the request, the job has a YAML contract in parsed form.
-                check_category_order(table, job["options"])
+                check_category_order(source, job["options"])
                 while job["state"] in _ACTIVE_STATES:
                     job = self._transport.fetch_json(poll)
             except KeymineError:

@@ -93,8 +93,8 @@ def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
         return column
     values = [None if null else value for value, null in zip(column, column.isna(), strict=True)]
     present_values = [value for value in values if value is not None]
-    if all(isinstance(value, dict) for value in present_values):
-        return pandas.Series(convert_structs(name, values, allow_repr), dtype=object)
+    if present_values and all(isinstance(value, dict) for value in present_values):
+        return convert_structs(name, values, allow_repr)
     try:
         distinct_values = list(dict.fromkeys(present_values))
     except TypeError:
@@ -115,16 +115,16 @@ def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     return pandas.Series([mapping.get(value) for value in values], dtype=object)
 
 
-def convert_structs(name: str, structs: list[Any], allow_repr: bool) -> list[Any]:
-    converted: list[Any] = [None if struct is None else {} for struct in structs]
-    for key in dict.fromkeys(key for struct in structs for key in struct or ()):
+def convert_structs(name: str, structs: list[Any], allow_repr: bool) -> Any:
+    """Converts each field as a column; from dicts, pyarrow would infer times in microseconds."""
+    keys = list(dict.fromkeys(key for struct in structs for key in struct or ()))
+    arrays = []
+    for key in keys:
         field = pandas.Series([(struct or {}).get(key) for struct in structs], dtype=object)
-        for struct, value in zip(
-            converted, convert_column(f"{name}.{key}", field, allow_repr), strict=True
-        ):
-            if struct is not None:
-                struct[key] = value
-    return converted
+        arrays.append(create_array(f"{name}.{key}", field, allow_repr))
+    null_mask = pyarrow.array([struct is None for struct in structs])
+    array = pyarrow.StructArray.from_arrays(arrays, keys, mask=null_mask)
+    return pandas.Series(pandas.arrays.ArrowExtensionArray(array))
 
 
 def has_arrow_type(distinct_values: list[Any]) -> bool:

@@ -38,10 +38,33 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
+@runtime_checkable
+class DuckDbRelation(Protocol):
+    @property
+    def columns(self) -> list[str]: ...
+
+    @property
+    def types(self) -> list[Any]: ...
+
+    def sql_query(self) -> str: ...
+
+
 LocalTable: TypeAlias = PandasFrame | PolarsFrame | ArrowStream | str | os.PathLike[str]
 """A data frame, an Arrow table, or the path of a local file."""
 
 Table: TypeAlias = Snapshot | LocalTable
+
+
+def open_stream(table: Table) -> Table:
+    """Returns a reader of a plain Arrow stream, whose schema outlives its rows, or ``table``."""
+    if not isinstance(table, ArrowStream) or isinstance(
+        table, PolarsFrame | PandasFrame | DuckDbRelation
+    ):
+        return table
+    from keymine import arrow_tables
+
+    reader: ArrowStream = arrow_tables.open_reader(table)
+    return reader
 
 
 @contextlib.contextmanager

@@ -244,6 +244,27 @@ class RowCountChangeTest {
         .isEqualTo(severity + "ed " + series + "-2027-01-02");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "deleted-failure | {'row_count_change': {'max_decrease': '10%'}}",
+        "deleted-warning | {'row_count_change': {'max_decrease': '10%', 'severity': 'warn'}}",
+        "deleted-minimum | {'min_rows': 50}"
+      })
+  void keepsThePassOfALoadAfterTheCheckOfItsReplacementIsDeleted(
+      String series, String brokenContract) throws Exception {
+    String contract = "{'row_count_change': {'max_decrease': '10%'}}";
+    checkNewSnapshot(series + "-2027-01-01", 100, contract);
+    checkNewSnapshot(series + "-2027-01-02", 200, contract);
+    deleteObject("/snapshots/" + series + "-2027-01-02");
+    createSnapshot(series + "-2027-01-02", 5);
+    deleteObject(runCheck(series + "-2027-01-02", brokenContract, nightly));
+    deleteObject("/snapshots/" + series + "-2027-01-02");
+    assertThat(checkNewSnapshot(series + "-2027-01-03", 100, contract))
+        .isEqualTo("failed " + series + "-2027-01-02");
+  }
+
   @Test
   void refusesATemporarySnapshotWithoutAPreviousOne() throws Exception {
     String name = "python-0123456789ab";

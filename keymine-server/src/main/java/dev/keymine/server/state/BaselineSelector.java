@@ -11,6 +11,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.state.SeriesHistory.Approval;
 import dev.keymine.server.state.SeriesHistory.Member;
+import dev.keymine.server.state.SeriesHistory.Rejection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -124,11 +125,10 @@ public final class BaselineSelector {
             .filter(member -> member.access().owner().equals(current.access().owner()))
             .toList();
     Set<String> rejectedIds =
-        checks.stream()
-            .filter(job ->
-                job.findVerdict() == RuleVerdict.Status.FAILED
-                    || SeriesHistory.findChangeStatus(job) == RuleVerdict.Status.WARNED)
-            .map(job -> job.submission().snapshotId())
+        Stream.concat(
+                checks.stream().flatMap(job -> Stream.ofNullable(Rejection.findRejection(job))),
+                history.rejections().stream().filter(each -> isApprover(each.userName())))
+            .map(Rejection::snapshotId)
             .collect(Collectors.toSet());
     List<Member> earlier = listEarlierSnapshots(members, approvals, rejectedIds);
     if (findLastIndex(earlier, recorded, _ -> true) < 0) {

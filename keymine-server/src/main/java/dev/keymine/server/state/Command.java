@@ -103,7 +103,17 @@ public sealed interface Command {
 
   record CancelJob(User caller, String jobId, long timeMillis) implements Command {}
 
-  record DeleteJob(User caller, String jobId) implements Command {}
+  /**
+   * Deletes a finished job.
+   *
+   * @param keepsRejection whether a failed check enters the {@link SeriesHistory}; null in older
+   *     log entries
+   */
+  record DeleteJob(User caller, String jobId, @Nullable Boolean keepsRejection) implements Command {
+    public DeleteJob(User caller, String jobId) {
+      this(caller, jobId, true);
+    }
+  }
 
   record RecordRowAccess(RowAccess access) implements Command {}
 

@@ -232,7 +232,7 @@ public final class JobTable {
     }
   }
 
-  void deleteJob(User caller, String jobId) {
+  JobRecord deleteJob(User caller, String jobId) {
     JobRecord job = getOwnedJob(caller, jobId);
     if (!job.state().isFinal()) {
       throw new KeymineException(
@@ -252,6 +252,7 @@ public final class JobTable {
     if (equalJobIds != null && equalJobIds.remove(jobId) && equalJobIds.isEmpty()) {
       reusableJobIdsByResultKey.remove(submission.resultKey());
     }
+    return job;
   }
 
   /** The only write of a job's state. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SeriesHistory {
   private static final int MAX_APPROVAL_COUNT = 20_000;
+  private static final int MAX_REJECTION_COUNT = 20_000;
 
   /** Above {@link #MAX_APPROVAL_COUNT}, so that no approved snapshot is evicted. */
   private static final int MAX_DELETED_SNAPSHOT_COUNT = 30_000;
@@ -85,22 +86,42 @@ public final class SeriesHistory {
     }
   }
 
-  /** The stored form. Both lists start with what is evicted first. */
-  public record Image(List<Member> deletedSnapshots, List<Approval> approvals) {}
+  /** A snapshot has failed a check of {@code userName}, or broken its {@code row_count_change}. */
+  public record Rejection(String snapshotId, String userName) {
+    static @Nullable Rejection findRejection(JobRecord job) {
+      return job.findVerdict() == RuleVerdict.Status.FAILED
+              || findChangeStatus(job) == RuleVerdict.Status.WARNED
+          ? new Rejection(job.submission().snapshotId(), job.submission().owner())
+          : null;
+    }
+  }
+
+  /**
+   * The stored form. Each list starts with what is evicted first.
+   *
+   * @param rejections those of deleted checks
+   */
+  public record Image(
+      List<Member> deletedSnapshots, List<Approval> approvals, List<Rejection> rejections) {}
 
   private final Map<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
   private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
+  private final SequencedSet<Rejection> rejections = new LinkedHashSet<>();
 
   private long readerCount;
 
   Image createImage() {
-    return new Image(List.copyOf(deletedSnapshotsById.values()), List.copyOf(approvals));
+    return new Image(
+        List.copyOf(deletedSnapshotsById.values()),
+        List.copyOf(approvals),
+        List.copyOf(rejections));
   }
 
   /** {@code image} is null in what releases before 0.4.0 stored. */
   void addImage(@Nullable Image image) {
     if (image != null) {
       image.approvals.forEach(this::addApproval);
+      image.rejections.forEach(this::addRejection);
       image.deletedSnapshots.forEach(this::addDeletedSnapshot);
     }
   }
@@ -147,6 +168,20 @@ public final class SeriesHistory {
     approvals.addLast(approval);
     if (approvals.size() > MAX_APPROVAL_COUNT) {
       approvals.removeFirst();
+    }
+  }
+
+  void addDeletedJob(JobRecord job, @Nullable Boolean keepsRejection) {
+    Rejection rejection = Rejection.findRejection(job);
+    if (rejection != null && Objects.requireNonNullElse(keepsRejection, false)) {
+      addRejection(rejection);
+    }
+  }
+
+  private void addRejection(Rejection rejection) {
+    rejections.addLast(rejection);
+    if (rejections.size() > MAX_REJECTION_COUNT) {
+      rejections.removeFirst();
     }
   }
 

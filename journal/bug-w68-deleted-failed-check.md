@@ -1,0 +1,17 @@
+# W68: deleting a failed check let a lasting loss of rows pass
+
+**Found by** two independent testers of the fix for W62, one with `job delete` and one with `prune`.
+
+**How it showed.** Nights of 500 and 1,000 rows passed. The second was loaded again with 400 rows, and failed its check. Later nights of about 500 rows failed, until `prune` deleted that check. Then they passed.
+
+**Cause.** Passes outlived their jobs, but failures were read from stored jobs only. Without its failure, the second load counted as a correction, and displaced the pass of 1,000 rows.
+
+**Fix.** The deletion of a failed check records its snapshot and user in `SeriesHistory`. A flag of the command keeps the logs of 0.3.0 replaying to the same state.
+
+**Rejected.** Recording the failure when the check ends would miss the checks that 0.3.0 stored.
+
+**Same mistake elsewhere.** While no snapshot of a series has passed, the start is chosen by each snapshot's latest stored check. The manual says so, and it is unchanged: a record of any failure cannot tell whether a later check passed.
+
+**Test.** `RowCountChangeTest.keepsThePassOfALoadAfterTheCheckOfItsReplacementIsDeleted` failed in all three cases without the fix. Its first version failed for a wrong reason: its limits also refused the growth of the second night.
+
+**Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.

@@ -1,0 +1,13 @@
+# W70: `keep_by` still ordered some categories by their text
+
+**Found by** an independent tester of the fix for W61. `keep_by="status desc"` kept `shipped`, and marked `delivered` for removal.
+
+| Table | Cause | Fix |
+|---|---|---|
+| An Arrow stream that is not pyarrow's, such as that of `deltalake` | Only a `pyarrow.Schema` was examined | Each stream is opened as a reader first, whose schema outlives its rows |
+| A DuckDB relation with an `ENUM` | DuckDB exports it as an unordered dictionary | The relation's own types are examined |
+| A column with a quote in its name | `keep_by` doubles the quote | The pattern accepts that |
+
+**Tests.** Three in `test_category_order.py`, which failed before the fix.
+
+**Cost.** Those calls are refused. The tests need DuckDB.
