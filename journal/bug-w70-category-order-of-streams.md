@@ -4,9 +4,12 @@
 
 | Table | Cause | Fix |
 |---|---|---|
-| An Arrow stream that is not pyarrow's, such as that of `deltalake` | Only a `pyarrow.Schema` was examined | Each stream is opened as a reader first, whose schema outlives its rows |
+| An Arrow stream that is not pyarrow's | Only a `pyarrow.Schema` was examined | Each stream is opened as a reader first, whose schema outlives its rows |
 | A DuckDB relation with an `ENUM` | DuckDB exports it as an unordered dictionary | The relation's own types are examined |
 | A column with a quote in its name | `keep_by` doubles the quote | The pattern accepts that |
+
+**What remains.** The tester's script still shows its case with arro3 0.8.1. That library drops the flag `ordered`, so its table has an unordered dictionary, which is ordered by its text.
+Only stale pandas metadata recalls the flag, and the client does not read that.
 
 **Tests.** Three in `test_category_order.py`, which failed before the fix.
 
