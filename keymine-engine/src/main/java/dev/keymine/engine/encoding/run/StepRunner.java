@@ -18,9 +18,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Runs the steps of a run on the shards that need them, and collects the stored columns. */
 final class StepRunner {
+  /**
+   * A step has at most this fraction of a worker's column limit in flight. The plans, lookups and
+   * thread stacks of such a column take about 2 KB outside the memory pool.
+   */
+  private static final int IN_FLIGHT_COLUMN_DIVISOR = 32;
+
   private final JobTag tag;
   private final RunParticipants participants;
   private final ReusePlan reuse;
@@ -105,13 +113,27 @@ final class StepRunner {
       List<P> plans, BiConsumer<Integer, List<P>> action) {
     BitSet shards = new BitSet();
     plans.forEach(plan -> shards.or(reuse.getPendingShards(plan.getColumnIndex())));
-    Futures.runForEach(
-        shards.stream().boxed().toList(),
-        callConcurrency,
+    Consumer<Integer> runShard =
         shardIndex -> {
           List<P> pending = new ArrayList<>(plans);
           pending.removeIf(plan -> !reuse.getPendingShards(plan.getColumnIndex()).get(shardIndex));
           action.accept(shardIndex, pending);
-        });
+        };
+    Map<String, List<Integer>> shardsByWorker =
+        shards.stream().boxed().collect(Collectors.groupingBy(this::getWorkerId));
+    int maxCallsPerWorker = Math.max(1, callConcurrency / Math.max(1, shardsByWorker.size()));
+    Futures.runForEach(
+        List.copyOf(shardsByWorker.entrySet()),
+        callConcurrency,
+        worker ->
+            Futures.runForEach(
+                worker.getValue(),
+                Math.clamp(
+                    getInFlightColumnLimit(worker.getKey()) / plans.size(), 1, maxCallsPerWorker),
+                runShard));
+  }
+
+  private long getInFlightColumnLimit(String workerId) {
+    return participants.getMaxColumnCount(workerId) / IN_FLIGHT_COLUMN_DIVISOR;
   }
 }
