@@ -12,8 +12,10 @@ import dev.keymine.engine.encoding.values.ValueHasher;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.spi.ColumnValues;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that the staged blocks of one column of a shard refer to, and the column's statistics.
@@ -30,11 +32,15 @@ public final class StagedColumn {
 
   private final ValueHasher hasher;
   private final long unsketchedBytes;
-  private final StagingTable values;
-  private final StagingTable templates;
+  private final ValueBuffer valueEntries;
+  private final ValueBuffer templateEntries;
   private final AtomicLong templatedValueCount = new AtomicLong();
   private final AtomicLong rawBytes = new AtomicLong();
   private volatile Form textForm = Form.VALUES;
+
+  // Null once the shard is staged, since a table and its lock take about 300 bytes.
+  private @Nullable StagingTable values;
+  private @Nullable StagingTable templates;
 
   @GuardedBy("this")
   private final NumberRanges ranges = new NumberRanges();
@@ -57,14 +63,16 @@ public final class StagedColumn {
     templates =
         new StagingTable(
             hasher, Math.min(maxTableBytes, MAX_TEMPLATE_TABLE_BYTES), memory, budgetExhausted);
+    valueEntries = values.getEntries();
+    templateEntries = templates.getEntries();
   }
 
   public ValueBuffer getValues() {
-    return values.getEntries();
+    return valueEntries;
   }
 
   public ValueBuffer getTemplates() {
-    return templates.getEntries();
+    return templateEntries;
   }
 
   public synchronized long[] copyTemplateBounds() {
@@ -94,11 +102,11 @@ public final class StagedColumn {
   }
 
   StagingTable getValueTable() {
-    return values;
+    return Objects.requireNonNull(values);
   }
 
   StagingTable getTemplateTable() {
-    return templates;
+    return Objects.requireNonNull(templates);
   }
 
   /** Returns the form in which the next block of text is tried first. */
@@ -109,20 +117,22 @@ public final class StagedColumn {
   synchronized Form advanceTo(Form form) {
     if (form.compareTo(textForm) > 0) {
       textForm = form;
-      (form == Form.TEMPLATES ? values : templates).seal();
+      (form == Form.TEMPLATES ? getValueTable() : getTemplateTable()).seal();
     }
     return textForm;
   }
 
   /** Frees what only the scan needs. */
   void finishStaging() {
-    values.seal();
-    templates.seal();
+    getValueTable().finishStaging();
+    getTemplateTable().finishStaging();
+    values = null;
+    templates = null;
   }
 
   /** Counts a block's values that are not NULL, and returns whether templates still suit them. */
   boolean addTemplatedValues(int presentCount) {
-    int templateCount = templates.getSize();
+    int templateCount = getTemplateTable().getSize();
     // No table reaches this size, so threads stop writing to the counter.
     if (templatedValueCount.get() > MAX_TEMPLATE_TABLE_BYTES / Long.BYTES) {
       return true;

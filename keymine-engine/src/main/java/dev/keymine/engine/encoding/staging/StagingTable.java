@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A bounded table of values or templates that all threads staging one column share. */
 final class StagingTable {
-  /** A table below this size may grow even if the worker's table budget is exhausted. */
-  private static final int MIN_SIZE = 16;
+  /**
+   * A table may grow to this size, about 15 short values, even if the table budget is exhausted.
+   */
+  private static final int MIN_TABLE_BYTES = 768;
 
   /** The index of short values is built after this many lookups, and two more for each entry. */
   private static final int MIN_INDEXED_LOOKUP_COUNT = 256;
@@ -138,10 +140,12 @@ final class StagingTable {
       ColumnValues.Bytes missed, int missCount, boolean indexOutdated, StagingBuffers buffers) {
     lock.writeLock().lock();
     try {
+      long limitBytes =
+          budgetExhausted.getAsBoolean() ? Math.min(maxBytes, MIN_TABLE_BYTES) : maxBytes;
       boolean added =
           table != null
-              && (size < MIN_SIZE || !budgetExhausted.getAsBoolean())
-              && table.addAbsent(missed, missCount, buffers.missedHashes, buffers.missedIndexes);
+              && table.addAbsent(
+                  missed, missCount, buffers.missedHashes, buffers.missedIndexes, limitBytes);
       if (!added) {
         seal();
         return false;
@@ -161,6 +165,12 @@ final class StagingTable {
     } finally {
       lock.writeLock().unlock();
     }
+  }
+
+  /** Seals the table after the scan, and frees its spare capacity and any refused batch. */
+  void finishStaging() {
+    seal();
+    memory.release(entries.truncateValues(size, ValueTable.INITIAL_ENTRY_CAPACITY));
   }
 
   /** Refuses values from now on, and frees everything but the entries. */

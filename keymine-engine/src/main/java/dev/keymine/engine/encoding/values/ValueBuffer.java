@@ -52,6 +52,20 @@ public final class ValueBuffer {
     dataBytes = 0;
   }
 
+  /**
+   * Keeps the first {@code keptCount} values, at least one, and returns the bytes that this frees.
+   * The capacity stays at least {@code minValueCapacity}.
+   */
+  public long truncateValues(int keptCount, int minValueCapacity) {
+    long formerBytes = getSizeBytes();
+    count = keptCount;
+    dataBytes = starts[count - 1] + Math.max(lengths[count - 1], 0);
+    data = Arrays.copyOf(data, dataBytes + Words.PADDING_BYTES);
+    starts = Arrays.copyOf(starts, Math.max(count, minValueCapacity));
+    lengths = Arrays.copyOf(lengths, starts.length);
+    return formerBytes - getSizeBytes();
+  }
+
   boolean isEqual(int index, byte[] source, int start, int length) {
     return lengths[index] == length && Words.areEqual(data, starts[index], source, start, length);
   }

@@ -12,6 +12,9 @@ public final class ValueTable {
   /** The index of a value that is absent, or that did not fit. */
   public static final int ABSENT = -1;
 
+  /** The entries for which a new table has room without reserving memory. */
+  public static final int INITIAL_ENTRY_CAPACITY = 4;
+
   /** An upper bound for the slots and offsets of an entry. */
   static final int ENTRY_OVERHEAD_BYTES = 48;
 
@@ -33,7 +36,7 @@ public final class ValueTable {
   public ValueTable(ValueHasher hasher, long maxBytes, LongConsumer memory) {
     this.memory = memory;
     this.maxBytes = maxBytes;
-    entries = new ValueBuffer(4, 0, memory);
+    entries = new ValueBuffer(INITIAL_ENTRY_CAPACITY, 0, memory);
     entries.allocate(-1);
     storeSlot(slots, (hasher.hash(entries.getData(), 0, -1) << 32) | 1);
   }
@@ -69,9 +72,19 @@ public final class ValueTable {
 
   /** Adds the values that {@link #findAll} left absent, and returns whether they all fit. */
   public boolean addAbsent(ColumnValues.Bytes values, int count, int[] hashes, int[] indexes) {
+    return addAbsent(values, count, hashes, indexes, maxBytes);
+  }
+
+  /**
+   * Adds the values that {@link #findAll} left absent, and returns whether they all fit a table of
+   * {@code limitBytes}.
+   */
+  public boolean addAbsent(
+      ColumnValues.Bytes values, int count, int[] hashes, int[] indexes, long limitBytes) {
     for (int i = 0; i < count; i++) {
       if (indexes[i] == ABSENT) {
-        indexes[i] = add(values.data(), values.starts()[i], values.lengths()[i], hashes[i]);
+        indexes[i] =
+            add(values.data(), values.starts()[i], values.lengths()[i], hashes[i], limitBytes);
         if (indexes[i] == ABSENT) {
           return false;
         }
@@ -83,7 +96,7 @@ public final class ValueTable {
   /** Writes each value's index, adding it if absent, or {@link #ABSENT} if it does not fit. */
   public void addAll(ColumnValues.Bytes values, int count, int[] hashes, int[] indexes) {
     for (int i = 0; i < count; i++) {
-      indexes[i] = add(values.data(), values.starts()[i], values.lengths()[i], hashes[i]);
+      indexes[i] = add(values.data(), values.starts()[i], values.lengths()[i], hashes[i], maxBytes);
     }
   }
 
@@ -99,13 +112,13 @@ public final class ValueTable {
     }
   }
 
-  private int add(byte[] data, int start, int length, int hash) {
+  private int add(byte[] data, int start, int length, int hash, long limitBytes) {
     int index = find(data, start, length, hash);
     if (index != ABSENT) {
       return index;
     }
     index = entries.getCount();
-    if ((long) index * ENTRY_OVERHEAD_BYTES + entries.getDataBytes() + length > maxBytes) {
+    if ((long) index * ENTRY_OVERHEAD_BYTES + entries.getDataBytes() + length > limitBytes) {
       return ABSENT;
     }
     if (index >= growthThreshold) {

@@ -49,4 +49,17 @@ class StagingMemoryTest {
       assertThat(pool.getReservedBytes()).isZero();
     }
   }
+
+  /** Each shard is one batch, and the distinct values of all shards would exceed the pool. */
+  @Test
+  void boundsTheTablesOfSingleBatchShards() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS)) {
+      TestTable table =
+          TestTable.generateTable(
+              1,
+              Collections.nCopies(COLUMN_COUNT, (random, _) -> "w" + random.nextInt(1000)),
+              IntStream.generate(() -> 200).limit(150).toArray());
+      cluster.assertExact(cluster.encode(cluster.createSnapshot("table", table, 1)), table);
+    }
+  }
 }
