@@ -6,7 +6,6 @@ import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.common.Futures;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +30,6 @@ class ConcurrentSmallFilesTest {
   private static final String FAILURE_DESCRIPTION = "memory failures of concurrent jobs";
 
   @Test
-  @ExpectedFailure(bug = "H32", message = FAILURE_DESCRIPTION)
   void finishesAllJobsAndKeepsAllWorkers(@TempDir Path directory) throws IOException {
     Path dataRoot = directory.resolve("data");
     LocalCluster cluster =

@@ -168,6 +168,13 @@ public final class EncodingProtocol {
       implements RelayableReply {}
 
   /**
+   * Waits until the receiver can stage {@code columnCount} columns, summed over its shards, and
+   * reserves them until the run ends. Only the first request of a run has an effect.
+   */
+  public record ReserveColumns(JobTag tag, int columnCount)
+      implements Request<RunStatus>, Relayable {}
+
+  /**
    * The partitions of one pass that a worker has saved. They contain the values of all shards.
    *
    * @param pass null for a column's templates, which are partition 0

@@ -175,7 +175,7 @@ final class EncodingRun {
   /** Stages the columns that each shard must encode, and plans again if one cannot. */
   private ReusePlan prepareShards(List<List<SavedDictionary>> dictionariesByOwner) {
     DictionaryCatalog catalog = new DictionaryCatalog(snapshot.id(), dictionariesByOwner);
-    while (true) {
+    for (boolean firstPlan = true; ; firstPlan = false) {
       ReusePlan reuse =
           new ReusePlan(
               tag.jobId(),
@@ -183,9 +183,13 @@ final class EncodingRun {
               catalog,
               planner,
               rejectedColumns);
-      // Otherwise each attempt of a held job would fill the limit, which other jobs need too.
-      if (exceedsColumnLimit(reuse)) {
+      Map<String, Long> columnCounts = countColumnsByWorker(reuse);
+      if (exceedsColumnLimit(columnCounts)) {
+        // Otherwise each attempt of a held job would fill the limit, which other jobs need too.
         requireAllCopies();
+      } else if (firstPlan) {
+        // A later plan would reserve out of order, which could deadlock.
+        participants.reserveColumns(columnCounts);
       }
       Set<String> activeIds = ConcurrentHashMap.newKeySet();
       balancer.clearShards();
@@ -202,13 +206,17 @@ final class EncodingRun {
     }
   }
 
-  private boolean exceedsColumnLimit(ReusePlan reuse) {
+  private Map<String, Long> countColumnsByWorker(ReusePlan reuse) {
     List<ShardLocation> locations = reuse.getSelection().locations();
     Map<String, Long> columnCounts = new HashMap<>();
     for (int shardIndex = 0; shardIndex < locations.size(); shardIndex++) {
       long columnCount = listPendingColumns(reuse, shardIndex).length;
       columnCounts.merge(locations.get(shardIndex).workerId(), columnCount, Long::sum);
     }
+    return columnCounts;
+  }
+
+  private boolean exceedsColumnLimit(Map<String, Long> columnCounts) {
     return columnCounts.entrySet().stream()
         .anyMatch(entry -> entry.getValue() > participants.getMaxColumnCount(entry.getKey()));
   }

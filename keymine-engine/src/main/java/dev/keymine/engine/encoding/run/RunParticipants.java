@@ -13,6 +13,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetRunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenedRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.Relayable;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunParticipants {
   private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  /** A run below this fraction of a worker's column limit saves the round trip to reserve it. */
+  private static final int UNRESERVED_COLUMN_DIVISOR = 16;
 
   private final RelayRouter router;
   private final JobTag tag;
@@ -96,6 +100,19 @@ final class RunParticipants {
 
   long getMaxColumnCount(String workerId) {
     return getOpenedRun(workerId).maxColumnCount();
+  }
+
+  /**
+   * Waits until each worker has room for its columns. Otherwise concurrent runs would each stage a
+   * part, and all fail. All runs reserve in the order of the worker ids, so they cannot deadlock.
+   */
+  void reserveColumns(Map<String, Long> columnCountsByWorker) {
+    new TreeMap<>(columnCountsByWorker)
+        .forEach((workerId, columnCount) -> {
+          if (columnCount > getMaxColumnCount(workerId) / UNRESERVED_COLUMN_DIVISOR) {
+            router.call(workerId, new ReserveColumns(tag, Math.toIntExact(columnCount)));
+          }
+        });
   }
 
   ActivateRun createActivation(String workerId, Set<ColumnVersion> reusedVersions) {

@@ -12,13 +12,16 @@ public final class ColumnBudget {
   public static final int HEAP_BYTES_PER_COLUMN = 4 << 10;
 
   /** What a worker can stage at a time. */
-  public static final long MAX_COLUMN_COUNT =
-      Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COLUMN;
+  public static final int MAX_COLUMN_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COLUMN, 0, Integer.MAX_VALUE);
 
-  /** The objects of one staged column, by a class histogram. */
+  /**
+   * The objects of one staged column and of two encoded ones, by a class histogram: the run's own
+   * output, and the earlier output that {@link #exceedsLimit} does not count.
+   */
   private static final int OBJECT_BYTES_PER_COLUMN = 1536;
 
-  /** A column in the cache keeps about 500 bytes of heap. */
+  /** A column in the cache keeps about 300 bytes of heap. */
   private static final int ENCODED_COLUMNS_PER_STAGED_COLUMN = 4;
 
   /** Fits the heap outside any pool. */
@@ -26,6 +29,9 @@ public final class ColumnBudget {
 
   /** The tables, dictionaries and lookups of a run need the rest of the pool. */
   private static final int POOL_DIVISOR = 4;
+
+  /** Up to this fraction of the pool, the reservation displaces blocks, which can spill. */
+  private static final int RECLAIMABLE_POOL_DIVISOR = 2;
 
   private final MemoryPool pool;
 
@@ -39,10 +45,14 @@ public final class ColumnBudget {
     this.pool = pool;
   }
 
-  /** The output of one run is a part of {@link #HEAP_BYTES_PER_COLUMN}, and so is not counted. */
   synchronized boolean isExceeded(long encodedColumnCount) {
+    return exceedsLimit(columnCount, encodedColumnCount);
+  }
+
+  /** The output of one run is a part of {@link #HEAP_BYTES_PER_COLUMN}, and so is not counted. */
+  static boolean exceedsLimit(long stagedColumnCount, long encodedColumnCount) {
     long furtherCount = Math.max(0, encodedColumnCount - MAX_COLUMN_COUNT);
-    return columnCount + furtherCount / ENCODED_COLUMNS_PER_STAGED_COLUMN > MAX_COLUMN_COUNT;
+    return stagedColumnCount + furtherCount / ENCODED_COLUMNS_PER_STAGED_COLUMN > MAX_COLUMN_COUNT;
   }
 
   /**
@@ -55,12 +65,21 @@ public final class ColumnBudget {
         Math.clamp(
             columnCount * OBJECT_BYTES_PER_COLUMN - UNRESERVED_BYTES,
             0,
-            pool.getCapacityBytes() / POOL_DIVISOR);
+            pool.getCapacityBytes() / RECLAIMABLE_POOL_DIVISOR);
     if (targetBytes < reservedBytes) {
       pool.release(reservedBytes - targetBytes);
       reservedBytes = targetBytes;
     } else if (pool.tryReserve(targetBytes - reservedBytes)) {
       reservedBytes = targetBytes;
+    }
+  }
+
+  /** Releases up to {@code bytes} of what is reserved beyond {@link #POOL_DIVISOR}. */
+  synchronized void reclaimMemory(long bytes) {
+    long releasedBytes = Math.min(bytes, reservedBytes - pool.getCapacityBytes() / POOL_DIVISOR);
+    if (releasedBytes > 0) {
+      pool.release(releasedBytes);
+      reservedBytes -= releasedBytes;
     }
   }
 }

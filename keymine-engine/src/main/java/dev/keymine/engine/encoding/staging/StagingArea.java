@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.staging;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.ScanShard;
@@ -44,6 +45,11 @@ public final class StagingArea implements AutoCloseable {
   private static final int MAX_PARQUET_SPLIT_BYTES = 16 << 20;
   private static final int MAX_BUFFER_BYTES = 1 << 30;
 
+  /** Exceeds the minute after which the encoded columns of a finished job can be evicted. */
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(70);
+
+  private static final Duration EVICTION_POLL_INTERVAL = Duration.ofMillis(200);
+
   private final WorkerContext context;
   private final BlockCache blockCache;
   private final EncodedShardCache encodedShards;
@@ -52,6 +58,9 @@ public final class StagingArea implements AutoCloseable {
   private final AtomicInteger activeScanCount = new AtomicInteger();
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
+
+  /** Not fair, so that a run that fits does not wait behind one that does not. */
+  private final Semaphore columnPermits = new Semaphore(ColumnBudget.MAX_COLUMN_COUNT);
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
@@ -137,6 +146,36 @@ public final class StagingArea implements AutoCloseable {
   }
 
   /**
+   * Waits until other runs and the encoded columns leave room for {@code columnCount} staged ones,
+   * which is at most {@link ColumnBudget#MAX_COLUMN_COUNT}. Throws {@code MEMORY_EXHAUSTED} if the
+   * encoded columns stay in use.
+   */
+  public void reserveColumns(int columnCount) {
+    Futures.acquirePermits(columnPermits, columnCount);
+    try {
+      long startNanos = System.nanoTime();
+      while (ColumnBudget.exceedsLimit(
+          ColumnBudget.MAX_COLUMN_COUNT - columnPermits.availablePermits(),
+          encodedShards.getColumnCount())) {
+        if (!encodedShards.evictOne()) {
+          if (System.nanoTime() - startNanos > EVICTION_TIMEOUT.toNanos()) {
+            throw createBudgetFailure();
+          }
+          Futures.sleep(EVICTION_POLL_INTERVAL);
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      releaseColumns(columnCount);
+      throw e;
+    }
+  }
+
+  /** Ends a reservation of {@link #reserveColumns}. */
+  public void releaseColumns(int columnCount) {
+    columnPermits.release(columnCount);
+  }
+
+  /**
    * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
    * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest, and {@code
    * MEMORY_EXHAUSTED} if the shards in use exceed the {@link ColumnBudget}.
@@ -180,12 +219,16 @@ public final class StagingArea implements AutoCloseable {
     }
     if (!evictForColumnBudget()) {
       unpin(entry, true);
-      throw new KeymineException(
-          ErrorCode.MEMORY_EXHAUSTED,
-          "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
-              .formatted(context.config().workerId(), ColumnBudget.MAX_COLUMN_COUNT));
+      throw createBudgetFailure();
     }
     return entry;
+  }
+
+  private KeymineException createBudgetFailure() {
+    return new KeymineException(
+        ErrorCode.MEMORY_EXHAUSTED,
+        "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
+            .formatted(context.config().workerId(), ColumnBudget.MAX_COLUMN_COUNT));
   }
 
   /**
@@ -251,13 +294,17 @@ public final class StagingArea implements AutoCloseable {
     return releaseUnpinned(_ -> true, 1);
   }
 
-  /** Releases unpinned shards until the pool has {@code bytes} more free. */
+  /**
+   * Releases unpinned shards, and then a part of the column budget, until the pool has {@code
+   * bytes} more free.
+   */
   public void reclaimMemory(long bytes) {
     long targetBytes = context.memory().getReservedBytes() - bytes;
     boolean evicted = true;
     while (evicted && context.memory().getReservedBytes() > targetBytes) {
       evicted = evictOne();
     }
+    columnBudget.reclaimMemory(context.memory().getReservedBytes() - targetBytes);
   }
 
   public void expireIdle() {

@@ -23,6 +23,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReadColumnFile;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RegisterTemplates;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayableReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
@@ -85,6 +86,7 @@ public final class EncodingOperators implements AutoCloseable {
     router.register(ReadColumnFile.class, replicator::readPart);
     router.register(RelayRequest.class, this::forwardRequest);
     router.register(OpenRun.class, this::openRun);
+    router.register(ReserveColumns.class, request -> getRun(request.tag()).reserveColumns(request));
     router.register(ActivateRun.class, request -> getRun(request.tag()).activateState(request));
     router.register(GetRunStatus.class, request -> getRun(request.tag()).renewLease());
     router.register(FinishRun.class, this::finishRun);

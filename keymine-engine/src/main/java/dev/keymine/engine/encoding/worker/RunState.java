@@ -5,6 +5,7 @@ import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.dictionary.DictionaryOwner;
@@ -18,6 +19,7 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
@@ -74,6 +76,10 @@ final class RunState implements JobRegistry.Resource {
   private final Semaphore partitioningPermits;
   private final Semaphore scanPermits;
   private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
+  private final Map<ColumnVersion, ColumnHeader> headersByVersion = new ConcurrentHashMap<>();
+
+  /** Makes a repeated {@link ReserveColumns} wait for the first. */
+  private final Semaphore reservationPermit = new Semaphore(1);
 
   /** Null until the state is activated. */
   private volatile @Nullable Set<ColumnVersion> reusedVersions;
@@ -95,6 +101,9 @@ final class RunState implements JobRegistry.Resource {
 
   @GuardedBy("this")
   private long stagedColumnCount;
+
+  @GuardedBy("this")
+  private int reservedColumnCount;
 
   RunState(WorkerContext context, OpenRun run, WorkerCaches caches) {
     this.context = context;
@@ -251,6 +260,32 @@ final class RunState implements JobRegistry.Resource {
     Futures.runWithPermits(partitioningPermits, 1, task);
   }
 
+  /** Returns one header for all shards, since the cache would keep the copy of each request. */
+  ColumnHeader internHeader(ColumnHeader header) {
+    return headersByVersion.computeIfAbsent(header.version(), _ -> header);
+  }
+
+  RunStatus reserveColumns(ReserveColumns request) {
+    Futures.runWithPermits(reservationPermit, 1, () -> reserveColumnsOnce(request.columnCount()));
+    return getStatus();
+  }
+
+  private void reserveColumnsOnce(int columnCount) {
+    synchronized (this) {
+      if (reservedColumnCount > 0) {
+        return;
+      }
+    }
+    caches.staging().reserveColumns(columnCount);
+    synchronized (this) {
+      if (closed) {
+        caches.staging().releaseColumns(columnCount);
+        throw createLostFailure();
+      }
+      reservedColumnCount = columnCount;
+    }
+  }
+
   ShardSummary prepareShard(PrepareShard request) {
     var _ = activateState(request.activation());
     admitColumns(request);
@@ -378,6 +413,8 @@ final class RunState implements JobRegistry.Resource {
       }
     }
     pinnedShards.clear();
+    caches.staging().releaseColumns(reservedColumnCount);
+    reservedColumnCount = 0;
   }
 
   @Override

@@ -112,6 +112,10 @@ final class ShardEncoder {
     }
   }
 
+  private ColumnWriter createWriter(ColumnPlan plan, BlockStore output) {
+    return new ColumnWriter(run.internHeader(plan.header()), staged.chunks(), output);
+  }
+
   private StoredColumn finishColumn(ColumnWriter writer) {
     return writer.finishColumn(staged.getColumn(writer.getColumnIndex()).getSummary());
   }
@@ -135,7 +139,7 @@ final class ShardEncoder {
           && staged.getColumn(plan.getColumnIndex()).getSummary().form()
               != ColumnSummary.Form.VALUES) {
         tasks.add(() -> {
-          ColumnWriter writer = new ColumnWriter(plan.header(), staged.chunks(), output);
+          ColumnWriter writer = createWriter(plan, output);
           if (resolveRows(passPlan, writer)) {
             finished.add(writer);
           }
@@ -171,7 +175,7 @@ final class ShardEncoder {
         long nullCount = staged.getColumn(plan.getColumnIndex()).getSummary().nullCount();
         columns.add(
             new MappedColumn(
-                new ColumnWriter(plan.header(), staged.chunks(), output),
+                createWriter(plan, output),
                 mapping,
                 nullCount == Arrays.stream(chunkRowCounts).asLongStream().sum()));
       }
@@ -277,10 +281,7 @@ final class ShardEncoder {
             : Objects.requireNonNull(partialColumns.remove(pass.columnIndex()));
     BitSet skippedPartitions =
         input.hasSavedCodes() ? BitSet.valueOf(plan.savedPartitions()) : new BitSet();
-    ColumnWriter writer =
-        pass.isLast()
-            ? output
-            : new ColumnWriter(plan.header(), staged.chunks(), createScratchStore());
+    ColumnWriter writer = pass.isLast() ? output : createWriter(plan, createScratchStore());
     new RowResolver(run, staged, plan, input.codes(), skippedPartitions, writer).resolveRows();
     if (pass.passIndex() > 0) {
       Objects.requireNonNull(input.codes()).columns().getFirst().store().delete();
