@@ -1,15 +1,54 @@
-# H32: jobs a little below the column limit end a worker (open)
+# H32: jobs a little below the column limit ended a worker
 
-**Found by** an independent tester of the core; the fix of H19 is incomplete. Release 0.3.0 loses the worker sooner.
+**Found by** an independent tester of the core; the fix of H19 was incomplete. Release 0.3.0 loses the worker sooner.
 
-**Symptom.** Four workers of 256 MB each have four tables of 800 files of 60 columns, where the limit is about 1,060. The first job finishes. The second ends its driver's worker with an `OutOfMemoryError`,
+**Symptom.** Four workers of 256 MB each have four tables of 800 files of 60 columns, which is below the limit. The first job finishes. The second ends its driver's worker with an `OutOfMemoryError`,
 whether the jobs run in turn or at once (5 of 5 runs). The same rows in 80 files pass. No answer is wrong.
 
-**Cause, from class histograms.** `ColumnBudget` allows the whole heap, at 4 KiB for each column, and does not count one run's encoded columns. A worker that only encodes had 202 MB live. The driver's worker had 239 MB,
-since it also has thread stacks and the plans of the dictionaries. `ManySmallFilesTest` has one worker, and so misses it.
+## Causes and fixes
 
-**What a fix needs.** None was tried. The budget must count the plans and the earlier columns, or the limit must be lower on a cluster. A lower limit for all would refuse tables that one worker completes today.
+The causes come from class histograms. The limit itself is unchanged.
 
-**Way around it.** Fewer and larger files, more workers, or a larger heap.
+| Cause | Fix |
+|---|---|
+| A step ran on all of a worker's shards at once: 46,680 column plans with their lookups, and 4,623 threads, all outside the pool | `StepRunner` has at most 1/32 of a worker's limit in flight |
+| Each staged column kept two sealed tables with their locks, about 600 bytes | They are freed after the scan |
+| Each encoded column kept its request's copy of the header | The shards of a run share one |
+| A table took its whole first batch although the table budget was exhausted, and a small file is one batch. With 600 rows in each file, the tables filled the pool, and the job only retried | Beyond the budget, a table takes 768 bytes. A refused batch and spare capacity are freed after the scan |
+| The staged columns reserved at most a quarter of the pool, so blocks could take the heap that they used | They reserve up to half. Other reservations can reclaim the second quarter |
 
-**Test.** `ConcurrentSmallFilesTest` is an expected failure.
+By the code, concurrent runs also each pinned a part of their shards and then failed, and the retries end after two minutes. A run above 1/16 of a worker's limit now reserves its columns first (`ReserveColumns`),
+in the order of the worker ids, and waits for room.
+
+## Measurements
+
+Workers of 256 MB, whose old generation is 205 MiB, and files of 60 columns. The live heap is the largest total of the class histograms of any worker, the drivers' included, taken about every 2 s.
+Each row is one run on a loaded machine, and all its jobs finished. Jobs on 1,020 files were submitted together.
+
+| Build | Workers | Tables | Files on each worker | Rows in a file | Live heap, MiB |
+|---|---|---|---|---|---|
+| Before | 4 | 3 | 800 | 5 | at least 219 |
+| Before | 1 | 2 | 1,000 | 50 | 202 |
+| After | 4 | 4 | 800 | 50 | 162 |
+| After | 4 | 2 | 1,020 | 50 | 156 |
+| After | 8 | 2 | 1,020 | 50 | 166 |
+| After | 1 | 2 | 1,020 | 600 | 192 |
+| After | 1 | 2 | 1,020 | 201, of random words | 192 |
+
+## Failed attempts
+
+1. Everything but the last two rows of the fixes. Files of 50 rows passed at 180 MiB. Files of 600 rows reached 211 MiB, and their jobs retried with a full pool.
+2. Half of the pool without reclaiming, and tables that kept the start of a refused batch. Files of 600 rows passed, but the dictionaries of the random words did not fit the pool.
+
+## Tests
+
+`ConcurrentSmallFilesTest`, with its workload unchanged, and `StagingMemoryTest.boundsTheTablesOfSingleBatchShards` fail without the fix.
+
+## Cost
+
+- A run that reserves takes one more round trip to each such worker, in turn. It waits for other runs without a timeout of its own, and regardless of priority.
+- Near the limit, a job still waits until earlier tables' columns have been idle for a minute: the fourth table of 800 files took 54 s, the third 8 s.
+  If running jobs keep those columns in use, each attempt now takes 70 s, so by the retry policy the job ends with `out_of_memory` after about ten minutes instead of two.
+- Beyond the table budget, more columns of small files are staged as templates or raw values. On four workers with 500 files of random words each, a job took 10-13 s, against 9-13 s before (three runs each). Large tables were not timed.
+
+**Still outside the pool.** The index of the encoded columns, at about 300 bytes each, while no shards are staged.
