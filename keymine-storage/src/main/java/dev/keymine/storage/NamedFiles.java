@@ -12,7 +12,10 @@ import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,25 +42,39 @@ public final class NamedFiles {
     this.tableStore = tableStore;
   }
 
-  /** {@code paths} maps the real path of each file to its path under {@code root}. */
-  public static void checkLocalFiles(DataRoot root, Map<Path, String> paths) {
+  /** Checks the files at {@code paths} under {@code root}. */
+  public static void checkLocalFiles(DataRoot root, Collection<String> paths) {
     NamedFiles files =
         new NamedFiles(new LocalStore(DirectoryDataRoot.createUnconfined()), new LocalStore(root));
-    paths.forEach((realPath, path) -> files.checkFile(realPath.toString(), path));
+    paths.forEach(path -> files.checkLocations(root.listLocations(path), path));
   }
 
   /**
    * Throws {@code INVALID_INPUT} if the file at the absolute {@code path} may have deleted rows.
    */
   void checkFile(String path, String displayPath) {
+    checkLocations(List.of(new DataRoot.Location(path, path)), displayPath);
+  }
+
+  /** Each table above the file, or above a link to it, must have it under one of its paths. */
+  private void checkLocations(List<DataRoot.Location> locations, String displayPath) {
     boolean isFirst = tablesByDirectory.isEmpty();
-    Optional<String> table = findTable(path);
-    if (table.isEmpty()) {
+    Map<String, List<String>> pathsByTable = new HashMap<>();
+    for (DataRoot.Location location : locations) {
+      findTable(location.entryPath())
+          .ifPresent(table ->
+              pathsByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(location.path()));
+    }
+    if (pathsByTable.isEmpty()) {
       if (isFirst) {
-        TableDirectories.checkNotIcebergData(ancestorStore, path);
+        locations.forEach(
+            location -> TableDirectories.checkNotIcebergData(ancestorStore, location.path()));
       }
-    } else if (ShardReaders.isParquet(ancestorStore.openFile(ancestorStore.getFile(path)))
-        && !isIntact(table.get(), path)) {
+    } else if (ShardReaders.isParquet(
+            ancestorStore.openFile(ancestorStore.getFile(locations.getFirst().path())))
+        && pathsByTable.entrySet().stream()
+            .anyMatch(table ->
+                table.getValue().stream().noneMatch(path -> isIntact(table.getKey(), path)))) {
       throw InputErrors.createInvalidInput(
           displayPath,
           "the file lies in a Delta, Iceberg or Hudi table, and may have deleted rows; pass the table's directory or iceberg:// name, or copy the file elsewhere to read all its rows");

@@ -104,8 +104,31 @@ public final class PartitionDirectories {
         .toList();
   }
 
+  /**
+   * Returns the path under which a file with several {@code paths} is listed: the first that the
+   * filter of {@code options} accepts, or else the first that it can evaluate.
+   */
+  public static String selectPath(List<String> paths, TableOptions options) {
+    if (paths.size() == 1) {
+      return paths.getFirst();
+    }
+    List<String> rejectedPaths = new ArrayList<>();
+    for (String path : paths) {
+      try {
+        if (!filterPaths(List.of(path), options).isEmpty()) {
+          return path;
+        }
+        rejectedPaths.add(path);
+      } catch (KeymineException _) {
+        // A link such as "latest" has no partition value. If no path has one, filtering the
+        // returned path throws this exception again.
+      }
+    }
+    return (rejectedPaths.isEmpty() ? paths : rejectedPaths).getFirst();
+  }
+
   /** Returns whether {@code target} has all the {@code name=value} directories of {@code link}. */
-  public static boolean hasDirectoriesOf(String target, String link) {
+  static boolean hasDirectoriesOf(String target, String link) {
     return listDirectories(target).containsAll(listDirectories(link));
   }
 

@@ -10,7 +10,7 @@ import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,17 +26,32 @@ record StreamingSink(FileStore store, String directory) {
   static final String LOG = "/_spark_metadata";
 
   /**
-   * Throws {@code INVALID_INPUT} if one of {@code paths} lies in the directory, but is not in its
-   * log, or if files of the log are missing. Only the partitions that {@code options} select count.
+   * Throws {@code INVALID_INPUT} if a file lies in the directory, but is not in its log, or if
+   * files of the log are missing. Only the partitions that {@code options} select count.
+   *
+   * @param locationsByPath the absolute paths of each listed file, targets before their links
    */
-  void checkCommitted(Collection<String> paths, TableOptions options) {
+  void checkCommitted(Map<String, List<String>> locationsByPath, TableOptions options) {
+    List<List<String>> pathsByFile = new ArrayList<>();
+    boolean isFilterValid = true;
+    for (Map.Entry<String, List<String>> file : locationsByPath.entrySet()) {
+      List<String> paths =
+          file.getValue().stream().filter(path -> path.startsWith(directory + "/")).toList();
+      if (!paths.isEmpty()) {
+        pathsByFile.add(paths);
+        // The filter is about the names of links, so it may not apply to their targets.
+        isFilterValid &= PartitionDirectories.hasDirectoriesOf(paths.getFirst(), file.getKey());
+      }
+    }
+    compareWithLog(pathsByFile, isFilterValid ? options : options.withoutFilter());
+  }
+
+  private void compareWithLog(List<List<String>> pathsByFile, TableOptions options) {
     Map<String, String> recordedPathsByName = readPaths();
     Set<String> relativePaths = new LinkedHashSet<>();
     String recordedDirectory = null;
-    for (String path : paths) {
-      if (!path.startsWith(directory + "/")) {
-        continue;
-      }
+    for (List<String> paths : pathsByFile) {
+      String path = paths.getFirst();
       String recordedPath = recordedPathsByName.get(getName(path));
       if (recordedPath == null) {
         if (!isSelected(path, options)) {
@@ -46,11 +61,14 @@ record StreamingSink(FileStore store, String directory) {
             path,
             "the streaming query's _spark_metadata does not list this file, so its batch is running or has failed; delete the file if it failed, or name the shards in a manifest");
       }
-      String relativePath = path.substring(directory.length());
-      relativePaths.add(relativePath);
-      if (recordedPath.endsWith(relativePath)) {
-        recordedDirectory =
-            recordedPath.substring(0, recordedPath.length() - relativePath.length());
+      // The longest match decides, since a link "/a" to "/day=1/a" matches too.
+      for (String alias : paths.stream().sorted(Comparator.comparingInt(String::length)).toList()) {
+        String relativePath = alias.substring(directory.length());
+        relativePaths.add(relativePath);
+        if (recordedPath.endsWith(relativePath)) {
+          recordedDirectory =
+              recordedPath.substring(0, recordedPath.length() - relativePath.length());
+        }
       }
     }
     List<String> omittedPaths = new ArrayList<>();

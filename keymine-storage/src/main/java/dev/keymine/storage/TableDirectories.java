@@ -3,6 +3,8 @@ package dev.keymine.storage;
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.delta.DeltaTable;
 import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.storage.file.LocalStore;
 import dev.keymine.storage.iceberg.IcebergTable;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.parquet.ParquetSchemas;
@@ -12,9 +14,12 @@ import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +122,40 @@ public final class TableDirectories {
       Collection<String> paths,
       Collection<String> searchedPaths,
       TableOptions options) {
+    Map<String, List<String>> locationsByPath = new LinkedHashMap<>();
+    paths.forEach(path -> locationsByPath.put(path, List.of(path)));
+    checkAncestors(store, locationsByPath, searchedPaths, options);
+  }
+
+  /**
+   * Like {@link #checkPlainFiles}, for the directories above each file and above each link to it.
+   *
+   * @param aliasesByPath all paths of each listed file under {@code root}
+   */
+  public static void checkLocalFiles(
+      DataRoot root, Map<String, List<String>> aliasesByPath, TableOptions options) {
+    Map<String, List<String>> locationsByPath = new LinkedHashMap<>();
+    List<String> searchedPaths = new ArrayList<>();
+    aliasesByPath.forEach((path, aliases) -> {
+      List<DataRoot.Location> locations =
+          aliases.stream().flatMap(alias -> root.listLocations(alias).stream()).distinct().toList();
+      locationsByPath.put(path, locations.stream().map(DataRoot.Location::path).toList());
+      locations.forEach(location -> searchedPaths.add(location.entryPath()));
+    });
+    // A data root may itself lie in a table.
+    FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
+    checkAncestors(store, locationsByPath, searchedPaths, options);
+    locationsByPath.values().stream()
+        .limit(1)
+        .flatMap(List::stream)
+        .forEach(location -> checkNotIcebergData(store, location));
+  }
+
+  private static void checkAncestors(
+      FileStore store,
+      Map<String, List<String>> locationsByPath,
+      Collection<String> searchedPaths,
+      TableOptions options) {
     Set<String> checkedDirectories = new HashSet<>();
     for (String path : searchedPaths) {
       int rootLength = FileReference.isS3Path(path) ? FileReference.S3_PREFIX.length() : 0;
@@ -126,7 +165,7 @@ public final class TableDirectories {
         String directory = path.substring(0, end);
         checkPlainDirectory(store, directory);
         if (store.isDirectory(directory + StreamingSink.LOG)) {
-          new StreamingSink(store, directory).checkCommitted(paths, options);
+          new StreamingSink(store, directory).checkCommitted(locationsByPath, options);
         }
       }
     }

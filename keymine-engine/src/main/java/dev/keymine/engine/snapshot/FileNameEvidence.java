@@ -72,7 +72,7 @@ public final class FileNameEvidence {
 
   /**
    * Throws {@code INVALID_INPUT} unless {@code definition} shows that its user means these {@code
-   * paths}.
+   * paths}. A path occurs once for each worker that has it.
    */
   public static void checkNames(SnapshotDefinition definition, Collection<String> paths) {
     Set<String> distinctPaths = new TreeSet<>(paths);
@@ -80,7 +80,11 @@ public final class FileNameEvidence {
         definition.patterns().stream().map(FileNameEvidence::getName).collect(Collectors.toSet());
     boolean hasCount = definition.expectedShardCount() > 0;
     if (!hasCount) {
-      checkNumberedSets(lastSegments, distinctPaths);
+      checkNumberedSets(
+          lastSegments,
+          definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT
+              ? paths
+              : distinctPaths);
     }
     // A count alone does not suffice, since a copy could stand in for a missing shard.
     if (!hasCount || definition.equalFiles() == SnapshotDefinition.EqualFiles.REFUSE) {
@@ -93,7 +97,7 @@ public final class FileNameEvidence {
   }
 
   /** A set may be spread over directories, and several directories may each have a whole set. */
-  private static void checkNumberedSets(Set<String> lastSegments, Set<String> paths) {
+  private static void checkNumberedSets(Set<String> lastSegments, Collection<String> paths) {
     Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
     for (String path : paths) {
       Matcher name = NUMBERED_NAME.matcher(getName(path));
@@ -165,7 +169,8 @@ public final class FileNameEvidence {
   /**
    * Returns what a file's name must match. A pattern that matches no file's name is a directory.
    */
-  private static List<SegmentGlob> listNameGlobs(Set<String> lastSegments, Set<String> paths) {
+  private static List<SegmentGlob> listNameGlobs(
+      Set<String> lastSegments, Collection<String> paths) {
     Set<String> names = paths.stream().map(FileNameEvidence::getName).collect(Collectors.toSet());
     List<SegmentGlob> globs = new ArrayList<>();
     for (String segment : lastSegments) {

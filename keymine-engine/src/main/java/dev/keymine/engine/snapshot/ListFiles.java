@@ -6,22 +6,22 @@ import dev.keymine.storage.PartitionDirectories;
 import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
-import dev.keymine.storage.file.DirectoryDataRoot;
-import dev.keymine.storage.file.LocalStore;
-import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the files that {@code patterns} match under a worker's data root, each file once.
  *
- * @param table selects the partitions of a streaming sink that must be whole, and filters no path
+ * @param table selects the partitions of a streaming sink that must be whole, and one of the paths
+ *     of a linked file; omits no file
  * @param scope the files that links may lead to; null for all
  */
 public record ListFiles(List<String> patterns, TableOptions table, @Nullable ReadScope scope)
@@ -39,9 +39,13 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
 
   /** Lists the files, and refuses those that must not be read as plain files. */
   public Result listUnder(DataRoot dataRoot) {
-    Map<Path, String> paths = new LinkedHashMap<>();
-    Result result = expandPatterns(dataRoot, paths);
-    checkFiles(dataRoot, paths);
+    Map<String, List<String>> aliasesByPath = new LinkedHashMap<>();
+    Result result = expandPatterns(dataRoot, aliasesByPath);
+    if (TableDirectories.namesOneFile(patterns, result.paths())) {
+      NamedFiles.checkLocalFiles(dataRoot, result.paths());
+    } else {
+      TableDirectories.checkLocalFiles(dataRoot, aliasesByPath, table);
+    }
     return result;
   }
 
@@ -50,13 +54,14 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
     return expandPatterns(dataRoot, new LinkedHashMap<>());
   }
 
-  /** Also adds each file to {@code paths}, under its real path. */
-  private Result expandPatterns(DataRoot dataRoot, Map<Path, String> paths) {
+  /** Also maps the listed path of each file to all of its paths, in {@code aliasesByPath}. */
+  private Result expandPatterns(DataRoot dataRoot, Map<String, List<String>> aliasesByPath) {
+    Map<Path, Set<String>> paths = new LinkedHashMap<>();
     List<String> unmatchedPatterns = new ArrayList<>();
     List<String> unmatchedDirectories = new ArrayList<>();
     for (String pattern : patterns) {
       DataRoot.Expansion expansion = dataRoot.expandPattern(pattern);
-      List<String> matches = expansion.paths();
+      List<List<String>> matches = expansion.pathsByFile();
       if (matches.isEmpty()) {
         unmatchedPatterns.add(pattern);
       } else {
@@ -64,31 +69,18 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
             .limit(MAX_DIRECTORY_COUNT)
             .forEach(unmatchedDirectories::add);
       }
-      for (String path : matches) {
-        paths.putIfAbsent(dataRoot.resolveFile(path), path);
+      for (List<String> aliases : matches) {
+        paths
+            .computeIfAbsent(
+                dataRoot.resolveFile(aliases.getFirst()), _ -> LinkedHashSet.newLinkedHashSet(1))
+            .addAll(aliases);
       }
       InputErrors.checkFileCount(paths.size());
     }
-    return new Result(List.copyOf(paths.values()), unmatchedPatterns, unmatchedDirectories);
-  }
-
-  private void checkFiles(DataRoot dataRoot, Map<Path, String> paths) {
-    if (TableDirectories.namesOneFile(patterns, List.copyOf(paths.values()))) {
-      NamedFiles.checkLocalFiles(dataRoot, paths);
-    } else {
-      // A data root may itself lie in a table.
-      FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
-      List<String> realPaths = paths.keySet().stream().map(Path::toString).toList();
-      // The filter is about the names of links, so it may not apply to their targets.
-      boolean isFilterValid =
-          paths.entrySet().stream()
-              .allMatch(path ->
-                  PartitionDirectories.hasDirectoriesOf(path.getKey().toString(), path.getValue()));
-      TableDirectories.checkPlainFiles(
-          store, realPaths, isFilterValid ? table : table.withoutFilter());
-      if (!realPaths.isEmpty()) {
-        TableDirectories.checkNotIcebergData(store, realPaths.getFirst());
-      }
+    for (Set<String> filePaths : paths.values()) {
+      List<String> aliases = List.copyOf(filePaths);
+      aliasesByPath.put(PartitionDirectories.selectPath(aliases, table), aliases);
     }
+    return new Result(List.copyOf(aliasesByPath.keySet()), unmatchedPatterns, unmatchedDirectories);
   }
 }

@@ -66,7 +66,7 @@ public final class SnapshotOperators {
             "The manifest lists one file twice, as " + previousPath + " and as " + path);
       }
     }
-    NamedFiles.checkLocalFiles(dataRoot, paths);
+    NamedFiles.checkLocalFiles(dataRoot, paths.values());
     return Acknowledgement.INSTANCE;
   }
 

@@ -107,6 +107,11 @@ class ColumnDescriberTest {
     }
 
     @Override
+    public List<Location> listLocations(String path) {
+      return root.listLocations(path);
+    }
+
+    @Override
     public Expansion expandPattern(String pattern) {
       return root.expandPattern(pattern);
     }

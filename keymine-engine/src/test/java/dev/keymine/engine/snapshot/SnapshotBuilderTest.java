@@ -393,6 +393,20 @@ class SnapshotBuilderTest {
   }
 
   @Test
+  void refusesANumberedSetThatLacksAFileWhosePathAnotherWorkerHas() throws IOException {
+    addWorker("t/x-1-of-2.csv", HEADER + "1,Oslo\n", "t/x-2-of-2.csv", HEADER + "2,Oslo\n");
+    addWorker("t/x-1-of-2.csv", HEADER + "3,Oslo\n", "t/x-2-of-2.csv", HEADER + "4,Oslo\n");
+    assertThat(buildSnapshot(-1, EqualFiles.DISTINCT).countRows()).isEqualTo(4);
+    Files.delete(directory.resolve("w1/t/x-2-of-2.csv"));
+    assertRefused(
+        () -> buildSnapshot(-1, EqualFiles.DISTINCT),
+        ErrorCode.INVALID_INPUT,
+        "x-2-of-2.csv",
+        "is missing");
+    assertThat(buildSnapshot(3, EqualFiles.DISTINCT).countRows()).isEqualTo(3);
+  }
+
+  @Test
   void acceptsCompleteNumberedSetsAndSubsetsThatAPatternSelects() throws IOException {
     addWorker(
         "a/x-1-of-2.csv",

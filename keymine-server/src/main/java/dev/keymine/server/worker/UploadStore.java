@@ -101,6 +101,13 @@ public final class UploadStore implements DataRoot {
   }
 
   @Override
+  public List<Location> listLocations(String path) {
+    return path.startsWith(Upload.PATH_PREFIX)
+        ? uploadedFiles.listLocations(path.substring(Upload.PATH_PREFIX.length()))
+        : dataRoot.listLocations(path);
+  }
+
+  @Override
   public boolean isConfined() {
     return dataRoot.isConfined();
   }

@@ -9,6 +9,12 @@ public interface DataRoot {
   /** Returns the file at {@code path}, or throws {@code PERMISSION_DENIED} if it is outside. */
   Path resolveFile(String path);
 
+  /**
+   * Returns the real path of the file at {@code path}, and then its path through each symbolic link
+   * that leads there, last link first. Checks access like {@link #resolveFile}.
+   */
+  List<Location> listLocations(String path);
+
   /** Like {@link #resolveFile}, for a directory or a path that may not exist. */
   Path resolvePath(String path);
 
@@ -28,7 +34,7 @@ public interface DataRoot {
 
   /** Returns the sorted paths of the data files that a glob, file or directory name matches. */
   default List<String> listFiles(String pattern) {
-    return expandPattern(pattern).paths();
+    return expandPattern(pattern).pathsByFile().stream().map(List::getFirst).toList();
   }
 
   /** Like {@link #listFiles}, and also reports where the pattern found nothing. */
@@ -37,8 +43,16 @@ public interface DataRoot {
   /**
    * The sorted matches of a pattern.
    *
+   * @param pathsByFile the paths of each file, which has several if symbolic links lead to it
    * @param unmatchedDirectories those that a wildcard or a recursion entered, and that have no
    *     match below them, like the mount point of a missing disk
    */
-  record Expansion(List<String> paths, List<String> unmatchedDirectories) {}
+  record Expansion(List<List<String>> pathsByFile, List<String> unmatchedDirectories) {}
+
+  /**
+   * An absolute path of a file.
+   *
+   * @param entryPath the prefix of {@code path} that ends at its first symbolic link, or all of it
+   */
+  record Location(String path, String entryPath) {}
 }

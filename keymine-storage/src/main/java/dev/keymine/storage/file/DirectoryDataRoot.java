@@ -8,13 +8,19 @@ import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The files of the local file system, optionally confined to one directory. */
 public final class DirectoryDataRoot implements DataRoot {
+  /** The limit of Linux for the resolution of one path. */
+  private static final int MAX_LINK_COUNT = 40;
+
   private final Path directory;
   private final boolean confined;
 
@@ -66,6 +72,47 @@ public final class DirectoryDataRoot implements DataRoot {
           path + (attributes == null ? " does not exist" : " is not a regular file"));
     }
     return file;
+  }
+
+  @Override
+  public List<Location> listLocations(String path) {
+    Path realPath = resolvePath(path);
+    List<Location> locations = new ArrayList<>();
+    try {
+      Path current = findRealPath(directory).resolve(parsePath(path));
+      for (int linkCount = 0; !current.equals(realPath); linkCount++) {
+        if (linkCount > MAX_LINK_COUNT) {
+          throw new IOException("a symbolic link was replaced while the path was resolved");
+        }
+        current = followFirstLink(current, locations);
+      }
+    } catch (IOException e) {
+      throw InputErrors.createUnavailable(path, e);
+    }
+    locations.add(new Location(realPath.toString(), realPath.toString()));
+    return locations.reversed();
+  }
+
+  /**
+   * Returns the absolute {@code path} with its first link replaced by the target, and adds that
+   * link to {@code locations} unless the rest of the path leaves it through {@code ..}.
+   */
+  private static Path followFirstLink(Path path, List<Location> locations) throws IOException {
+    Path entry = Objects.requireNonNull(path.getRoot());
+    int nameCount = path.getNameCount();
+    for (int i = 0; i < nameCount; i++) {
+      entry = entry.resolve(path.getName(i)).normalize();
+      if (Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+          .isSymbolicLink()) {
+        Path rest = i + 1 < nameCount ? path.subpath(i + 1, nameCount) : Path.of("");
+        if (!rest.normalize().startsWith("..")) {
+          locations.add(new Location(entry.resolve(rest).normalize().toString(), entry.toString()));
+        }
+        // Parsing removes a trailing or repeated slash, which readSymbolicLink keeps.
+        return entry.resolveSibling(Files.readSymbolicLink(entry).toString()).resolve(rest);
+      }
+    }
+    return entry;
   }
 
   @Override

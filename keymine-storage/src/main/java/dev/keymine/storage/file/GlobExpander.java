@@ -1,5 +1,7 @@
 package dev.keymine.storage.file;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
@@ -12,14 +14,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands one glob a segment at a time, so that every directory passes the resolver before it is
@@ -28,15 +31,36 @@ import java.util.function.UnaryOperator;
 public final class GlobExpander {
   static final String ANY_DIRECTORIES = "**";
 
-  private final UnaryOperator<Path> resolver;
-
-  /** By real path, so that a file with several names is listed once. */
-  private final Map<Path, String> files = new HashMap<>();
+  /** Bounds the listing of nested links, whose paths multiply. */
+  private static final int MAX_ALIAS_COUNT = 1_000_000;
 
   /**
-   * Real directories, each with the number of segments that remained. Ends symbolic link cycles.
+   * One expansion of a path. A directory is expanded again only through another link, which may lie
+   * in a table, or with other partition values.
+   *
+   * @param lastLink the last symbolic link of the path, in its real directory
+   * @param partitions the {@code name=value} segments of the path
    */
-  private final Set<Map.Entry<Path, Integer>> visits = new HashSet<>();
+  private record Visit(
+      Path realPath, int remainingSegmentCount, @Nullable Path lastLink, Set<String> partitions) {}
+
+  private final UnaryOperator<Path> resolver;
+
+  /** The paths of each file in the order of the traversal, by its real path. */
+  private final Map<Path, Set<String>> files = new HashMap<>();
+
+  private final Set<Visit> visits = new HashSet<>();
+
+  /**
+   * The real directories that are being expanded, each with the number of segments that remain.
+   * Ends symbolic link cycles.
+   */
+  private final Set<Map.Entry<Path, Integer>> activeDirectories = new HashSet<>();
+
+  /** The same for those whose expansion has ended at least once. */
+  private final Set<Map.Entry<Path, Integer>> expandedDirectories = new HashSet<>();
+
+  private int aliasCount;
 
   /** The real path of each directory that a wildcard or a recursion selected. */
   private final Map<Path, Path> enteredDirectories = new TreeMap<>();
@@ -49,17 +73,21 @@ public final class GlobExpander {
   DataRoot.Expansion expandPattern(Path pattern) {
     List<String> segments = new ArrayList<>();
     pattern.forEach(segment -> segments.add(segment.toString()));
-    expandSegments(Objects.requireNonNullElse(pattern.getRoot(), Path.of("")), segments);
+    expandSegments(null, Objects.requireNonNullElse(pattern.getRoot(), Path.of("")), segments);
     return new DataRoot.Expansion(
-        List.copyOf(new TreeSet<>(files.values())), listUnmatchedDirectories());
+        files.values().stream()
+            .map(List::copyOf)
+            .sorted(Comparator.comparing(paths -> paths.getFirst()))
+            .toList(),
+        listUnmatchedDirectories());
   }
 
   private List<String> listUnmatchedDirectories() {
     // Both the listed and the real path count, since a link may give a directory a second name.
     Set<Path> ancestors = new HashSet<>();
-    files.forEach((realPath, path) -> {
+    files.forEach((realPath, paths) -> {
       addAncestors(realPath, ancestors);
-      addAncestors(Path.of(path), ancestors);
+      paths.forEach(path -> addAncestors(Path.of(path), ancestors));
     });
     return enteredDirectories.entrySet().stream()
         .filter(
@@ -76,15 +104,28 @@ public final class GlobExpander {
   }
 
   /** Expands a directory entry that a wildcard or a recursion selected. */
-  private void expandEntry(Path path, List<String> segments) {
-    expandPath(path, segments, /* selected= */ true);
+  private void expandEntry(Visit parent, Path path, List<String> segments) {
+    boolean isAlias =
+        expandedDirectories.contains(Map.entry(parent.realPath(), parent.remainingSegmentCount()));
+    if (isAlias && ++aliasCount > MAX_ALIAS_COUNT) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Symbolic links add more than the limit of %d paths to the same files and directories, such as %s"
+              .formatted(MAX_ALIAS_COUNT, path));
+    }
+    expandPath(parent, path, segments, /* selected= */ true);
+    if (isAlias) {
+      // An unmatched directory is reported under its first path.
+      enteredDirectories.remove(path);
+    }
   }
 
-  private void expandSegments(Path path, List<String> segments) {
-    expandPath(path, segments, /* selected= */ false);
+  private void expandSegments(@Nullable Visit parent, Path path, List<String> segments) {
+    expandPath(parent, path, segments, /* selected= */ false);
   }
 
-  private void expandPath(Path path, List<String> segments, boolean selected) {
+  private void expandPath(
+      @Nullable Visit parent, Path path, List<String> segments, boolean selected) {
     Path realPath = resolver.apply(path);
     // A dangling link that matches is listed, so that opening it fails.
     BasicFileAttributes attributes =
@@ -100,30 +141,52 @@ public final class GlobExpander {
       if (selected) {
         enteredDirectories.put(path, realPath);
       }
-      if (visits.add(Map.entry(realPath, segments.size()))) {
-        expandDirectory(path, realPath, segments);
+      Map.Entry<Path, Integer> directory = Map.entry(realPath, segments.size());
+      Visit visit = createVisit(parent, path, realPath, segments.size());
+      if (!activeDirectories.contains(directory) && visits.add(visit)) {
+        activeDirectories.add(directory);
+        expandDirectory(path, visit, segments);
+        activeDirectories.remove(directory);
+        expandedDirectories.add(directory);
       }
     } else if (segments.isEmpty()) {
       checkDecodable(path);
-      files.putIfAbsent(realPath, path.toString());
+      files.computeIfAbsent(realPath, _ -> LinkedHashSet.newLinkedHashSet(1)).add(path.toString());
     }
   }
 
-  private void expandDirectory(Path path, Path realPath, List<String> segments) {
+  private static Visit createVisit(
+      @Nullable Visit parent, Path path, Path realPath, int remainingSegmentCount) {
+    Path lastLink = parent == null ? null : parent.lastLink();
+    if (parent != null && !parent.realPath().equals(realPath)) {
+      Path entry = parent.realPath().resolve(path.getFileName()).normalize();
+      lastLink = entry.equals(realPath) ? lastLink : entry;
+    }
+    Set<String> partitions = new HashSet<>();
+    for (Path name : path) {
+      if (name.toString().contains("=")) {
+        partitions.add(name.toString());
+      }
+    }
+    return new Visit(realPath, remainingSegmentCount, lastLink, Set.copyOf(partitions));
+  }
+
+  private void expandDirectory(Path path, Visit visit, List<String> segments) {
+    Path realPath = visit.realPath();
     String segment = segments.isEmpty() ? ANY_DIRECTORIES : segments.getFirst();
     List<String> rest = segments.isEmpty() ? segments : segments.subList(1, segments.size());
     if (segment.equals(ANY_DIRECTORIES)) {
       if (!segments.isEmpty()) {
-        expandSegments(path, rest);
+        expandSegments(visit, path, rest);
       }
       for (Path name : listNames(path, realPath, name -> !isMetadata(name))) {
         if (segments.isEmpty()
             || FileStatus.isDirectory(realPath.resolve(name), path.resolve(name))) {
-          expandEntry(path.resolve(name), segments);
+          expandEntry(visit, path.resolve(name), segments);
         }
       }
     } else if (!hasWildcard(segment) || !listNames(path, realPath, segment::equals).isEmpty()) {
-      expandSegments(path.resolve(segment), rest);
+      expandSegments(visit, path.resolve(segment), rest);
     } else {
       NameGlob glob = new NameGlob(segment);
       for (Path name :
@@ -131,7 +194,7 @@ public final class GlobExpander {
               path,
               realPath,
               name -> (!isMetadata(name) || isMetadata(segment)) && glob.matchesName(name))) {
-        expandEntry(path.resolve(name), rest);
+        expandEntry(visit, path.resolve(name), rest);
       }
     }
   }
