@@ -12,11 +12,14 @@ import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -41,7 +44,8 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
     if (TableDirectories.namesOneFile(patterns, paths)) {
       new NamedFiles(store, grantedStore).checkFile(paths.getFirst(), paths.getFirst());
     } else {
-      TableDirectories.checkPlainFiles(store, paths, listTableCandidates(), options);
+      TableDirectories.checkPlainFiles(
+          store, paths, listTableCandidates(), createFileLookup(files.values()), options);
       TableDirectories.checkNotIcebergData(store, paths.getFirst());
     }
     return new Plan(
@@ -55,6 +59,13 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
                     Objects.requireNonNull(files.get(path)), options.s3Endpoint()))
             .toList(),
         Map.of());
+  }
+
+  /** Avoids a request for the size of each listed object. */
+  private static Function<String, FileReference> createFileLookup(Collection<FileReference> files) {
+    Map<String, FileReference> filesByPath = new HashMap<>();
+    files.forEach(file -> filesByPath.put(file.path(), file));
+    return path -> Objects.requireNonNull(filesByPath.get(path));
   }
 
   /** Returns, for each pattern, a path in its last directory without a wildcard. */
@@ -99,6 +110,7 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
         });
     candidates.keySet().removeIf(names -> !glob.matchesPath(names));
     List<FileReference> matches = List.copyOf(candidates.values());
+    Function<String, FileReference> fileLookup = createFileLookup(matches);
     metadataDirectories.forEach((tableDirectory, metadataDirectory) -> {
       List<String> paths =
           matches.stream()
@@ -110,7 +122,11 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
             metadataDirectory, "this table metadata exists, but the credentials may not list it");
       }
       TableDirectories.checkPlainFiles(
-          store, paths, paths.isEmpty() ? paths : List.of(tableDirectory + "*"), options);
+          store,
+          paths,
+          paths.isEmpty() ? paths : List.of(tableDirectory + "*"),
+          fileLookup,
+          options);
     });
     FileReference named = matches.isEmpty() ? store.findFile(pattern) : null;
     return named == null ? matches : List.of(named);

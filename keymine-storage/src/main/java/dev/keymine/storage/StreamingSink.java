@@ -1,6 +1,8 @@
 package dev.keymine.storage;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableOptions;
@@ -16,18 +18,26 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * The output directory of a Spark streaming query. A failed batch leaves files whose rows the retry
  * writes again, so only the files in the directory's log belong to the table.
+ *
+ * @param fileLookup returns the listed file at a path, with its size
  */
-record StreamingSink(FileStore store, String directory) {
+record StreamingSink(
+    FileStore store, String directory, Function<String, FileReference> fileLookup) {
   static final String LOG = "/_spark_metadata";
 
+  /** {@code sizeBytes} is -1 if the log does not record it. */
+  private record LogEntry(String path, long sizeBytes) {}
+
   /**
-   * Throws {@code INVALID_INPUT} if a file lies in the directory, but is not in its log, or if
-   * files of the log are missing. Only the partitions that {@code options} select count.
+   * Throws {@code INVALID_INPUT} if a file lies in the directory, but is not in its log with its
+   * size, or if files of the log are missing. Only the partitions that {@code options} select
+   * count.
    *
    * @param locationsByPath the absolute paths of each listed file, targets before their links
    */
@@ -47,13 +57,13 @@ record StreamingSink(FileStore store, String directory) {
   }
 
   private void compareWithLog(List<List<String>> pathsByFile, TableOptions options) {
-    Map<String, String> recordedPathsByName = readPaths();
+    Map<String, LogEntry> entriesByName = readEntries();
     Set<String> relativePaths = new LinkedHashSet<>();
     String recordedDirectory = null;
     for (List<String> paths : pathsByFile) {
       String path = paths.getFirst();
-      String recordedPath = recordedPathsByName.get(getName(path));
-      if (recordedPath == null) {
+      LogEntry entry = entriesByName.get(getName(path));
+      if (entry == null) {
         if (!isSelected(path, options)) {
           continue;
         }
@@ -61,6 +71,16 @@ record StreamingSink(FileStore store, String directory) {
             path,
             "the streaming query's _spark_metadata does not list this file, so its batch is running or has failed; delete the file if it failed, or name the shards in a manifest");
       }
+      if (entry.sizeBytes() >= 0) {
+        long sizeBytes = fileLookup.apply(path).sizeBytes();
+        if (sizeBytes != entry.sizeBytes() && isSelected(path, options)) {
+          throw InputErrors.createInvalidInput(
+              path,
+              "the file has %d bytes, but the streaming query's _spark_metadata records %d; restore it, or name the shards in a manifest"
+                  .formatted(sizeBytes, entry.sizeBytes()));
+        }
+      }
+      String recordedPath = entry.path();
       // The longest match decides, since a link "/a" to "/day=1/a" matches too.
       for (String alias : paths.stream().sorted(Comparator.comparingInt(String::length)).toList()) {
         String relativePath = alias.substring(directory.length());
@@ -72,7 +92,8 @@ record StreamingSink(FileStore store, String directory) {
       }
     }
     List<String> omittedPaths = new ArrayList<>();
-    for (String recordedPath : recordedPathsByName.values()) {
+    for (LogEntry entry : entriesByName.values()) {
+      String recordedPath = entry.path();
       if (recordedDirectory != null && recordedPath.startsWith(recordedDirectory + "/")) {
         omittedPaths.add(recordedPath.substring(recordedDirectory.length()));
       }
@@ -103,9 +124,9 @@ record StreamingSink(FileStore store, String directory) {
   }
 
   /** Keys by name, which is unique, since the paths are those of the directory before any copy. */
-  private Map<String, String> readPaths() {
+  private Map<String, LogEntry> readEntries() {
     ObjectMapper mapper = new ObjectMapper();
-    Map<String, String> pathsByName = new LinkedHashMap<>();
+    Map<String, LogEntry> entriesByName = new LinkedHashMap<>();
     for (FileStore.Entry entry : store.listDirectory(directory + LOG, "")) {
       if (!entry.name().matches("\\d+(\\.compact)?")) {
         continue;
@@ -117,8 +138,9 @@ record StreamingSink(FileStore store, String directory) {
         for (String line; (line = lines.readLine()) != null; ) {
           // The first line is the format's version.
           if (line.startsWith("{")) {
-            String path = URI.create(mapper.readTree(line).path("path").asText()).getPath();
-            pathsByName.put(getName(path), path);
+            JsonNode fields = mapper.readTree(line);
+            String path = URI.create(fields.path("path").asText()).getPath();
+            entriesByName.put(getName(path), new LogEntry(path, fields.path("size").asLong(-1)));
           }
         }
       } catch (IOException | IllegalArgumentException e) {
@@ -127,7 +149,7 @@ record StreamingSink(FileStore store, String directory) {
             "cannot read the streaming query's log: " + e.getClass().getSimpleName());
       }
     }
-    return pathsByName;
+    return entriesByName;
   }
 
   private static boolean isSelected(String path, TableOptions options) {

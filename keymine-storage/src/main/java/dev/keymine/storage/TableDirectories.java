@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,7 @@ public final class TableDirectories {
    */
   public static void checkPlainFiles(
       FileStore store, Collection<String> paths, TableOptions options) {
-    checkPlainFiles(store, paths, paths, options);
+    checkPlainFiles(store, paths, paths, store::getFile, options);
   }
 
   /** The same, but searches for tables and sinks only above {@code searchedPaths}. */
@@ -121,10 +122,11 @@ public final class TableDirectories {
       FileStore store,
       Collection<String> paths,
       Collection<String> searchedPaths,
+      Function<String, FileReference> fileLookup,
       TableOptions options) {
     Map<String, List<String>> locationsByPath = new LinkedHashMap<>();
     paths.forEach(path -> locationsByPath.put(path, List.of(path)));
-    checkAncestors(store, locationsByPath, searchedPaths, options);
+    checkAncestors(store, locationsByPath, searchedPaths, fileLookup, options);
   }
 
   /**
@@ -144,7 +146,7 @@ public final class TableDirectories {
     });
     // A data root may itself lie in a table.
     FileStore store = new LocalStore(DirectoryDataRoot.createUnconfined());
-    checkAncestors(store, locationsByPath, searchedPaths, options);
+    checkAncestors(store, locationsByPath, searchedPaths, store::getFile, options);
     locationsByPath.values().stream()
         .limit(1)
         .flatMap(List::stream)
@@ -155,6 +157,7 @@ public final class TableDirectories {
       FileStore store,
       Map<String, List<String>> locationsByPath,
       Collection<String> searchedPaths,
+      Function<String, FileReference> fileLookup,
       TableOptions options) {
     Set<String> checkedDirectories = new HashSet<>();
     for (String path : searchedPaths) {
@@ -165,7 +168,7 @@ public final class TableDirectories {
         String directory = path.substring(0, end);
         checkPlainDirectory(store, directory);
         if (store.isDirectory(directory + StreamingSink.LOG)) {
-          new StreamingSink(store, directory).checkCommitted(locationsByPath, options);
+          new StreamingSink(store, directory, fileLookup).checkCommitted(locationsByPath, options);
         }
       }
     }

@@ -55,7 +55,7 @@ final class CsvBody implements AutoCloseable {
       try {
         while (dialect.header() && header.isEmpty() && scanner.hasRecord()) {
           start = scanner.getOffset();
-          header = scanner.readRecord();
+          header = LineEnds.trimHeader(scanner.readRecord(), dialect.carriageReturnIsText());
         }
       } catch (MalformedRecordException e) {
         throw e.createLocatedError(file, chunk.data(), precedingLineCount);

@@ -69,7 +69,9 @@ public final class CsvSchemaInference {
     List<TableColumn> columns = new ArrayList<>();
     for (String name :
         TableColumn.makeNamesUnique(
-            header ? first.fields() : Collections.nCopies(first.fields().size(), ""))) {
+            header
+                ? LineEnds.trimHeader(first.fields(), carriageReturnIsText)
+                : Collections.nCopies(first.fields().size(), ""))) {
       columns.add(new TableColumn(name, "text", null));
     }
     return new TableSchema(

@@ -6,6 +6,8 @@ import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,19 +78,31 @@ public final class LineEnds {
             schema.columns(), dialect.withCarriageReturnIsText(evidence.carriageReturnIsText()));
   }
 
+  /** Returns the {@code names} of a header without the carriage return of a CRLF line end. */
+  static List<String> trimHeader(List<String> names, boolean carriageReturnIsText) {
+    if (!carriageReturnIsText || names.isEmpty() || !names.getLast().endsWith("\r")) {
+      return names;
+    }
+    List<String> trimmedNames = new ArrayList<>(names);
+    String lastName = trimmedNames.removeLast();
+    trimmedNames.add(lastName.substring(0, lastName.length() - 1));
+    return trimmedNames;
+  }
+
   private static boolean isEscapedText(InputOptions options) {
     return options.quote() == CsvDialect.Quote.NONE
         && options.escape() == CsvDialect.Escape.BACKSLASH;
   }
 
   private static Style findStyle(DataFile file, InputOptions options) {
+    boolean hasHeader = !Boolean.FALSE.equals(options.header());
     // Another tool may have added the title and the header, so they count only without any row.
-    long titleLineCount =
-        Math.max(0L, options.skipLineCount()) + (Boolean.FALSE.equals(options.header()) ? 0 : 1);
+    long titleLineCount = Math.max(0L, options.skipLineCount()) + (hasHeader ? 1 : 0);
     long lineFeedCount = 0;
     long crlfCount = 0;
     long carriageReturnCount = 0;
     boolean titleEndsInCrlf = false;
+    boolean titleHasInnerCarriageReturn = false;
     boolean hasCounterexample = false;
     boolean escaped = false;
     boolean lineIsBlank = true;
@@ -109,9 +123,15 @@ public final class LineEnds {
           if (endsLine && (!lineIsBlank || lineFeedCount < options.skipLineCount())) {
             if (++lineFeedCount <= titleLineCount) {
               titleEndsInCrlf = afterCarriageReturn;
+              titleHasInnerCarriageReturn = carriageReturnCount > (afterCarriageReturn ? 1 : 0);
               carriageReturnCount = 0;
             } else {
               hasCounterexample |= !afterCarriageReturn || ++crlfCount != carriageReturnCount;
+              if (hasCounterexample && titleHasInnerCarriageReturn && hasHeader) {
+                throw InputErrors.createInvalidInput(
+                    file,
+                    "the header ends in a single carriage return, but some rows end in a line feed; convert the file to one line end, or pass --no-header if it has no header");
+              }
               if (hasCounterexample && !titleEndsInCrlf) {
                 return Style.LINE_FEED;
               }
@@ -132,6 +152,8 @@ public final class LineEnds {
     if (hasCounterexample) {
       return Style.LINE_FEED;
     }
-    return carriageReturnCount > 0 || titleEndsInCrlf ? Style.CARRIAGE_RETURN : Style.UNKNOWN;
+    return carriageReturnCount > 0 || titleEndsInCrlf || titleHasInnerCarriageReturn
+        ? Style.CARRIAGE_RETURN
+        : Style.UNKNOWN;
   }
 }

@@ -59,7 +59,11 @@ public final class ColumnConstant {
     ValueType type = ValueType.parseName(typeName);
     return switch (type.kind()) {
       case INT64, DECIMAL -> new BigDecimal(left).compareTo(new BigDecimal(right));
-      case FLOAT, DOUBLE ->
+      case FLOAT ->
+          Float.compare(
+              Float.parseFloat(normalizeFloat(left)) + 0.0f,
+              Float.parseFloat(normalizeFloat(right)) + 0.0f);
+      case DOUBLE ->
           Double.compare(
               Double.parseDouble(normalizeFloat(left)) + 0.0,
               Double.parseDouble(normalizeFloat(right)) + 0.0);

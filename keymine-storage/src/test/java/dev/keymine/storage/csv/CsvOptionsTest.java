@@ -200,6 +200,7 @@ class CsvOptionsTest {
   @ValueSource(
       strings = {
         "a,b\r\n1,x\r\n2,x\n",
+        "a,b\r1,x\n2,x,y\n",
         "a,b\r\n1,x\n2,x\r\n",
         "a,b\n1,\\N\r\n2,x\n",
         "a,b\n1,x\n2,\\N\r\n"
@@ -210,6 +211,18 @@ class CsvOptionsTest {
     assertThatThrownBy(() -> readRows(file, options))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
         .hasMessageContaining("convert the file to one line end");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b\r1,x\r2,y\n", "a,b\r\n1,x\n2,y\n"})
+  void endsTheHeaderOfEscapedTextAtACarriageReturn(String text) throws IOException {
+    Path file = writeFile(text);
+    TableSchema schema =
+        ShardReaders.inferSchema(
+            file, createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP));
+    assertThat(schema.columns()).extracting("name").containsExactly("a", "b");
+    assertThat(TestTables.readRows(file, schema))
+        .containsExactly(List.of("1", "x"), List.of("2", "y"));
   }
 
   @Test

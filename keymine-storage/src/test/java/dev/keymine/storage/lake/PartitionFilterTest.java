@@ -100,6 +100,18 @@ class PartitionFilterTest {
         .hasMessageContaining(message);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "float,0.1,true",
+    "float,0.10000000149011612,true",
+    "double,0.10000000149011612,false"
+  })
+  void roundsALiteralToThePrecisionOfItsColumn(String type, String text, boolean expected) {
+    PartitionFilter.Partition partition = _ -> new PartitionFilter.Value(type, text);
+    assertThat(new PartitionFilter("rate = 0.1").acceptsFile("f", partition)).isEqualTo(expected);
+    assertThat(new PartitionFilter("rate <= 0.1").acceptsFile("f", partition)).isEqualTo(expected);
+  }
+
   @Test
   void refusesDeepNesting() {
     assertThatThrownBy(() -> new PartitionFilter("(".repeat(5000)))
