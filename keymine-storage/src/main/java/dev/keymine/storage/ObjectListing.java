@@ -58,7 +58,8 @@ record ObjectListing(S3Store store, FileStore grantedStore, List<String> pattern
                 ShardFile.ofWholeFile(
                     Objects.requireNonNull(files.get(path)), options.s3Endpoint()))
             .toList(),
-        Map.of());
+        Map.of(),
+        paths);
   }
 
   /** Avoids a request for the size of each listed object. */

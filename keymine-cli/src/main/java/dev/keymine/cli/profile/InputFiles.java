@@ -53,12 +53,12 @@ final class InputFiles {
     }
     checkNoStreams(patterns);
     TableOptions table = options.table();
-    List<String> files =
-        PartitionDirectories.filterPaths(
-            listFiles(new ListFiles(patterns, table, null)::listUnder), table);
+    List<String> unfilteredFiles = listFiles(new ListFiles(patterns, table, null)::listUnder);
+    List<String> files = PartitionDirectories.filterPaths(unfilteredFiles, table);
     OptionChecks.require(
         !files.isEmpty(), String.join(", ", patterns) + " has no data file that --where selects");
-    FileNameEvidence.checkNames(SnapshotDefinition.ofPatterns("profile", patterns, options), files);
+    FileNameEvidence.checkNames(
+        SnapshotDefinition.ofPatterns("profile", patterns, options), files, unfilteredFiles);
     if (table.partitionColumns() == null) {
       // The manifest has absolute paths, and does not say which directories the user named.
       table = table.withPartitionColumns(PartitionDirectories.detectNames(patterns, files));

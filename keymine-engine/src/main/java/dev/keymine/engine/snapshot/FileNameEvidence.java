@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses files whose names show that a shard is missing, or that one is a copy of another. */
 public final class FileNameEvidence {
@@ -73,18 +74,21 @@ public final class FileNameEvidence {
   /**
    * Throws {@code INVALID_INPUT} unless {@code definition} shows that its user means these {@code
    * paths}. A path occurs once for each worker that has it.
+   *
+   * @param unfilteredPaths {@code paths}, and those that the filter on partitions omits
    */
-  public static void checkNames(SnapshotDefinition definition, Collection<String> paths) {
+  public static void checkNames(
+      SnapshotDefinition definition, Collection<String> paths, Collection<String> unfilteredPaths) {
     Set<String> distinctPaths = new TreeSet<>(paths);
     Set<String> lastSegments =
         definition.patterns().stream().map(FileNameEvidence::getName).collect(Collectors.toSet());
     boolean hasCount = definition.expectedShardCount() > 0;
     if (!hasCount) {
+      boolean isDistinct = definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT;
       checkNumberedSets(
           lastSegments,
-          definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT
-              ? paths
-              : distinctPaths);
+          isDistinct ? paths : distinctPaths,
+          isDistinct ? unfilteredPaths : Set.copyOf(unfilteredPaths));
     }
     // A count alone does not suffice, since a copy could stand in for a missing shard.
     if (!hasCount || definition.equalFiles() == SnapshotDefinition.EqualFiles.REFUSE) {
@@ -97,7 +101,33 @@ public final class FileNameEvidence {
   }
 
   /** A set may be spread over directories, and several directories may each have a whole set. */
-  private static void checkNumberedSets(Set<String> lastSegments, Collection<String> paths) {
+  private static void checkNumberedSets(
+      Set<String> lastSegments, Collection<String> paths, Collection<String> unfilteredPaths) {
+    Map<NumberedSet, List<NumberedName>> namesBySet = groupNumberedNames(paths);
+    if (namesBySet.isEmpty()) {
+      return;
+    }
+    Map<NumberedSet, List<NumberedName>> unfilteredNamesBySet = groupNumberedNames(unfilteredPaths);
+    List<SegmentGlob> globs = listNameGlobs(lastSegments, paths);
+    namesBySet.forEach((set, names) -> {
+      String missingName = findMissingName(set, names, globs);
+      List<NumberedName> unfilteredNames = unfilteredNamesBySet.getOrDefault(set, names);
+      // Without a repeated index, the omitted partitions may have the rest of the same set.
+      if (missingName != null
+          && unfilteredNames.stream().map(NumberedName::index).distinct().count()
+              == unfilteredNames.size()) {
+        missingName = findMissingName(set, unfilteredNames, globs);
+      }
+      if (missingName != null) {
+        throw InputErrors.createInvalidInput(
+            missingName,
+            "the file is missing, although the names of the others state %d files; restore it, or pass each file's path or --expect-shards to read the others"
+                .formatted(set.size()));
+      }
+    });
+  }
+
+  private static Map<NumberedSet, List<NumberedName>> groupNumberedNames(Collection<String> paths) {
     Map<NumberedSet, List<NumberedName>> namesBySet = new LinkedHashMap<>();
     for (String path : paths) {
       Matcher name = NUMBERED_NAME.matcher(getName(path));
@@ -111,17 +141,14 @@ public final class FileNameEvidence {
                     Integer.parseInt(name.group(2)), name.group(2).length(), name.group(5)));
       }
     }
-    if (!namesBySet.isEmpty()) {
-      List<SegmentGlob> globs = listNameGlobs(lastSegments, paths);
-      namesBySet.forEach((set, names) -> checkNumberedSet(set, names, globs));
-    }
+    return namesBySet;
   }
 
   /**
    * A suffix may name one of several sets, or one file, as a hash does. So an index is missing only
    * if both readings lack it.
    */
-  private static void checkNumberedSet(
+  private static @Nullable String findMissingName(
       NumberedSet set, List<NumberedName> names, List<SegmentGlob> globs) {
     IndexCounts all = new IndexCounts(names, set.size(), /* defaultFirstIndex= */ 0);
     int digitCount = names.stream().mapToInt(NumberedName::digitCount).min().orElseThrow();
@@ -131,7 +158,7 @@ public final class FileNameEvidence {
             && digitCount < sizeDigits.length()
             && all.counts.lastKey() <= MAX_DAY_OF_YEAR;
     if (isDate || all.counts.lastKey() > set.size()) {
-      return;
+      return null;
     }
     Map<String, IndexCounts> countsBySuffix = new TreeMap<>();
     names.stream()
@@ -157,13 +184,11 @@ public final class FileNameEvidence {
         String name = stem + entry.getKey();
         if (entry.getValue().isMissing(index)
             && globs.stream().anyMatch(glob -> glob.matchesPath(List.of(name)))) {
-          throw InputErrors.createInvalidInput(
-              countsBySuffix.size() == 1 ? name : stem + "*",
-              "the file is missing, although the names of the others state %d files; restore it, or pass each file's path or --expect-shards to read the others"
-                  .formatted(set.size()));
+          return countsBySuffix.size() == 1 ? name : stem + "*";
         }
       }
     }
+    return null;
   }
 
   /**

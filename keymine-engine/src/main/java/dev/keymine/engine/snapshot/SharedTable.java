@@ -242,7 +242,9 @@ public final class SharedTable {
     if (plan.kind() == TableSource.Kind.FILES) {
       SnapshotFiles.checkNoVersion(definition);
       FileNameEvidence.checkNames(
-          definition, plan.files().stream().map(ShardFile::getPath).toList());
+          definition,
+          plan.files().stream().map(ShardFile::getPath).toList(),
+          plan.unfilteredPaths());
     } else if (definition.inputOptions().hasCsvOptions() || options.partitionColumns() != null) {
       throw new KeymineException(
           ErrorCode.INVALID_ARGUMENT,

@@ -81,7 +81,9 @@ final class SnapshotFiles {
     }
     InputErrors.checkFileCount(fileCount);
     FileNameEvidence.checkNames(
-        definition, pathsByWorker.values().stream().flatMap(List::stream).toList());
+        definition,
+        pathsByWorker.values().stream().flatMap(List::stream).toList(),
+        listings.values().stream().flatMap(listing -> listing.paths().stream()).toList());
     // Merging replicas can only lower the count, so some mismatches are known before the scan.
     if (fileCount < definition.expectedShardCount()
         || definition.equalFiles() == SnapshotDefinition.EqualFiles.DISTINCT) {

@@ -57,8 +57,8 @@ class FileNameEvidenceTest {
   }
 
   private static void checkNames(String names) {
+    List<String> paths = List.of(names.split(" ", -1));
     FileNameEvidence.checkNames(
-        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT),
-        List.of(names.split(" ", -1)));
+        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT), paths, paths);
   }
 }

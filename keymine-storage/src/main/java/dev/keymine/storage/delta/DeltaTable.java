@@ -105,7 +105,8 @@ public final class DeltaTable implements TableSource {
           paths.resolveLocation(snapshot.getLogSegment().getDeltaFileAtEndVersion().getPath()),
           TableSchema.ofFields(columns),
           describeFiles(files, options),
-          collectRowCounts(files));
+          collectRowCounts(files),
+          List.of());
     } catch (RuntimeException | IOException e) {
       throw paths.describeFailure("Delta", e);
     }

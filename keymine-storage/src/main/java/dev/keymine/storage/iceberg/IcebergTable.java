@@ -69,7 +69,8 @@ public final class IcebergTable implements TableSource {
           metadataFile.path(),
           TableSchema.ofFields(columns.listColumns(scan.schema())),
           files,
-          translator.getRowCounts());
+          translator.getRowCounts(),
+          List.of());
     } catch (RuntimeException | IOException e) {
       throw new TablePaths(store, path, path).describeFailure("Iceberg", e);
     }
