@@ -29,6 +29,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.logging.Logger;
@@ -45,6 +48,12 @@ import java.util.logging.Logger;
 public final class ReplicatedFiles {
   private static final Logger LOGGER = Logger.getLogger(ReplicatedFiles.class.getName());
 
+  /**
+   * Each copy takes 5 MiB of the member's heap, and blocks one of its 4 or more carrier threads
+   * while its disk hangs.
+   */
+  private static final int MAX_PENDING_COPIES_PER_PEER = 3;
+
   private final StoreConfig config;
   private final RaftMember member;
   private final RatisStateMachine stateMachine;
@@ -52,6 +61,7 @@ public final class ReplicatedFiles {
   private final LocalFiles localFiles;
   private final FileDownloader downloader;
   private final Map<String, FileReference> pinnedFiles = new ConcurrentHashMap<>();
+  private final Map<String, Semaphore> copyPermitsByPeerId = new ConcurrentHashMap<>();
 
   ReplicatedFiles(
       StoreConfig config,
@@ -182,16 +192,39 @@ public final class ReplicatedFiles {
     return new LiveFiles(List.copyOf(files), member.getCommitPosition());
   }
 
+  /**
+   * Sends the request once a thread of {@code executor} has a permit, unless that is interrupted.
+   */
+  private CompletableFuture<Acknowledgement> requestCopy(
+      String peerId, FileReference file, ExecutorService executor) {
+    Semaphore permits =
+        copyPermitsByPeerId.computeIfAbsent(
+            peerId, _ -> new Semaphore(MAX_PENDING_COPIES_PER_PEER, /* fair= */ true));
+    CompletableFuture<?> acquisition =
+        CompletableFuture.runAsync(() -> Futures.acquirePermits(permits, 1), executor);
+    return acquisition
+        .thenCompose(
+            _ -> peers.send(peerId, new CopyFile(peers.getOrigin(), file, config.memberId())))
+        .whenComplete((_, _) -> {
+          if (!acquisition.isCompletedExceptionally()) {
+            permits.release();
+          }
+        });
+  }
+
   private void copyToQuorum(FileReference file) {
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     List<CompletableFuture<Acknowledgement>> copies =
-        config.getPeerIds().stream()
-            .map(peerId ->
-                peers.send(peerId, new CopyFile(peers.getOrigin(), file, config.memberId())))
-            .toList();
+        config.getPeerIds().stream().map(peerId -> requestCopy(peerId, file, executor)).toList();
     Predicate<List<Acknowledgement>> isQuorum =
         replies -> 1 + replies.size() >= config.getQuorumSize();
-    if (isQuorum.test(PeerClient.collectReplies(copies, isQuorum))) {
-      return;
+    try {
+      if (isQuorum.test(PeerClient.collectReplies(copies, isQuorum))) {
+        return;
+      }
+    } finally {
+      // Drops the requests that wait for a permit. MemberSynchronizer copies those files later.
+      executor.shutdownNow();
     }
     List<KeymineException> failures =
         copies.stream()

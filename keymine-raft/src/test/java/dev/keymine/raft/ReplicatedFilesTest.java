@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -71,6 +72,44 @@ class ReplicatedFilesTest {
       waitForCopies(cluster, emptyFile);
       assertFailsWith(
           ErrorCode.UNAVAILABLE, () -> cluster.getStore(leaderId).getFiles().getVerifiedPath(file));
+    }
+  }
+
+  @Test
+  void boundsTheCopiesThatAStalledFollowerHasPending() {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String stalledId = cluster.getOtherIds(leaderId).getFirst();
+      AtomicInteger requestCount = new AtomicInteger();
+      cluster.dropCalls(call -> {
+        if (call.targetId().equals(stalledId) && call.request() instanceof CopyFile) {
+          requestCount.incrementAndGet();
+          Futures.await(resumption);
+        }
+        return call.sourceId().equals(stalledId)
+            && call.request() instanceof ReadFileChunk
+            && !resumption.isDone();
+      });
+
+      List<FileReference> files =
+          Stream.generate(() -> commitFile(cluster, leaderId, new byte[1])).limit(20).toList();
+      resumption.complete(true);
+
+      files.forEach(file -> waitForCopies(cluster, file));
+      assertThat(requestCount).hasValueLessThanOrEqualTo(3);
+
+      // Each of these copies is needed for the quorum, so those above the limit must wait.
+      cluster.dropCalls(
+          call -> call.request() instanceof CopyFile && !call.targetId().equals(stalledId));
+      Futures.runForEach(
+          files,
+          files.size(),
+          _ ->
+              assertThat(getPath(cluster, stalledId, commitFile(cluster, leaderId, new byte[1])))
+                  .exists());
+    } finally {
+      resumption.complete(true);
     }
   }
 

@@ -119,11 +119,21 @@ abstract class NodeCommand extends BaseCommand {
               .orElseGet(() -> CompletableFuture.completedFuture(null))
               .thenRun(() -> Runtime.getRuntime().halt(ExitStatus.FAILURE));
     }
-    RunningNode node = startNode(coordinators, credentials);
-    Runtime.getRuntime().addShutdownHook(new Thread(node.stopAction()));
-    Files.writeString(stateDirectory.resolve(ADDRESS_FILE), node.address());
-    getEnvironment().printMessage(nodeId + " is listening on " + node.address());
-    node.awaitAction().run();
+    ExitWatchdog watchdog = ExitWatchdog.start();
+    RunningNode node = null;
+    try {
+      node = startNode(coordinators, credentials);
+      Runtime.getRuntime().addShutdownHook(new Thread(node.stopAction()));
+      Files.writeString(stateDirectory.resolve(ADDRESS_FILE), node.address());
+      getEnvironment().printMessage(nodeId + " is listening on " + node.address());
+      node.awaitAction().run();
+    } catch (Throwable failure) {
+      // A start that throws an exception has closed the node.
+      if (node != null || failure instanceof Error) {
+        watchdog.reportFailure();
+      }
+      throw failure;
+    }
     return ExitStatus.SUCCESS;
   }
 

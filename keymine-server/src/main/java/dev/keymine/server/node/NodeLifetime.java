@@ -1,15 +1,19 @@
 package dev.keymine.server.node;
 
-import dev.keymine.common.Futures;
+import dev.keymine.common.KeymineException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** The resources of a node, which are closed in reverse order, and the reason for its end. */
 public final class NodeLifetime implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+
+  /** The fatal error, or null. It is the value, because an exceptional completion needs heap. */
+  private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
 
   public synchronized <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
@@ -18,7 +22,7 @@ public final class NodeLifetime implements AutoCloseable {
 
   /** Makes {@link #awaitTermination} throw {@code failure}, unless the node is closed. */
   public void reportFailure(Throwable failure) {
-    termination.completeExceptionally(failure);
+    termination.complete(failure);
   }
 
   /**
@@ -34,7 +38,15 @@ public final class NodeLifetime implements AutoCloseable {
       System.getLogger(NodeLifetime.class.getName()).log(Level.ERROR, "A thread failed", failure);
     });
     try {
-      Futures.await(termination.copy());
+      Throwable failure = termination.get();
+      if (failure != null) {
+        throw KeymineException.from(failure);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw KeymineException.from(e);
+    } catch (ExecutionException e) {
+      throw KeymineException.from(e);
     } finally {
       Thread.setDefaultUncaughtExceptionHandler(previous);
     }
@@ -42,7 +54,7 @@ public final class NodeLifetime implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    termination.complete(true);
+    termination.complete(null);
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();
