@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,15 @@ class BackupFileTest {
     assertThat(file).hasBinaryContent(previousBackup);
     runBackup(directory.resolve("empty.zip")).assertSuccess();
     runBackup(directory.resolve("empty.zip")).assertSuccess();
+  }
+
+  @Test
+  void keepsTheBackupWhoseRestoreIsUnfinished() throws IOException {
+    response = createBackup(2, "backup-1");
+    runBackup(file).assertFailure(2, "is unfinished");
+    assertThat(file).hasBinaryContent(previousBackup);
+    runBackup(directory.resolve("other.zip")).assertSuccess();
+    runBackup(directory.resolve("other.zip")).assertSuccess();
   }
 
   @Test
@@ -145,15 +155,24 @@ class BackupFileTest {
   }
 
   private static byte[] createBackup(int jobCount) throws IOException {
+    return createBackup(jobCount, null);
+  }
+
+  private static byte[] createBackup(int jobCount, @Nullable String unfinishedRestoreId)
+      throws IOException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (ZipOutputStream archive = new ZipOutputStream(content)) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
       archive.write(
           """
           {"created_at": "2027-01-01T00:00:00Z", "version": "0.3.0", "job_count": %d, "result_bytes": 0,
-           "omitted_unfinished_job_count": 0, "omitted_upload_count": 0}
+           "omitted_unfinished_job_count": 0, "omitted_upload_count": 0,
+           "id": "backup-%d", "unfinished_restore_id": %s}
           """
-              .formatted(jobCount)
+              .formatted(
+                  jobCount,
+                  jobCount,
+                  unfinishedRestoreId == null ? "null" : '"' + unfinishedRestoreId + '"')
               .getBytes(StandardCharsets.UTF_8));
     }
     return content.toByteArray();

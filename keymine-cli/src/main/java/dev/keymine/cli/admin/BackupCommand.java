@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -81,10 +82,18 @@ public final class BackupCommand {
     /** A scheduled backup may reach coordinators that are empty because they await a restore. */
     private JsonObject verifyReplacement(Path newFile) throws IOException {
       JsonObject manifest = readManifest(newFile, "The response");
-      if (isEmpty(manifest)
-          && Files.exists(file)
-          && Files.size(file) > 0
-          && !hasEmptyBackup(file)) {
+      if (!Files.exists(file) || Files.size(file) == 0) {
+        return manifest;
+      }
+      String restoreId = manifest.findString("unfinished_restore_id");
+      if (restoreId != null
+          && hasBackup(file, stored -> stored.getString("id").equals(restoreId))) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT,
+            "The restore of %s is unfinished, so a backup does not replace it; repeat 'backup restore', or use another name"
+                .formatted(file));
+      }
+      if (isEmpty(manifest) && !hasBackup(file, Create::isEmpty)) {
         throw new KeymineException(
             ErrorCode.CONFLICT,
             "The cluster has no users, snapshots or jobs, so its backup does not replace %s; restore that file, or use another name"
@@ -93,9 +102,10 @@ public final class BackupCommand {
       return manifest;
     }
 
-    private static boolean hasEmptyBackup(Path file) throws IOException {
+    private static boolean hasBackup(Path file, Predicate<JsonObject> manifestFilter)
+        throws IOException {
       try {
-        return isEmpty(readManifest(file, file.toString()));
+        return manifestFilter.test(readManifest(file, file.toString()));
       } catch (KeymineException notIntact) {
         return false;
       }

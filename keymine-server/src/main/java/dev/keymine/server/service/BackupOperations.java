@@ -15,6 +15,7 @@ import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.OpenBackup;
 import dev.keymine.server.state.SnapshotRecord;
 import dev.keymine.server.state.StateCodec;
 import dev.keymine.server.state.StoredResult;
@@ -80,7 +81,7 @@ final class BackupOperations {
     }
   }
 
-  private ContentWriter prepareBackup(ClusterState.OpenBackup opened) {
+  private ContentWriter prepareBackup(OpenBackup opened) {
     Backup all = opened.backup();
     Map<FileReference, FileContent> files = new LinkedHashMap<>();
     List<JobRecord> jobs = new ArrayList<>();
@@ -130,6 +131,7 @@ final class BackupOperations {
                     .filter(stored -> stored.view().upload() != null)
                     .map(stored -> stored.view().snapshot().name())
                     .toList())
+            .set("unfinished_restore_id", opened.unfinishedRestoreId())
             .set("omitted_upload_count", 0)
             .set("omitted_lost_jobs", lostJobIds);
     return output -> {

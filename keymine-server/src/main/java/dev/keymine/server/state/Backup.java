@@ -21,6 +21,11 @@ public record Backup(
       List<RowAccess> auditLog,
       SeriesHistory.@Nullable Image seriesHistory) {}
 
-  /** The restore that a cluster has begun or finished. */
-  record Restore(String backupId, boolean finished) {}
+  /**
+   * The restore that a cluster has begun or finished.
+   *
+   * @param exclusive whether the cluster refuses backups and changes until it has finished. Null if
+   *     release 0.3.0 began it, which refused nothing, so that the cluster may have been used since
+   */
+  record Restore(String backupId, boolean finished, @Nullable Boolean exclusive) {}
 }

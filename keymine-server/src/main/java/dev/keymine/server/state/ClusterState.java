@@ -38,25 +38,8 @@ public final class ClusterState implements ReplicatedState {
   private static final int MAX_AUDIT_ENTRY_COUNT = 100_000;
   private static final int MAX_KNOWN_UPLOAD_COUNT = 100_000;
 
-  private record Image(
-      long version,
-      List<WorkerRecord> workers,
-      List<UserRecord> users,
-      List<SnapshotRecord> snapshots,
-      List<JobRecord> jobs,
-      int declaredWorkerCount,
-      @Nullable Map<String, SnapshotAccess> deletedSnapshots,
-      @Nullable List<RowAccess> auditLog,
-      Backup.@Nullable Restore restore,
-      @Nullable List<String> knownUploadIds,
-      SeriesHistory.@Nullable Image seriesHistory,
-      @Nullable Boolean sizeUnconfirmed) {}
-
   /** The jobs that are not final, in submit order, after {@code version} commands. */
   public record ActiveJobs(long version, List<JobRecord> jobs) {}
-
-  /** A backup in progress, with the jobs that it omits. */
-  public record OpenBackup(Backup backup, List<JobRecord> unfinishedJobs) {}
 
   private final Runnable changeListener;
 
@@ -103,10 +86,10 @@ public final class ClusterState implements ReplicatedState {
 
   @Override
   public void writeSnapshot(OutputStream output) {
-    Image image;
+    StateImage image;
     synchronized (this) {
       image =
-          new Image(
+          new StateImage(
               version,
               listWorkers(),
               users.listRecords(),
@@ -125,7 +108,7 @@ public final class ClusterState implements ReplicatedState {
 
   @Override
   public void readSnapshot(InputStream input) {
-    Image image = StateCodec.readValue(input, Image.class);
+    StateImage image = StateCodec.readValue(input, StateImage.class);
     synchronized (this) {
       version = image.version();
       declaredWorkerCount = image.declaredWorkerCount();
@@ -363,18 +346,25 @@ public final class ClusterState implements ReplicatedState {
 
   /**
    * Returns the current state, whose result files stay referenced until {@link #closeBackup}.
-   * Throws {@code CONFLICT} if it is only a part of a restored state.
+   * Throws {@code CONFLICT} during an exclusive restore.
    */
   public synchronized OpenBackup openBackup(String backupId) {
     checkRestoreFinished("a backup would be incomplete");
     Backup backup = createBackup(backupId);
     openBackups.put(backupId, backup);
-    return new OpenBackup(backup, jobs.listActiveJobs());
+    return new OpenBackup(
+        backup,
+        jobs.listActiveJobs(),
+        restore == null || restore.finished() ? null : restore.backupId());
   }
 
-  /** Throws {@code CONFLICT}, with {@code consequence} in its message, during a restore. */
+  /**
+   * Throws {@code CONFLICT}, with {@code consequence} in its message, during an exclusive restore.
+   */
   public synchronized void checkRestoreFinished(String consequence) {
-    if (restore != null && !restore.finished()) {
+    if (restore != null
+        && !restore.finished()
+        && Objects.requireNonNullElse(restore.exclusive(), false)) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "The restore of backup %s is unfinished, so %s; repeat 'backup restore' first"
@@ -453,8 +443,7 @@ public final class ClusterState implements ReplicatedState {
         snapshots.computeIfPresent(name, (_, stored) -> stored.withUploadWorkers(workerIds));
       }
       case Command.RecordRowAccess(var access) -> recordRowAccess(access);
-      case Command.BeginRestore(var backupId) ->
-          restore = new Backup.Restore(backupId, checkRestore(backupId));
+      case Command.BeginRestore(var backupId, var exclusive) -> beginRestore(backupId, exclusive);
       case Command.RestoreJob(var job) -> jobs.putJob(job);
       case Command.FinishRestore(var settings, var distrustsSize) ->
           finishRestore(settings, Objects.requireNonNullElse(distrustsSize, false));
@@ -527,6 +516,14 @@ public final class ClusterState implements ReplicatedState {
   }
 
   @GuardedBy("this")
+  private void beginRestore(String backupId, @Nullable Boolean exclusive) {
+    // A repetition must not block a cluster that has been used, where it may never finish.
+    if (restore == null || !restore.backupId().equals(backupId)) {
+      restore = new Backup.Restore(backupId, checkRestore(backupId), exclusive);
+    }
+  }
+
+  @GuardedBy("this")
   private void finishRestore(Backup.Settings settings, boolean distrustsSize) {
     Backup.Restore current = Objects.requireNonNull(restore);
     if (!current.finished()) {
@@ -541,7 +538,7 @@ public final class ClusterState implements ReplicatedState {
       sizeUnconfirmed = distrustsSize && declaredWorkerCount == 0;
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
-      restore = new Backup.Restore(current.backupId(), true);
+      restore = new Backup.Restore(current.backupId(), true, current.exclusive());
     }
   }
 

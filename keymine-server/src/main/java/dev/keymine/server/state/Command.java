@@ -117,7 +117,16 @@ public sealed interface Command {
 
   record RecordRowAccess(RowAccess access) implements Command {}
 
-  record BeginRestore(String backupId) implements Command {}
+  /**
+   * Begins or continues a restore.
+   *
+   * @param exclusive see {@link Backup.Restore}; null in older log entries
+   */
+  record BeginRestore(String backupId, @Nullable Boolean exclusive) implements Command {
+    public BeginRestore(String backupId) {
+      this(backupId, true);
+    }
+  }
 
   record RestoreJob(JobRecord job) implements Command {}
 

@@ -24,6 +24,7 @@ import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -262,6 +263,24 @@ class ClusterStateTest {
     assertThat(entry.length).isLessThan(StoreConfig.MAX_COMMAND_BYTES / 2);
     state.applyCommand(entry);
     assertThat(state.getSnapshot("large").snapshot()).isEqualTo(snapshot);
+  }
+
+  @Test
+  void blocksNothingForARestoreThatAnEarlierReleaseBegan() {
+    ClusterState upgraded = new ClusterState(() -> {});
+    // The entry as release 0.3.0 wrote it.
+    upgraded.applyCommand(
+        "\1{\"@type\":\"BeginRestore\",\"backupId\":\"old\"}".getBytes(StandardCharsets.UTF_8));
+    upgraded.applyCommand(StateCodec.encodeValue(createAddSnapshot()));
+    assertThat(upgraded.checkRestore("old")).isFalse();
+    upgraded.checkRestoreFinished("the replayed state is blocked");
+
+    upgraded.readSnapshot(new ByteArrayInputStream(writeImage(upgraded)));
+    upgraded.checkRestoreFinished("the reloaded state is blocked");
+
+    upgraded.applyCommand(StateCodec.encodeValue(new Command.BeginRestore("old")));
+    upgraded.checkRestoreFinished("a repetition that fails blocks the state");
+    assertThat(upgraded.openBackup("new").unfinishedRestoreId()).isEqualTo("old");
   }
 
   @Test

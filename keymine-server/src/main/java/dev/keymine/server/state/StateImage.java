@@ -1,0 +1,22 @@
+package dev.keymine.server.state;
+
+import dev.keymine.api.RowAccess;
+import dev.keymine.server.auth.SnapshotAccess;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a Raft snapshot of {@link ClusterState}. */
+record StateImage(
+    long version,
+    List<WorkerRecord> workers,
+    List<UserRecord> users,
+    List<SnapshotRecord> snapshots,
+    List<JobRecord> jobs,
+    int declaredWorkerCount,
+    @Nullable Map<String, SnapshotAccess> deletedSnapshots,
+    @Nullable List<RowAccess> auditLog,
+    Backup.@Nullable Restore restore,
+    @Nullable List<String> knownUploadIds,
+    SeriesHistory.@Nullable Image seriesHistory,
+    @Nullable Boolean sizeUnconfirmed) {}
