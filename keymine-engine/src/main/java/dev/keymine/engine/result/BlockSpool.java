@@ -116,8 +116,7 @@ final class BlockSpool {
       ScratchFile target = file;
       long offset = target.appendBytes(block.bytes());
       int length = block.bytes().length;
-      int crc = block.crc();
-      return new Entry(block, () -> readBytes(target, offset, length, crc));
+      return new Entry(block, () -> readBytes(target, offset, length));
     } catch (IOException e) {
       throw new KeymineException(
           ErrorCode.DISK_FULL,
@@ -126,13 +125,9 @@ final class BlockSpool {
     }
   }
 
-  private static byte[] readBytes(ScratchFile file, long offset, int length, int expectedCrc) {
+  private static byte[] readBytes(ScratchFile file, long offset, int length) {
     try {
-      byte[] bytes = file.readBytes(offset, length);
-      if (EncodedBlock.computeCrc(bytes) != expectedCrc) {
-        throw new IOException("checksum mismatch");
-      }
-      return bytes;
+      return file.readBytes(offset, length);
     } catch (IOException e) {
       throw new KeymineException(
           ErrorCode.STATE_LOST,

@@ -7,19 +7,35 @@ import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 
 /**
  * A temporary file that is only appended to. It is unlinked at once, so a crash leaves nothing
  * behind, and an interrupt does not close it. Thread-safe.
+ *
+ * <p>It consists of pages that each end with a checksum, which every read verifies. The last page
+ * stays in memory until it is full.
  */
 public final class ScratchFile extends OutputStream {
+  private static final int PAGE_BYTES = 4096;
+  private static final int PAYLOAD_BYTES = PAGE_BYTES - Integer.BYTES;
+
+  /** The maximum of pages in one system call. */
+  private static final int BATCH_PAGE_COUNT = 16;
+
   private final SharedDisk disk;
   private final RandomAccessFile file;
 
   @GuardedBy("this")
   private long sizeBytes;
+
+  /** The last {@code sizeBytes % PAYLOAD_BYTES} bytes, which are not in the file. */
+  @GuardedBy("this")
+  private final ByteBuffer tail = ByteBuffer.allocate(PAYLOAD_BYTES);
 
   /** Throws {@code DISK_FULL} if the file cannot be created. */
   public ScratchFile(SharedDisk disk) throws IOException {
@@ -42,15 +58,40 @@ public final class ScratchFile extends OutputStream {
   /** Throws {@code DISK_FULL} if the write fails, and an {@link IOException} once closed. */
   @Override
   public synchronized void write(byte[] data, int offset, int length) throws IOException {
-    long position = sizeBytes;
-    disk.writeWithEviction(length, () -> writeAt(position, data, offset, length));
-    sizeBytes += length;
+    checkOpen();
+    ByteBuffer source = ByteBuffer.wrap(data, offset, length);
+    while (source.remaining() >= tail.remaining()) {
+      writePages(source);
+    }
+    sizeBytes += source.remaining();
+    tail.put(source);
   }
 
-  private void writeAt(long position, byte[] data, int offset, int length) throws IOException {
+  /** Writes {@link #tail} and a prefix of {@code source}. A failure changes no field. */
+  @GuardedBy("this")
+  private void writePages(ByteBuffer source) throws IOException {
+    long firstPageIndex = sizeBytes / PAYLOAD_BYTES;
+    long endPageIndex = (sizeBytes + source.remaining()) / PAYLOAD_BYTES;
+    int pageCount = (int) Math.min(BATCH_PAGE_COUNT, endPageIndex - firstPageIndex);
+    ByteBuffer pages = ByteBuffer.allocate(pageCount * PAGE_BYTES);
+    pages.put(tail.array(), 0, tail.position());
+    for (int i = 0; i < pageCount; i++) {
+      int pageOffset = i * PAGE_BYTES;
+      int tailBytes = i == 0 ? tail.position() : 0;
+      source.get(pages.array(), pageOffset + tailBytes, PAYLOAD_BYTES - tailBytes);
+      pages.putInt(
+          pageOffset + PAYLOAD_BYTES, computeChecksum(pages, pageOffset, firstPageIndex + i));
+    }
+    disk.writeWithEviction(
+        pages.capacity(), () -> writeAt(firstPageIndex * PAGE_BYTES, pages.array()));
+    sizeBytes = (firstPageIndex + pageCount) * PAYLOAD_BYTES;
+    tail.clear();
+  }
+
+  private void writeAt(long position, byte[] data) throws IOException {
     file.seek(position);
     try {
-      file.write(data, offset, length);
+      file.write(data);
     } catch (IOException e) {
       throw createWriteFailure(e);
     }
@@ -73,11 +114,70 @@ public final class ScratchFile extends OutputStream {
     return sizeBytes;
   }
 
+  /**
+   * Throws {@code STATE_LOST} if the file is corrupt or unreadable, and an {@link IOException} once
+   * closed.
+   */
   public synchronized byte[] readBytes(long offset, int length) throws IOException {
-    byte[] data = new byte[length];
-    file.seek(offset);
-    file.readFully(data);
-    return data;
+    checkOpen();
+    Objects.checkFromIndexSize(offset, length, sizeBytes);
+    ByteBuffer target = ByteBuffer.allocate(length);
+    long tailOffset = sizeBytes - tail.position();
+    try {
+      while (target.hasRemaining()) {
+        long position = offset + target.position();
+        if (position < tailOffset) {
+          readPages(position, Math.min(offset + length, tailOffset), target);
+        } else {
+          target.put(tail.array(), (int) (position - tailOffset), target.remaining());
+        }
+      }
+    } catch (IOException e) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST,
+          "Cannot read offset=%d of a scratch file in %s: %s"
+              .formatted(offset, disk.getDirectory(), e),
+          e);
+    }
+    return target.array();
+  }
+
+  /**
+   * Appends a prefix of the bytes from {@code startOffset} to {@code endOffset} to {@code target}.
+   */
+  private void readPages(long startOffset, long endOffset, ByteBuffer target) throws IOException {
+    long firstPageIndex = startOffset / PAYLOAD_BYTES;
+    long endPageIndex = Math.ceilDiv(endOffset, PAYLOAD_BYTES);
+    int pageCount = (int) Math.min(BATCH_PAGE_COUNT, endPageIndex - firstPageIndex);
+    ByteBuffer pages = ByteBuffer.allocate(pageCount * PAGE_BYTES);
+    file.seek(firstPageIndex * PAGE_BYTES);
+    file.readFully(pages.array());
+    for (int i = 0; i < pageCount; i++) {
+      int pageOffset = i * PAGE_BYTES;
+      long pageIndex = firstPageIndex + i;
+      if (pages.getInt(pageOffset + PAYLOAD_BYTES)
+          != computeChecksum(pages, pageOffset, pageIndex)) {
+        throw new IOException("Checksum mismatch at pageIndex=" + pageIndex);
+      }
+      int skippedBytes = i == 0 ? (int) (startOffset % PAYLOAD_BYTES) : 0;
+      target.put(
+          pages.array(),
+          pageOffset + skippedBytes,
+          Math.min(PAYLOAD_BYTES - skippedBytes, target.remaining()));
+    }
+  }
+
+  /** Includes {@code pageIndex}, so that a misdirected write or read is detected. */
+  private static int computeChecksum(ByteBuffer pages, int pageOffset, long pageIndex) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(pages.slice(pageOffset, PAYLOAD_BYTES));
+    return (int) (checksum.getValue() ^ pageIndex);
+  }
+
+  private void checkOpen() throws IOException {
+    if (!file.getFD().valid()) {
+      throw new IOException("The scratch file is closed");
+    }
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.zip.CRC32C;
 
 /**
  * The combined records of one scan on one worker, in a scratch file. Waves and retries read them
@@ -25,7 +24,7 @@ final class ScanStore implements JobRegistry.Resource {
   private final ScratchFile file;
   private volatile boolean released;
 
-  record Run(long offset, int sizeBytes, long checksum) {}
+  record Run(long offset, int sizeBytes) {}
 
   /** The records of one shard. */
   final class ShardRuns {
@@ -37,7 +36,7 @@ final class ScanStore implements JobRegistry.Resource {
     void addRun(int keyIndex, long rowCount, long nullCount, byte[] records) {
       try {
         if (records.length > 0) {
-          runs.add(new Run(file.appendBytes(records), records.length, computeChecksum(records)));
+          runs.add(new Run(file.appendBytes(records), records.length));
         }
       } catch (IOException e) {
         throw createWriteError(e);
@@ -73,11 +72,8 @@ final class ScanStore implements JobRegistry.Resource {
   ByteSlice readRun(Run run) {
     try {
       byte[] records = file.readBytes(run.offset, run.sizeBytes);
-      if (computeChecksum(records) != run.checksum) {
-        throw new IOException("The CRC-32C differs at offset=" + run.offset);
-      }
       return new ByteSlice(records, 0, records.length);
-    } catch (IOException e) {
+    } catch (IOException | KeymineException e) {
       shards.clear();
       throw new KeymineException(
           ErrorCode.STATE_LOST, "Cannot read the values of a join: " + e.getMessage(), e);
@@ -101,11 +97,5 @@ final class ScanStore implements JobRegistry.Resource {
         released ? ErrorCode.STATE_LOST : ErrorCode.DISK_FULL,
         "Cannot write the values of a join: " + cause.getMessage(),
         cause);
-  }
-
-  private static long computeChecksum(byte[] records) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(records);
-    return checksum.getValue();
   }
 }
