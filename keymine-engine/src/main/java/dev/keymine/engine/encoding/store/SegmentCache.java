@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.store;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.encoding.EncodingId;
@@ -7,6 +8,7 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol.CopiedEncoding;
 import dev.keymine.engine.encoding.protocol.SegmentProtocol.StoredParts;
 import dev.keymine.engine.encoding.values.BitPacking;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCache implements AutoCloseable {
   private record Key(String encodingId, int segmentId) {}
 
-  /** The heap of a block's index entry, and of a column's statistics. */
+  /** The one instance of an encoding that its {@code entryCount} entries refer to. */
+  private record SharedEncoding(CopiedEncoding encoding, int entryCount) {}
+
+  /** The heap of a column's statistics. */
   private static final int HEAP_BYTES_PER_OBJECT = 48;
 
   /** The file, store and keys of a segment. */
@@ -34,11 +39,17 @@ public final class SegmentCache implements AutoCloseable {
   private final long maxHeapBytes;
   private final long activeNanos;
 
-  /** The estimated heap of the entries, which is outside the memory pool. */
+  /**
+   * The estimated heap of the entries, outside the memory pool, once their block indexes are
+   * unloaded.
+   */
   private final AtomicLong heapBytes = new AtomicLong();
 
   // Heartbeats list these, so no lock is held while a file is deleted.
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+
+  @GuardedBy("this")
+  private final Map<String, SharedEncoding> encodingsById = new HashMap<>();
 
   public SegmentCache(CacheDirectory directory) {
     this(
@@ -75,7 +86,10 @@ public final class SegmentCache implements AutoCloseable {
     evictForHeapLimit();
   }
 
-  /** Keeps the segments of running jobs, and evicts the others in the order of a full disk. */
+  /**
+   * Evicts idle segments in the order of a full disk. Only a new segment may cause this, because
+   * the segments of an unfinished job are idle while its driver cannot reach this worker.
+   */
   private void evictForHeapLimit() {
     while (heapBytes.get() > maxHeapBytes) {
       if (!evictIdle() && !evictOldest(Entry::isIdle)) {
@@ -87,16 +101,35 @@ public final class SegmentCache implements AutoCloseable {
   private void indexSegment(StoredSegment segment) {
     Entry entry = new Entry(segment);
     if (entries.putIfAbsent(entry.key, entry) != null) {
-      segment.store().delete();
-    } else {
-      heapBytes.addAndGet(entry.estimateHeapBytes());
+      entry.releaseResources();
     }
+  }
+
+  /**
+   * Accounts for {@code countDelta} more entries of {@code encoding}, and returns its shared
+   * instance.
+   */
+  private synchronized CopiedEncoding updateEntryCount(CopiedEncoding encoding, int countDelta) {
+    long encodingBytes =
+        (long) encoding.columns().size() * HEAP_BYTES_PER_OBJECT + encoding.id().length();
+    SharedEncoding shared =
+        encodingsById.getOrDefault(encoding.id(), new SharedEncoding(encoding, 0));
+    int entryCount = shared.entryCount + countDelta;
+    if (entryCount == 0) {
+      encodingsById.remove(encoding.id());
+      heapBytes.addAndGet(-encodingBytes);
+    } else if (encodingsById.put(encoding.id(), new SharedEncoding(shared.encoding, entryCount))
+        == null) {
+      heapBytes.addAndGet(encodingBytes);
+    }
+    heapBytes.addAndGet((long) countDelta * HEAP_BYTES_PER_SEGMENT);
+    return shared.encoding;
   }
 
   public @Nullable EncodedShard findSegment(String encodingId, int segmentId) {
     Entry entry = entries.get(new Key(encodingId, segmentId));
     if (entry != null) {
-      entry.segment.store().markUsed();
+      entry.store.markUsed();
     }
     return entry;
   }
@@ -125,7 +158,7 @@ public final class SegmentCache implements AutoCloseable {
   public List<CopiedEncoding> listEncodings(String snapshotId) {
     return entries.values().stream()
         .filter(entry -> entry.snapshotId.equals(snapshotId))
-        .map(entry -> entry.segment.encoding())
+        .map(entry -> entry.encoding)
         .distinct()
         .toList();
   }
@@ -157,18 +190,18 @@ public final class SegmentCache implements AutoCloseable {
     Optional<Entry> oldest =
         entries.values().stream()
             .filter(filter)
-            .max(Comparator.comparingLong(entry -> entry.segment.store().getIdleNanos()));
+            .max(Comparator.comparingLong(entry -> entry.store.getIdleNanos()));
     oldest.ifPresent(Entry::deleteSegment);
     return oldest.isPresent();
   }
 
   /** Releases the memory and the descriptors of the idle segments. */
   public void expireIdle() {
-    evictForHeapLimit();
     for (Entry entry : entries.values()) {
       if (entry.isIdle()) {
-        entry.segment.store().evictBlocks(Long.MAX_VALUE);
-        entry.segment.store().getFile().releaseHandle();
+        entry.unloadBlockIndex();
+        entry.store.evictBlocks(Long.MAX_VALUE);
+        entry.store.getFile().releaseHandle();
       }
     }
   }
@@ -176,36 +209,46 @@ public final class SegmentCache implements AutoCloseable {
   @Override
   public void close() {
     for (Entry entry : entries.values()) {
-      entry.segment.store().close();
+      entry.store.close();
     }
     entries.clear();
   }
 
   private final class Entry implements EncodedShard {
-    final StoredSegment segment;
+    final CopiedEncoding encoding;
+    final long firstRow;
+    final int[] chunkRowCounts;
+    final BlockStore store;
     final Key key;
     final String snapshotId;
     volatile boolean wasRead;
 
+    /** Loaded from the file's trailer by the first read, and unloaded when the entry is idle. */
+    @GuardedBy("this")
+    private @Nullable List<BlockStore.Block[]> blocksByChunk;
+
     Entry(StoredSegment segment) {
-      this.segment = segment;
-      key = new Key(segment.encoding().id(), segment.segmentId());
+      encoding = updateEntryCount(segment.encoding(), 1);
+      firstRow = segment.firstRow();
+      chunkRowCounts = segment.chunkRowCounts();
+      store = segment.store();
+      key = new Key(encoding.id(), segment.segmentId());
       snapshotId = EncodingId.parse(key.encodingId).snapshotId();
     }
 
     @Override
     public long getFirstRow() {
-      return segment.firstRow();
+      return firstRow;
     }
 
     @Override
     public int getChunkCount() {
-      return segment.chunkRowCounts().length;
+      return chunkRowCounts.length;
     }
 
     @Override
     public int getRowCount(int chunkIndex) {
-      return segment.chunkRowCounts()[chunkIndex];
+      return chunkRowCounts[chunkIndex];
     }
 
     @Override
@@ -225,7 +268,7 @@ public final class SegmentCache implements AutoCloseable {
     private byte[] readBlock(int chunkIndex, int columnIndex) {
       wasRead = true;
       try {
-        return segment.store().read(segment.blocksByChunk().get(chunkIndex)[columnIndex]);
+        return store.read(loadBlockIndex().get(chunkIndex)[columnIndex]);
       } catch (KeymineException e) {
         if (!CacheFile.isOpenFailure(e)) {
           deleteSegment();
@@ -235,19 +278,29 @@ public final class SegmentCache implements AutoCloseable {
     }
 
     boolean isIdle() {
-      return segment.store().getIdleNanos() > activeNanos;
+      return store.getIdleNanos() > activeNanos;
     }
 
-    long estimateHeapBytes() {
-      long objectCount = (getChunkCount() + 1L) * segment.encoding().columns().size();
-      return HEAP_BYTES_PER_SEGMENT + objectCount * HEAP_BYTES_PER_OBJECT + key.encodingId.length();
+    private synchronized List<BlockStore.Block[]> loadBlockIndex() {
+      if (blocksByChunk == null) {
+        blocksByChunk = StoredSegment.readFrom(store).blocksByChunk();
+      }
+      return blocksByChunk;
+    }
+
+    synchronized void unloadBlockIndex() {
+      blocksByChunk = null;
     }
 
     void deleteSegment() {
       if (entries.remove(key, this)) {
-        heapBytes.addAndGet(-estimateHeapBytes());
-        segment.store().delete();
+        releaseResources();
       }
+    }
+
+    void releaseResources() {
+      var _ = updateEntryCount(encoding, -1);
+      store.delete();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.store;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,16 +13,20 @@ import dev.keymine.engine.encoding.protocol.SegmentProtocol;
 import dev.keymine.engine.encoding.values.BitPacking;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentCacheTest {
   private static final int SEGMENT_BYTES = 100_000;
+  private static final int WIDE_COLUMN_COUNT = 100;
   private static final SegmentProtocol.CopiedEncoding ENCODING =
       new SegmentProtocol.CopiedEncoding(
           new EncodingId("snapshot", List.of(new ColumnVersion(0, "run"))).format(),
@@ -42,10 +47,88 @@ class SegmentCacheTest {
     assertThat(addTenSegments(/* activeNanos= */ Long.MAX_VALUE)).hasSize(10);
   }
 
+  /** A pause, a partition or a preemption makes the copies of an unfinished job idle. */
+  @Test
+  void keepsIdleCopiesReadableAboveTheHeapLimit() {
+    CacheDirectory directory = createDirectory();
+    BlockCache blocks = new BlockCache(new MemoryPool(1 << 20), directory);
+    try (SegmentCache segments = new SegmentCache(directory)) {
+      addWideSegments(segments, blocks, "unfinished", 10);
+    }
+    try (SegmentCache segments =
+        new SegmentCache(directory, MAX_HEAP_BYTES, /* activeNanos= */ -1)) {
+      for (List<Path> links : directory.recoverFiles()) {
+        segments.recoverFile(blocks.openPersistentStore(CacheFile.openExisting(directory, links)));
+      }
+      segments.expireIdle();
+      assertWideSegments(segments, "unfinished", 10);
+    }
+  }
+
+  @Test
+  void unloadsTheIndexesOfIdleCopiesForThoseOfAnotherJob() {
+    CacheDirectory directory = createDirectory();
+    BlockCache blocks = new BlockCache(new MemoryPool(1 << 20), directory);
+    // The block indexes of 20 segments exceed maxHeapBytes.
+    try (SegmentCache segments =
+        new SegmentCache(directory, /* maxHeapBytes= */ 50_000, /* activeNanos= */ -1)) {
+      WeakReference<BlockStore.Block> block = addWideSegments(segments, blocks, "preempted", 10);
+      assertWideSegments(segments, "preempted", 10);
+      segments.expireIdle();
+      waitUntil(
+          "the block index is collected",
+          () -> {
+            System.gc();
+            return block.refersTo(null);
+          });
+      addWideSegments(segments, blocks, "running", 10);
+      assertWideSegments(segments, "preempted", 10);
+    }
+  }
+
+  /** Returns an entry of the last segment's block index. */
+  private static WeakReference<BlockStore.Block> addWideSegments(
+      SegmentCache segments, BlockCache blocks, String snapshotId, int segmentCount) {
+    List<ColumnVersion> versions =
+        IntStream.range(0, WIDE_COLUMN_COUNT).mapToObj(i -> new ColumnVersion(i, "run")).toList();
+    SegmentProtocol.CopiedEncoding encoding =
+        new SegmentProtocol.CopiedEncoding(
+            new EncodingId(snapshotId, versions).format(),
+            Collections.nCopies(WIDE_COLUMN_COUNT, ENCODING.columns().getFirst()));
+    BlockStore.Block[] chunk = {};
+    for (int segmentId = 0; segmentId < segmentCount; segmentId++) {
+      BlockStore store = blocks.createPersistentStore(0);
+      chunk = new BlockStore.Block[WIDE_COLUMN_COUNT];
+      for (int columnIndex = 0; columnIndex < WIDE_COLUMN_COUNT; columnIndex++) {
+        byte[] data = BitPacking.pack(new long[] {(long) segmentId + columnIndex}, 1);
+        chunk[columnIndex] = store.appendVerified(data, BlockStore.computeChecksum(data));
+      }
+      segments.addSegment(
+          new StoredSegment(
+              encoding, segmentId, 0, new int[] {1}, List.<BlockStore.Block[]>of(chunk), store));
+    }
+    return new WeakReference<>(chunk[0]);
+  }
+
+  private static void assertWideSegments(
+      SegmentCache segments, String snapshotId, int expectedCount) {
+    assertThat(segments.listEncodings(snapshotId)).hasSize(1);
+    String encodingId = segments.listEncodings(snapshotId).getFirst().id();
+    assertThat(segments.retainSegments(encodingId)).hasSize(expectedCount);
+    long[] codes = new long[1];
+    for (int segmentId = 0; segmentId < expectedCount; segmentId++) {
+      Objects.requireNonNull(segments.findSegment(encodingId, segmentId)).readCodes(0, 7, codes);
+      assertThat(codes).containsExactly(segmentId + 7L);
+    }
+  }
+
+  private CacheDirectory createDirectory() {
+    return new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1 << 30, true, 64));
+  }
+
   /** Returns the ids of the segments that remain. */
   private List<Integer> addTenSegments(long activeNanos) {
-    CacheDirectory directory =
-        new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1 << 30, true, 64));
+    CacheDirectory directory = createDirectory();
     BlockCache blocks = new BlockCache(new MemoryPool(1 << 20), directory);
     try (SegmentCache segments = new SegmentCache(directory, MAX_HEAP_BYTES, activeNanos)) {
       byte[] data = BitPacking.pack(new long[] {1}, 1);
