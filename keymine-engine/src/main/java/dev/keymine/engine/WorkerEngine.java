@@ -33,6 +33,7 @@ import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.file.SharedDisk;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,12 @@ public final class WorkerEngine implements AutoCloseable {
   private final Thread expiryThread;
 
   public WorkerEngine(EngineConfig config, Transport transport, DataRoot dataRoot) {
+    this(config, transport, dataRoot, () -> {});
+  }
+
+  /** See {@link WorkerContext#diskProbe}. */
+  public WorkerEngine(
+      EngineConfig config, Transport transport, DataRoot dataRoot, Runnable diskProbe) {
     context =
         new WorkerContext(
             config,
@@ -65,7 +72,9 @@ public final class WorkerEngine implements AutoCloseable {
             dataRoot,
             new ComputePool(config.threadCount()),
             new MemoryPool(config.memoryBytes()),
-            new JobRegistry());
+            new JobRegistry(),
+            new SharedDisk(config.cacheDirectory()),
+            diskProbe);
     encodings = new EncodingOperators(context);
     checkpoints = new CheckpointStore(context);
     baselines = new BaselineStore(config);

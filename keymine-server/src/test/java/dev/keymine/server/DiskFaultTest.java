@@ -4,12 +4,17 @@ import static dev.keymine.testsupport.Conditions.TIMEOUT;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.keymine.api.PartialReason;
 import dev.keymine.api.cluster.User;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.DiscoveryJob;
+import dev.keymine.engine.encoding.protocol.SegmentProtocol.ListParts;
+import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.snapshot.ListFiles;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.socket.SocketTransport;
@@ -17,15 +22,21 @@ import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.service.ClusterService;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node counts as down while its disk fails or hangs. The faults replace its probe file. */
 class DiskFaultTest {
@@ -36,6 +47,12 @@ class DiskFaultTest {
   private static final List<String> WORKER_IDS = List.of("worker-0", "worker-1");
 
   @TempDir Path directory;
+
+  enum DriverReport {
+    PARTIAL_RESULT,
+    DISK_FULL,
+    INTERNAL
+  }
 
   @Test
   void usesTheReplicaOfAWorkerWhoseDiskFails() throws Exception {
@@ -85,6 +102,67 @@ class DiskFaultTest {
       assertThat(api.awaitCompletion(submitJob(api)).get("driver_worker").asText())
           .isEqualTo("worker-0");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatsADriverWhoseDiskRecoversBeforeItsReport(DriverReport report) throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      api.getCluster().getLeader().setWorkerDraining(User.ADMIN, "worker-0", true);
+      AtomicBoolean isFirstDriver = new AtomicBoolean(true);
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            JobOutcome outcome = DiscoveryJob.runJob(context, specification, listener);
+            if (!isFirstDriver.getAndSet(false)) {
+              return outcome;
+            }
+            injectTransientFault(context);
+            return switch (report) {
+              case PARTIAL_RESULT ->
+                  new JobOutcome(
+                      PartialReason.DISK_FULL, List.of(), outcome.result(), outcome.statistics());
+              case DISK_FULL ->
+                  throw new KeymineException(ErrorCode.DISK_FULL, "Input/output error");
+              case INTERNAL ->
+                  throw new UncheckedIOException(new IOException("Input/output error"));
+            };
+          });
+
+      api.awaitCompletion(submitJob(api));
+    }
+  }
+
+  @Test
+  void retriesARequestWhoseDiskRecoversBeforeItsReply() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      api.getCluster().getLeader().setWorkerDraining(User.ADMIN, "worker-0", true);
+      CompletableFuture<Throwable> failure = new CompletableFuture<>();
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            if (!failure.isDone()) {
+              failure.complete(injectTransientFault(context));
+            }
+            return DiscoveryJob.runJob(context, specification, listener);
+          });
+
+      api.awaitCompletion(submitJob(api));
+
+      assertThat(failure.join()).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  /** Makes one probe of worker-1 fail, and returns the failure of a request after its recovery. */
+  private Throwable injectTransientFault(WorkerContext context) {
+    // The handler fails with INTERNAL on this encodingId, as on an I/O error, and awaits a probe.
+    ThrowingCallable failingCall = () -> context.transport().call("worker-1", new ListParts(""));
+    linkProbeFile(FAILING_FILE);
+    assertThat(catchThrowable(failingCall)).isNotNull();
+    linkProbeFile(directory.resolve("healthy.probe"));
+    return catchThrowable(failingCall);
   }
 
   @Test

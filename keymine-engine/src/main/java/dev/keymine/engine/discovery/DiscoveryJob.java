@@ -55,6 +55,10 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
               specification.remainingMillis() == 0
                   ? NO_TIMEOUT
                   : Duration.ofMillis(specification.remainingMillis()));
+      if (stopReason == PartialReason.DISK_FULL) {
+        // An I/O error has the same code, and its fault may end before the result is ranked.
+        session.context.diskProbe().run();
+      }
       session.statistics.startPhase("", List.of());
       boolean finished = search.isFinished();
       PartialReason reason =

@@ -8,7 +8,11 @@ import dev.keymine.storage.Storage;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.file.SharedDisk;
 
-/** The services that the operators of one worker share. */
+/**
+ * The services that the operators of one worker share.
+ *
+ * @param diskProbe blocks until the host has checked whether {@code disk} has failed
+ */
 public record WorkerContext(
     EngineConfig config,
     Transport transport,
@@ -16,7 +20,8 @@ public record WorkerContext(
     ComputePool computePool,
     MemoryPool memory,
     JobRegistry jobs,
-    SharedDisk disk) {
+    SharedDisk disk,
+    Runnable diskProbe) {
   /** Creates the context of a worker whose disk is that of its cache directory. */
   public WorkerContext(
       EngineConfig config,
@@ -32,7 +37,8 @@ public record WorkerContext(
         computePool,
         memory,
         jobs,
-        new SharedDisk(config.cacheDirectory()));
+        new SharedDisk(config.cacheDirectory()),
+        () -> {});
   }
 
   public Storage getStorage() {

@@ -32,6 +32,8 @@ import dev.keymine.server.worker.PeerConnector;
 import dev.keymine.server.worker.UploadStore;
 import dev.keymine.server.worker.WorkerAgent;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +48,9 @@ public final class WorkerNode implements AutoCloseable {
   /** Twice the time after which Linux gives up on a command to a SCSI or NVMe disk. */
   public static final Duration DISK_TIMEOUT = Duration.ofSeconds(60);
 
+  /** How long after a disk fault a request's failure may still be its consequence. */
+  private static final Duration DISK_FAULT_WINDOW = Duration.ofSeconds(30);
+
   private final NodeLifetime lifetime = new NodeLifetime();
   private final CompletableFuture<WorkerRegistration> registration = new CompletableFuture<>();
 
@@ -55,6 +60,9 @@ public final class WorkerNode implements AutoCloseable {
   private final CompletableFuture<SocketTransport> socketTransport = new CompletableFuture<>();
   private final Path probeFile;
   private volatile @Nullable DiskMonitor diskMonitor;
+
+  /** The {@link System#nanoTime} of the last probe that found a fault. */
+  private volatile @Nullable Long lastDiskFaultNanos;
 
   private WorkerNode(Path cacheDirectory) {
     probeFile =
@@ -106,7 +114,13 @@ public final class WorkerNode implements AutoCloseable {
             DiskMonitor.start(
                 probeFile,
                 timeout,
-                health -> sockets.setSuspended(health != DiskMonitor.Health.HEALTHY)));
+                health -> {
+                  boolean isFaulty = health != DiskMonitor.Health.HEALTHY;
+                  if (isFaulty) {
+                    lastDiskFaultNanos = System.nanoTime();
+                  }
+                  sockets.setSuspended(isFaulty);
+                }));
   }
 
   /** Returns when the node is closed, or throws if another process has its id. */
@@ -128,7 +142,8 @@ public final class WorkerNode implements AutoCloseable {
         new UploadStore(
             config.getUploadDirectory(), DirectoryDataRoot.createConfined(config.dataRoot()));
     WorkerEngine engine =
-        lifetime.addResource(new WorkerEngine(config.engine(), transport, uploads));
+        lifetime.addResource(
+            new WorkerEngine(config.engine(), transport, uploads, this::checkDisk));
     WorkerContext context = engine.getContext();
     computePool.complete(context.computePool());
     DriverHost driverHost =
@@ -138,7 +153,8 @@ public final class WorkerNode implements AutoCloseable {
             leader,
             membership);
     RequestRouter router = new RequestRouter();
-    router.setFailureListener(this::checkDiskAfterFailure);
+    router.setFailureListener(
+        failure -> checkDiskAfterFailure(failure, System.nanoTime() - DISK_FAULT_WINDOW.toNanos()));
     engine.registerHandlers(router);
     uploads.registerHandlers(router);
     router.register(IdentifyWorker.class, _ -> registration.join());
@@ -194,25 +210,49 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private ComputedResult runDriver(Supplier<ComputedResult> job) {
+    long startNanos = System.nanoTime();
     ComputedResult result;
     try {
       result = job.get();
     } catch (RuntimeException e) {
-      checkDiskAfterFailure(e);
+      checkDiskAfterFailure(e, startNanos);
       throw e;
     }
-    if (result.summary().partialReason() == PartialReason.DISK_FULL) {
-      checkDisk();
+    if (result.summary().partialReason() == PartialReason.DISK_FULL
+        && hasDiskFailedSince(startNanos)) {
+      KeymineException failure = createDiskFailure(null);
+      try {
+        result.close();
+      } catch (IOException | UncheckedIOException e) {
+        failure.addSuppressed(e);
+      }
+      throw failure;
     }
     return result;
   }
 
-  /** An I/O error has one of these codes, which end a job. */
-  private void checkDiskAfterFailure(RuntimeException failure) {
+  /**
+   * An I/O error has one of these codes, which end a job. After a disk fault since {@code
+   * startNanos}, throws {@code UNAVAILABLE} instead, so that the work is repeated.
+   */
+  private void checkDiskAfterFailure(RuntimeException failure, long startNanos) {
     ErrorCode code = KeymineException.from(failure).getCode();
-    if (code == ErrorCode.DISK_FULL || code == ErrorCode.INTERNAL) {
-      checkDisk();
+    if ((code == ErrorCode.DISK_FULL || code == ErrorCode.INTERNAL)
+        && hasDiskFailedSince(startNanos)) {
+      throw createDiskFailure(failure);
     }
+  }
+
+  /** Waits for a new probe. */
+  private boolean hasDiskFailedSince(long startNanos) {
+    checkDisk();
+    Long faultNanos = lastDiskFaultNanos;
+    return faultNanos != null && faultNanos - startNanos >= 0;
+  }
+
+  private KeymineException createDiskFailure(@Nullable Throwable cause) {
+    return new KeymineException(
+        ErrorCode.UNAVAILABLE, "The disk of " + probeFile + " had a fault", cause);
   }
 
   /** If the disk has failed, this worker is cut off before it can report the consequences. */
