@@ -21,8 +21,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -39,7 +41,18 @@ public final class SavedDictionaries implements AutoCloseable {
   /** A much smaller snapshot would keep, and load, values that are mostly not its own. */
   private static final int MAX_DONOR_ROW_RATIO = 2;
 
+  /** The store, metadata and key of a file, without its blocks and links. */
+  private static final int HEAP_BYTES_PER_FILE = 1024;
+
+  private static final int HEAP_BYTES_PER_BLOCK = 48;
+
+  /** The path and the set entries for each snapshot that uses a file. */
+  private static final int HEAP_BYTES_PER_LINK = 384;
+
+  private static final int HEAP_DIVISOR = 16;
+
   private final BlockCache blockCache;
+  private final long maxHeapBytes;
   private final BackgroundWriter writer = new BackgroundWriter();
 
   // The oldest entry is first.
@@ -48,6 +61,14 @@ public final class SavedDictionaries implements AutoCloseable {
 
   @GuardedBy("this")
   private boolean closed;
+
+  /** The estimated heap of the entries, which is outside the memory pool. */
+  @GuardedBy("this")
+  private long heapBytes;
+
+  /** The ids of the snapshots, by the time of their last new file or link. The oldest is first. */
+  @GuardedBy("this")
+  private final SequencedSet<String> evictionOrder = new LinkedHashSet<>();
 
   /**
    * One generation of a partition.
@@ -59,10 +80,22 @@ public final class SavedDictionaries implements AutoCloseable {
 
   private record Key(ColumnVersion version, int passIndex) {}
 
-  private record Entry(DictionaryFile file, Set<String> snapshotIds) {}
+  private record Entry(DictionaryFile file, Set<String> snapshotIds) {
+    long estimateHeapBytes() {
+      return HEAP_BYTES_PER_FILE
+          + file.dictionary().version().lineage().length()
+          + (long) HEAP_BYTES_PER_BLOCK * file.blocks().length
+          + (long) HEAP_BYTES_PER_LINK * snapshotIds.size();
+    }
+  }
 
   public SavedDictionaries(BlockCache blockCache) {
+    this(blockCache, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  }
+
+  SavedDictionaries(BlockCache blockCache, long maxHeapBytes) {
     this.blockCache = blockCache;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
@@ -101,6 +134,7 @@ public final class SavedDictionaries implements AutoCloseable {
             store.evictBlocks(Long.MAX_VALUE);
           });
       addEntry(file, List.of(run.snapshotId()));
+      evictForHeapLimit(run.snapshotId());
     } catch (RuntimeException | Error e) {
       store.delete();
       if (KeymineException.from(e).getCode() != ErrorCode.DISK_FULL) {
@@ -111,8 +145,23 @@ public final class SavedDictionaries implements AutoCloseable {
 
   private synchronized void addEntry(DictionaryFile file, List<String> snapshotIds) {
     Key key = new Key(file.dictionary().version(), file.getPassIndex());
-    if (closed || entries.putIfAbsent(key, new Entry(file, new HashSet<>(snapshotIds))) != null) {
+    Entry entry = new Entry(file, new HashSet<>(snapshotIds));
+    if (closed || entries.putIfAbsent(key, entry) != null) {
       file.store().delete();
+    } else {
+      heapBytes += entry.estimateHeapBytes();
+      evictionOrder.addAll(snapshotIds);
+    }
+  }
+
+  /**
+   * Drops the oldest snapshots other than {@code currentId}. Evicting the oldest files would remove
+   * the first generations, which the newest snapshot needs too.
+   */
+  private synchronized void evictForHeapLimit(String currentId) {
+    evictionOrder.addLast(currentId);
+    while (heapBytes > maxHeapBytes && evictionOrder.size() > 1) {
+      dropSnapshot(evictionOrder.getFirst());
     }
   }
 
@@ -132,8 +181,13 @@ public final class SavedDictionaries implements AutoCloseable {
         if (!entry.snapshotIds.contains(request.snapshotId())
             && entry.file.store().getFile().tryAddLink(request.snapshotId() + SUFFIX)) {
           entry.snapshotIds.add(request.snapshotId());
+          heapBytes += HEAP_BYTES_PER_LINK;
+          evictionOrder.addLast(request.snapshotId());
         }
       }
+    }
+    if (!donated.isEmpty()) {
+      evictForHeapLimit(request.snapshotId());
     }
   }
 
@@ -202,7 +256,8 @@ public final class SavedDictionaries implements AutoCloseable {
     return entries.values().stream().flatMap(entry -> entry.snapshotIds.stream()).toList();
   }
 
-  public void dropSnapshot(String snapshotId) {
+  public synchronized void dropSnapshot(String snapshotId) {
+    evictionOrder.remove(snapshotId);
     dropFiles(snapshotId, _ -> true);
   }
 
@@ -218,7 +273,9 @@ public final class SavedDictionaries implements AutoCloseable {
       Entry entry = remaining.next();
       if (entry.snapshotIds.contains(snapshotId) && filter.test(entry.file)) {
         entry.snapshotIds.remove(snapshotId);
+        heapBytes -= HEAP_BYTES_PER_LINK;
         if (entry.snapshotIds.isEmpty()) {
+          heapBytes -= entry.estimateHeapBytes();
           remaining.remove();
           entry.file.store().delete();
         } else {
@@ -234,7 +291,9 @@ public final class SavedDictionaries implements AutoCloseable {
     if (!remaining.hasNext()) {
       return false;
     }
-    remaining.next().file.store().delete();
+    Entry oldest = remaining.next();
+    heapBytes -= oldest.estimateHeapBytes();
+    oldest.file.store().delete();
     remaining.remove();
     return true;
   }
