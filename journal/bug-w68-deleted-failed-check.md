@@ -14,4 +14,7 @@
 
 **Test.** `RowCountChangeTest.keepsThePassOfALoadAfterTheCheckOfItsReplacementIsDeleted` failed in all three cases without the fix. Its first version failed for a wrong reason: its limits also refused the growth of the second night.
 
+**Second find.** A tester of this fix pruned right after the upgrade, which lost the passes and acceptances of 0.3.0 in the same way. The deletion now records those too
+(`StoredChecksTest.keepsAPassOfTheThirdReleaseThatIsDeletedBeforeTheNextCheck`). Like any recorded pass, it takes precedence over a baseline that only a failed report of 0.3.0 names.
+
 **Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.

@@ -5,6 +5,7 @@ from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
+import duckdb
 import numpy
 import pandas
 import polars
@@ -69,6 +70,13 @@ def test_keeps_nanoseconds_in_structs(origin: Any) -> None:
         "event.at": [*values, None, None],
         "event.inner": [*({"at": value} for value in values), None, None],
     }
+
+
+@pytest.mark.parametrize("expression", ["cutoff", "{'cutoff': cutoff} AS depot"])
+def test_refuses_duckdb_times_with_an_offset(expression: str) -> None:
+    relation = duckdb.sql("SELECT '10:00:00+01'::TIMETZ AS cutoff").select(expression)
+    with pytest.raises(ValueError, match="'cutoff' is a TIMETZ"):
+        read_columns(relation)
 
 
 def test_stores_categories_of_intervals_as_text() -> None:

@@ -1,6 +1,7 @@
 from pathlib import Path
 
 import pandas
+import pyarrow
 import pytest
 from conftest import Cluster
 
@@ -44,6 +45,17 @@ def test_checks_a_foreign_key_and_lists_its_orphans(client: keymine.Client) -> N
 
     orphans = client.violations(ORDERS, failure.lhs, references=CUSTOMERS, referenced_columns="id")
     assert [row.values["order"] for row in orphans.fetch_rows(10)] == ["c"]
+
+
+def test_reads_a_stream_with_two_names_once(client: keymine.Client) -> None:
+    routes = pyarrow.table({"origin": [1, 2], "destination": [2, 3]})
+    ports = pyarrow.table({"id": [1, 2, 3]}).to_reader()
+    rules = [
+        {"columns": [name], "references": {"table": name, "columns": ["id"]}}
+        for name in routes.column_names
+    ]
+    tables = dict.fromkeys(routes.column_names, ports)
+    assert client.check(routes, {"foreign_keys": rules}, tables=tables).passed
 
 
 def test_finds_single_and_composite_foreign_keys(client: keymine.Client) -> None:

@@ -39,7 +39,7 @@ def _list_reordered_columns(table: object) -> list[str]:
 
         return pandas_frames.list_reordered_columns(table)
     if isinstance(table, DuckDbRelation):
-        return duckdb_relations.list_reordered_fields(zip(table.columns, table.types, strict=True))
+        return duckdb_relations.list_reordered_columns(table)
     if isinstance(table, ArrowStream):
         from keymine import arrow_tables
 

@@ -290,10 +290,13 @@ class Client:
         with contextlib.ExitStack() as stack:
             source = open_stream(table)
             snapshot = stack.enter_context(self._open_snapshot(source, allow_repr))
-            others = {
-                name: snapshot if each is table else stack.enter_context(self._open_snapshot(each))
-                for name, each in (tables or {}).items()
-            }
+            # A stream can be read only once, under however many names it is passed.
+            snapshots_by_identity = {id(table): snapshot}
+            others = {}
+            for name, each in (tables or {}).items():
+                if id(each) not in snapshots_by_identity:
+                    snapshots_by_identity[id(each)] = stack.enter_context(self._open_snapshot(each))
+                others[name] = snapshots_by_identity[id(each)]
             body = {
                 "options": options | {"tables": {name: each.name for name, each in others.items()}},
                 "snapshot": snapshot.name,

@@ -1,17 +1,35 @@
 """Reads the types of a DuckDB relation that its Arrow stream does not show."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 
-def list_reordered_fields(fields: Iterable[tuple[str, Any]]) -> list[str]:
-    """Returns the enums in ``fields`` and their structs whose text has another order."""
-    names = []
+def check_types(relation: Any) -> None:
+    """Raises if the Arrow stream of ``relation`` would make distinct values equal."""
+    for name, field_type in _list_fields(relation):
+        if field_type.id == "time with time zone":
+            raise ValueError(
+                f"Column {name!r} is a TIMETZ, whose offsets Arrow drops; cast it to VARCHAR"
+            )
+
+
+def list_reordered_columns(relation: Any) -> list[str]:
+    """Returns the enums whose text has another order."""
+    return [
+        name
+        for name, field_type in _list_fields(relation)
+        if field_type.id == "enum"
+        and (values := dict(field_type.children)["values"]) != sorted(values)
+    ]
+
+
+def _list_fields(relation: Any) -> Iterator[tuple[str, Any]]:
+    return _flatten_structs(zip(relation.columns, relation.types, strict=True))
+
+
+def _flatten_structs(fields: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
     for name, field_type in fields:
         if field_type.id == "struct":
-            names += list_reordered_fields(field_type.children)
-        elif field_type.id == "enum":
-            values = dict(field_type.children)["values"]
-            if values != sorted(values):
-                names.append(name)
-    return names
+            yield from _flatten_structs(field_type.children)
+        else:
+            yield name, field_type

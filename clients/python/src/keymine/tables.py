@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
+from keymine import duckdb_relations
+
 
 @dataclass(frozen=True)
 class Snapshot:
@@ -98,6 +100,8 @@ def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
     elif isinstance(table, ArrowStream):
         from keymine import arrow_tables
 
+        if isinstance(table, DuckDbRelation):
+            duckdb_relations.check_types(table)
         arrow_tables.write_stream(table, path)
     else:
         raise TypeError(

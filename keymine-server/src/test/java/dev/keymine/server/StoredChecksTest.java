@@ -65,6 +65,19 @@ class StoredChecksTest {
   }
 
   @Test
+  void keepsAPassOfTheThirdReleaseThatIsDeletedBeforeTheNextCheck() throws Exception {
+    ReleaseFixture fixture = new ReleaseFixture("format-3");
+    try (TestApi api = fixture.startCoordinator(directory)) {
+      api.getCluster().startWorker("worker-0");
+      api.getCluster().startWorker("worker-1");
+      String token = fixture.readResponse("tokens.json").get("ana").asText();
+      TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + PASSED_CHANGE_ID, "", token));
+      assertThat(findPreviousSnapshot(api, "shipments-2027-01-04", "0%", token))
+          .isEqualTo("shipments-2027-01-02");
+    }
+  }
+
+  @Test
   void keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot() throws Exception {
     try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
       String token = api.getCluster().getAdminToken();

@@ -106,10 +106,10 @@ public sealed interface Command {
   /**
    * Deletes a finished job.
    *
-   * @param keepsRejection whether a failed check enters the {@link SeriesHistory}; null in older
+   * @param keepsVerdict whether a check's verdict enters the {@link SeriesHistory}; null in older
    *     log entries
    */
-  record DeleteJob(User caller, String jobId, @Nullable Boolean keepsRejection) implements Command {
+  record DeleteJob(User caller, String jobId, @Nullable Boolean keepsVerdict) implements Command {
     public DeleteJob(User caller, String jobId) {
       this(caller, jobId, true);
     }

@@ -171,10 +171,18 @@ public final class SeriesHistory {
     }
   }
 
-  void addDeletedJob(JobRecord job, @Nullable Boolean keepsRejection) {
+  void addDeletedJob(JobRecord job, @Nullable Boolean keepsVerdict) {
+    if (!Objects.requireNonNullElse(keepsVerdict, false)) {
+      return;
+    }
     Rejection rejection = Rejection.findRejection(job);
-    if (rejection != null && Objects.requireNonNullElse(keepsRejection, false)) {
+    if (rejection != null) {
       addRejection(rejection);
+    }
+    // Only the job itself has recorded a pass under release 0.3.0.
+    Approval approval = Approval.findApproval(job);
+    if (approval != null && job.submission().baseline() == null) {
+      addApproval(approval);
     }
   }
 
