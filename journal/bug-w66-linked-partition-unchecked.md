@@ -16,3 +16,15 @@ Whether the filter applies to a sink ([X44](bug-x44-unselected-streaming-partiti
 **Test.** `TableLayoutTest.checksALinkedPartitionOfAStreamingSink`, `refusesALinkedPartitionOfATableFormat` and `acceptsTheSameNamedFilesOfADeltaTableAfterTheyBecomeLinks` failed in all seven cases before the fix. The tester's script passes.
 
 **Cost.** Each listed path is resolved once more; not timed. Unrelated files that are linked into a table's directory are refused through that link, as copies there already were.
+
+## A data root that is the link
+
+**Found by** an independent tester of the fix. With `--data-root sink/shard=0`, moved and linked back, a failed batch entered the snapshot: 3 rows for 2.
+
+**Cause.** `listLocations` started at the real path of the data root.
+
+**Fix.** It starts at the configured path.
+
+**Test.** `SnapshotBuilderTest.checksTheStreamingSinkAboveADataRootThatIsALink` failed before the fix. The tester's script passes.
+
+**Cost.** The links of the data root are followed once more for each listed path; not timed.

@@ -15,3 +15,15 @@
 **Test.** `CsvOptionsTest.endsTheHeaderOfEscapedTextAtACarriageReturn` and a new case of `refusesEscapedTextWithMixedLineEnds` failed before the fix. The tester's script passes.
 
 **Cost.** In this dialect, a last column name that ends in the escape `\r` loses that character too.
+
+## Lines that `--skip-lines` omits
+
+**Found by** an independent tester of the fix. A skipped line that ends in CR above LF rows took the next line with it: 2 of 3 rows, and a false key.
+
+**Cause.** `findStyle` refused only a file with a header, and examined only the last line above the rows.
+
+**Fix.** A single carriage return in any of those lines counts, with or without a header.
+
+**Test.** Both cases of `CsvOptionsTest.refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds` failed before the fix. The tester's script passes.
+
+**Cost.** In this dialect, a skipped line with a carriage return as text is refused above LF rows.

@@ -79,7 +79,7 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
     }
     for (Set<String> filePaths : paths.values()) {
       List<String> aliases = List.copyOf(filePaths);
-      aliasesByPath.put(PartitionDirectories.selectPath(aliases, table), aliases);
+      aliasesByPath.put(PartitionDirectories.selectPath(dataRoot, aliases, table), aliases);
     }
     return new Result(List.copyOf(aliasesByPath.keySet()), unmatchedPatterns, unmatchedDirectories);
   }

@@ -15,6 +15,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.InMemoryTransport;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
+import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Shard;
@@ -404,6 +405,26 @@ class SnapshotBuilderTest {
         "x-2-of-2.csv",
         "is missing");
     assertThat(buildSnapshot(3, EqualFiles.DISTINCT).countRows()).isEqualTo(3);
+  }
+
+  @Test
+  void checksTheStreamingSinkAboveADataRootThatIsALink() throws IOException {
+    Path target = Files.createDirectory(directory.resolve("disk2"));
+    Files.writeString(target.resolve("committed.csv"), HEADER);
+    Files.writeString(
+        Files.createDirectories(directory.resolve("sink/_spark_metadata")).resolve("0"),
+        "v1\n{\"path\":\"file:///sink/shard=0/committed.csv\"}");
+    var dataRoot =
+        DirectoryDataRoot.createConfined(
+            Files.createSymbolicLink(directory.resolve("sink/shard=0"), target));
+    ListFiles request = new ListFiles(List.of("*.csv"));
+    assertThat(request.listUnder(dataRoot).paths()).containsExactly("committed.csv");
+    Files.writeString(target.resolve("failed.csv"), HEADER);
+    assertRefused(
+        () -> request.listUnder(dataRoot),
+        ErrorCode.INVALID_INPUT,
+        "failed.csv",
+        "_spark_metadata");
   }
 
   @Test

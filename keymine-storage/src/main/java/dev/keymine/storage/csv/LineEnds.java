@@ -123,14 +123,14 @@ public final class LineEnds {
           if (endsLine && (!lineIsBlank || lineFeedCount < options.skipLineCount())) {
             if (++lineFeedCount <= titleLineCount) {
               titleEndsInCrlf = afterCarriageReturn;
-              titleHasInnerCarriageReturn = carriageReturnCount > (afterCarriageReturn ? 1 : 0);
+              titleHasInnerCarriageReturn |= carriageReturnCount > (afterCarriageReturn ? 1 : 0);
               carriageReturnCount = 0;
             } else {
               hasCounterexample |= !afterCarriageReturn || ++crlfCount != carriageReturnCount;
-              if (hasCounterexample && titleHasInnerCarriageReturn && hasHeader) {
+              if (hasCounterexample && titleHasInnerCarriageReturn) {
                 throw InputErrors.createInvalidInput(
                     file,
-                    "the header ends in a single carriage return, but some rows end in a line feed; convert the file to one line end, or pass --no-header if it has no header");
+                    "the header or a line that --skip-lines omits ends in a single carriage return, but some rows end in a line feed; convert the file to one line end, or pass --no-header without --skip-lines if every line is a row");
               }
               if (hasCounterexample && !titleEndsInCrlf) {
                 return Style.LINE_FEED;

@@ -79,7 +79,7 @@ public final class DirectoryDataRoot implements DataRoot {
     Path realPath = resolvePath(path);
     List<Location> locations = new ArrayList<>();
     try {
-      Path current = findRealPath(directory).resolve(parsePath(path));
+      Path current = directory.resolve(parsePath(path));
       for (int linkCount = 0; !current.equals(realPath); linkCount++) {
         if (linkCount > MAX_LINK_COUNT) {
           throw new IOException("a symbolic link was replaced while the path was resolved");

@@ -35,6 +35,13 @@ public final class GlobExpander {
   private static final int MAX_ALIAS_COUNT = 1_000_000;
 
   /**
+   * The number of nested links through which expanded directories are entered again. A chain of
+   * links between siblings would otherwise exceed the kernel's limit for one path. The files of
+   * those directories are already listed, so only additional paths are omitted.
+   */
+  private static final int MAX_ALIAS_LINK_DEPTH = 4;
+
+  /**
    * One expansion of a path. A directory is expanded again only through another link, which may lie
    * in a table, or with other partition values.
    *
@@ -61,6 +68,7 @@ public final class GlobExpander {
   private final Set<Map.Entry<Path, Integer>> expandedDirectories = new HashSet<>();
 
   private int aliasCount;
+  private int aliasLinkDepth;
 
   /** The real path of each directory that a wildcard or a recursion selected. */
   private final Map<Path, Path> enteredDirectories = new TreeMap<>();
@@ -143,9 +151,19 @@ public final class GlobExpander {
       }
       Map.Entry<Path, Integer> directory = Map.entry(realPath, segments.size());
       Visit visit = createVisit(parent, path, realPath, segments.size());
-      if (!activeDirectories.contains(directory) && visits.add(visit)) {
+      boolean isAliasLink =
+          parent != null
+              && !Objects.equals(parent.lastLink(), visit.lastLink())
+              && expandedDirectories.contains(directory);
+      int parentLinkDepth = aliasLinkDepth;
+      int linkDepth = parentLinkDepth + (isAliasLink ? 1 : 0);
+      if (linkDepth <= MAX_ALIAS_LINK_DEPTH
+          && !activeDirectories.contains(directory)
+          && visits.add(visit)) {
         activeDirectories.add(directory);
+        aliasLinkDepth = linkDepth;
         expandDirectory(path, visit, segments);
+        aliasLinkDepth = parentLinkDepth;
         activeDirectories.remove(directory);
         expandedDirectories.add(directory);
       }

@@ -225,6 +225,30 @@ class CsvOptionsTest {
         .containsExactly(List.of("1", "x"), List.of("2", "y"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds(boolean hasHeader)
+      throws IOException {
+    InputOptions options =
+        new InputOptions(
+            ",",
+            hasHeader,
+            1,
+            null,
+            Quote.NONE,
+            Escape.BACKSLASH,
+            0,
+            null,
+            LayoutRows.KEEP,
+            TableOptions.DEFAULT);
+    String body = (hasHeader ? "a,b\n" : "") + "1,x\n2,y\n1,y\n";
+    assertThat(readRows(writeFile("title\r\n" + body), options)).hasSize(3);
+    Path file = writeFile("title\r" + body);
+    assertThatThrownBy(() -> readRows(file, options))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining("convert the file to one line end");
+  }
+
   @Test
   void readsTheTextOfANullMarkerBeforeACarriageReturn() throws IOException {
     assertThat(
