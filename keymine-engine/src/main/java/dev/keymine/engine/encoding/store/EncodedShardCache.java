@@ -285,8 +285,15 @@ public final class EncodedShardCache implements AutoCloseable {
     return oldest != null;
   }
 
-  /** Releases the memory and the descriptors of the idle columns that are in files. */
-  public void expireIdle() {
+  /**
+   * Evicts idle files while there are over {@code maxColumnCount} columns. Releases the memory and
+   * the descriptors of the other idle columns that are in files.
+   */
+  public void expireIdle(long maxColumnCount) {
+    boolean evicted = true;
+    while (evicted && getColumnCount() > maxColumnCount) {
+      evicted = evictOne();
+    }
     List<ColumnFile> files;
     synchronized (this) {
       files = index.listAllFiles();

@@ -47,6 +47,9 @@ public final class EncodingOperators implements AutoCloseable {
   private static final String RUN_STATE_KEY = "encoding run";
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
 
+  /** The index of these encoded columns takes about a fifth of the heap. */
+  private static final long MAX_IDLE_COLUMN_COUNT = 2L * ColumnBudget.MAX_COLUMN_COUNT;
+
   /** Differs from the index of every {@link EncodeColumns}. */
   private static final int REGISTRATION_STEP_INDEX = -1;
 
@@ -135,7 +138,7 @@ public final class EncodingOperators implements AutoCloseable {
       while (true) {
         Thread.sleep(EXPIRY_INTERVAL);
         caches.staging().expireIdle();
-        caches.shards().expireIdle();
+        caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
         caches.segments().expireIdle();
       }
     } catch (InterruptedException e) {

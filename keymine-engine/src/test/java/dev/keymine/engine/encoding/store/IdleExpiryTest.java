@@ -2,6 +2,10 @@ package dev.keymine.engine.encoding.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.engine.encoding.ColumnHeader;
+import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodedColumn;
+import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -15,7 +19,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdleExpiryTest {
+  private static final ShardContent CONTENT =
+      new ShardContent("key", new ScanShard.Result(1, "sum", 1, new TextEvidence(false, false)));
+
   @TempDir Path path;
+
+  @Test
+  void evictsTheOldestIdleColumnsAboveTheLimit() {
+    BlockCache blocks =
+        new BlockCache(
+            new MemoryPool(1 << 20),
+            new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+    ColumnVersion version = new ColumnVersion(0, "run");
+    EncodedColumn column =
+        new EncodedColumn(
+            new ColumnHeader(version, "snapshot", new long[0]), new Encoding.Column(1, 0, 0, 0));
+    try (EncodedShardCache cache = new EncodedShardCache()) {
+      for (int age = 0; age < 4; age++) {
+        BlockStore store = blocks.createScratchStore();
+        StoredColumn stored = new StoredColumn(column, store, new BlockStore.Block[0]);
+        cache.addFile(
+            new ShardKey("age-" + age, 0),
+            new ColumnFile(CONTENT, new int[] {1}, Map.of(version, stored), store));
+        store.markIdle(2 * age * EncodedShardCache.ACTIVE_NANOS);
+      }
+
+      cache.expireIdle(2);
+      assertThat(cache.listSnapshotIds()).containsExactlyInAnyOrder("age-0", "age-1");
+      cache.expireIdle(0);
+      assertThat(cache.listSnapshotIds()).containsExactly("age-0");
+    }
+  }
 
   /** An exception would end the worker's only expiry thread. */
   @Test
@@ -26,20 +60,18 @@ class IdleExpiryTest {
     BlockCache blocks =
         new BlockCache(
             pool, new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
-    ShardContent content =
-        new ShardContent("key", new ScanShard.Result(1, "sum", 1, new TextEvidence(false, false)));
     try (EncodedShardCache cache = new EncodedShardCache()) {
       for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
         BlockStore store = blocks.createPersistentStore(Long.MAX_VALUE);
         var _ = store.append(new byte[1000]);
         cache.addFile(
             new ShardKey("snapshot", shardIndex),
-            new ColumnFile(content, new int[] {1}, Map.of(), store));
+            new ColumnFile(CONTENT, new int[] {1}, Map.of(), store));
         store.markIdle(2 * EncodedShardCache.ACTIVE_NANOS);
       }
       assertThat(pool.getReservedBytes()).isPositive();
 
-      cache.expireIdle();
+      cache.expireIdle(Long.MAX_VALUE);
 
       assertThat(cache.listSnapshotIds()).isEmpty();
       assertThat(pool.getReservedBytes()).isZero();
