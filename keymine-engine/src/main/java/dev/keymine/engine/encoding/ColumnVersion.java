@@ -17,6 +17,11 @@ public record ColumnVersion(int columnIndex, String lineage) {
   /** The end of a run's id is random. */
   private static final int SUFFIX_LENGTH = 16;
 
+  public ColumnVersion {
+    // Cached columns would otherwise keep one copy each, of up to 1 KiB.
+    lineage = lineage.intern();
+  }
+
   public ColumnVersion createChild(String runId) {
     return new ColumnVersion(columnIndex, lineage + SEPARATOR + getSuffix(runId));
   }
