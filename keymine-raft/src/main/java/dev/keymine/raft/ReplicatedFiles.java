@@ -22,7 +22,9 @@ import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,8 +34,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 
 /**
@@ -46,6 +50,7 @@ import java.util.logging.Logger;
  * if it rejoins before the commit.
  */
 public final class ReplicatedFiles {
+  private static final int COPY_RETRY_SECONDS = 2;
   private static final Logger LOGGER = Logger.getLogger(ReplicatedFiles.class.getName());
 
   /**
@@ -214,8 +219,14 @@ public final class ReplicatedFiles {
 
   private void copyToQuorum(FileReference file) {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    List<CompletableFuture<Acknowledgement>> copies =
-        config.getPeerIds().stream().map(peerId -> requestCopy(peerId, file, executor)).toList();
+    Map<String, CompletableFuture<Acknowledgement>> firstCopies = new LinkedHashMap<>();
+    config.getPeerIds().forEach(id -> firstCopies.put(id, requestCopy(id, file, executor)));
+    CompletableFuture<Boolean> firstCopiesEnded =
+        CompletableFuture.allOf(firstCopies.values().toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> true);
+    List<CompletableFuture<Acknowledgement>> copies = new ArrayList<>();
+    firstCopies.forEach((id, copy) ->
+        copies.add(retryCopy(copy, () -> requestCopy(id, file, executor), firstCopiesEnded)));
     Predicate<List<Acknowledgement>> isQuorum =
         replies -> 1 + replies.size() >= config.getQuorumSize();
     try {
@@ -245,5 +256,16 @@ public final class ReplicatedFiles {
             ? storageFailures.getFirst().getCode()
             : ErrorCode.UNAVAILABLE,
         message);
+  }
+
+  /** Repeats a failed copy until {@code end}, since a peer with a hung disk never replies. */
+  private static CompletableFuture<Acknowledgement> retryCopy(
+      CompletableFuture<Acknowledgement> copy,
+      Supplier<CompletableFuture<Acknowledgement>> request,
+      CompletableFuture<Boolean> end) {
+    return copy.exceptionallyCompose(_ ->
+        end.copy()
+            .completeOnTimeout(false, COPY_RETRY_SECONDS, TimeUnit.SECONDS)
+            .thenCompose(hasEnded -> hasEnded ? copy : retryCopy(request.get(), request, end)));
   }
 }

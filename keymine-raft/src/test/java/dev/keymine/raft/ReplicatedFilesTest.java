@@ -114,6 +114,27 @@ class ReplicatedFilesTest {
   }
 
   @Test
+  void repeatsAFailedCopyWhileTheOtherFollowerIsStalled() {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String stalledId = cluster.getOtherIds(leaderId).getFirst();
+      AtomicInteger requestCount = new AtomicInteger();
+      cluster.dropCalls(call ->
+          call.request() instanceof CopyFile
+              && (call.targetId().equals(stalledId)
+                  ? Futures.await(resumption)
+                  : requestCount.incrementAndGet() <= 2));
+
+      assertThat(CompletableFuture.supplyAsync(() -> commitFile(cluster, leaderId, CONTENT)))
+          .succeedsWithin(Duration.ofSeconds(30));
+      resumption.complete(true);
+    } finally {
+      resumption.complete(true);
+    }
+  }
+
+  @Test
   void repairsCorruptAndMissingCopiesOnRead() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       String leaderId = cluster.startAll();
