@@ -13,4 +13,8 @@ Evicting the oldest files would remove the first generations, which the newest s
 
 **Cost.** A snapshot without dictionaries encodes all shards again when it loses one, and so does its successor. After a restart, the recovered snapshots are dropped in no particular order.
 
-**Still open.** The encoded columns add about 0.08 MB a night. `ColumnBudget` lets them take over half of the heap, so a worker of 64 MB still exited, at night 440 in one run.
+**Second cause.** The encoded columns added about 0.08 MB a night, so a worker of 64 MB still exited at night 440. Idle ones are now evicted beyond twice the column limit (`IdleExpiryTest`).
+That alone changed nothing, because each column had its own copy of a long lineage, and the heap was full before the limit. With shared strings, all 800 nights of one run completed, and the live heap stayed below 43 MB.
+A table that has grown beyond twice the limit over many nights can now be refused.
+
+**Still open.** The current snapshot keeps up to 64 generations of each dictionary. The next tester ended a worker of 64 MB that way, at night 28 of a table of 600 text columns. No fix was tried, and there is no test.

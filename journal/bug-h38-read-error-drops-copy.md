@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the fix for H34.
 
-**Symptom.** A long job ran on copies after the loss of a machine. Another worker's disk returned `EIO` for 3 s. The job then stayed `held`, until that worker was restarted. No answer was wrong.
+**Symptom.** A long job ran on copies after the loss of a machine. Another worker's disk returned `EIO` for 3 s. The job then stayed `held`, until that worker was restarted. If only reads failed, the copy's file was deleted, and the restart did not help. No answer was wrong.
 
 **Cause.** `SegmentCache` removes a copy after any failed read, so that the driver has it copied again. The last copy has no source.
 
