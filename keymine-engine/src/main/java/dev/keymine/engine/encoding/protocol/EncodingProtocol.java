@@ -168,11 +168,22 @@ public final class EncodingProtocol {
       implements RelayableReply {}
 
   /**
-   * Waits until the receiver can stage {@code columnCount} columns, summed over its shards, and
-   * reserves them until the run ends. Only the first request of a run has an effect.
+   * Replaces the run's reservation with one of {@code columnCount} columns, summed over the
+   * receiver's shards, or with none if they do not fit. It does not wait, and lasts until the run
+   * ends.
    */
   public record ReserveColumns(JobTag tag, int columnCount)
-      implements Request<RunStatus>, Relayable {}
+      implements Request<ReservationReply>, Relayable {}
+
+  /** The reply to {@link ReserveColumns}. */
+  public record ReservationReply(ReservationStatus status) implements RelayableReply {}
+
+  /** Whether columns were reserved, or else what occupies the limit. */
+  public enum ReservationStatus {
+    RESERVED,
+    BLOCKED_BY_RUNS,
+    BLOCKED_BY_ENCODED_COLUMNS
+  }
 
   /**
    * The partitions of one pass that a worker has saved. They contain the values of all shards.

@@ -188,8 +188,8 @@ final class EncodingRun {
         // Otherwise each attempt of a held job would fill the limit, which other jobs need too.
         requireAllCopies();
       } else if (firstPlan) {
-        // A later plan would reserve out of order, which could deadlock.
-        participants.reserveColumns(columnCounts);
+        // A later plan would wait while its pinned shards block other runs.
+        participants.reserveColumns(columnCounts, reuse.getReusedVersions());
       }
       Set<String> activeIds = ConcurrentHashMap.newKeySet();
       balancer.clearShards();

@@ -13,10 +13,12 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.GetRunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenedRun;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.Relayable;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.StepResult;
+import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.RelayRouter;
 import dev.keymine.rpc.Request;
@@ -44,6 +46,11 @@ final class RunParticipants {
 
   /** A run below this fraction of a worker's column limit saves the round trip to reserve it. */
   private static final int UNRESERVED_COLUMN_DIVISOR = 16;
+
+  /** Exceeds the minute after which the encoded columns of a finished job can be evicted. */
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(70);
+
+  private static final Duration RESERVATION_RETRY_INTERVAL = Duration.ofMillis(200);
 
   private final RelayRouter router;
   private final JobTag tag;
@@ -104,15 +111,54 @@ final class RunParticipants {
 
   /**
    * Waits until each worker has room for its columns. Otherwise concurrent runs would each stage a
-   * part, and all fail. All runs reserve in the order of the worker ids, so they cannot deadlock.
+   * part, and all fail. A waiting run holds no reservation, so it blocks no run that fits. Throws
+   * {@code MEMORY_EXHAUSTED} if encoded columns in use leave no room for {@link #EVICTION_TIMEOUT}.
    */
-  void reserveColumns(Map<String, Long> columnCountsByWorker) {
-    new TreeMap<>(columnCountsByWorker)
-        .forEach((workerId, columnCount) -> {
-          if (columnCount > getMaxColumnCount(workerId) / UNRESERVED_COLUMN_DIVISOR) {
-            router.call(workerId, new ReserveColumns(tag, Math.toIntExact(columnCount)));
-          }
-        });
+  void reserveColumns(Map<String, Long> columnCountsByWorker, Set<ColumnVersion> reusedVersions) {
+    // All runs use the same order, so that one of two competing runs succeeds.
+    Map<String, Long> columnCounts = new TreeMap<>(columnCountsByWorker);
+    columnCounts
+        .entrySet()
+        .removeIf(entry ->
+            entry.getValue() <= getMaxColumnCount(entry.getKey()) / UNRESERVED_COLUMN_DIVISOR);
+    if (columnCounts.isEmpty()) {
+      return;
+    }
+    // Protects reusedVersions from the evictions of this reservation, and of others while it waits.
+    activateOthers(Set.of(), reusedVersions);
+    long startNanos = System.nanoTime();
+    while (true) {
+      ReservationFailure failure = tryReserveColumns(columnCounts);
+      if (failure == null) {
+        return;
+      }
+      if (failure.status() == ReservationStatus.BLOCKED_BY_RUNS) {
+        startNanos = System.nanoTime();
+      } else if (System.nanoTime() - startNanos > EVICTION_TIMEOUT.toNanos()) {
+        throw ColumnBudget.createFailure(failure.workerId(), getMaxColumnCount(failure.workerId()));
+      }
+      Futures.sleep(RESERVATION_RETRY_INTERVAL);
+    }
+  }
+
+  private record ReservationFailure(String workerId, ReservationStatus status) {}
+
+  /** Reserves on all workers of {@code columnCounts} and returns null, or reserves on none. */
+  private @Nullable ReservationFailure tryReserveColumns(Map<String, Long> columnCounts) {
+    List<String> reservedIds = new ArrayList<>();
+    for (Map.Entry<String, Long> entry : columnCounts.entrySet()) {
+      ReserveColumns request = new ReserveColumns(tag, Math.toIntExact(entry.getValue()));
+      ReservationStatus status = router.call(entry.getKey(), request).status();
+      if (status != ReservationStatus.RESERVED) {
+        Futures.runForEach(
+            reservedIds,
+            EncodingInventory.CALL_CONCURRENCY,
+            workerId -> router.call(workerId, new ReserveColumns(tag, 0)));
+        return new ReservationFailure(entry.getKey(), status);
+      }
+      reservedIds.add(entry.getKey());
+    }
+    return null;
   }
 
   ActivateRun createActivation(String workerId, Set<ColumnVersion> reusedVersions) {

@@ -1,6 +1,8 @@
 package dev.keymine.engine.encoding.staging;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.runtime.MemoryPool;
 
 /**
@@ -43,6 +45,13 @@ public final class ColumnBudget {
 
   ColumnBudget(MemoryPool pool) {
     this.pool = pool;
+  }
+
+  public static KeymineException createFailure(String workerId, long maxColumnCount) {
+    return new KeymineException(
+        ErrorCode.MEMORY_EXHAUSTED,
+        "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
+            .formatted(workerId, maxColumnCount));
   }
 
   synchronized boolean isExceeded(long encodedColumnCount) {

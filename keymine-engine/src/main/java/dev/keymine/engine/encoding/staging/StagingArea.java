@@ -3,9 +3,9 @@ package dev.keymine.engine.encoding.staging;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.Compute;
 import dev.keymine.common.ErrorCode;
-import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
@@ -45,11 +45,6 @@ public final class StagingArea implements AutoCloseable {
   private static final int MAX_PARQUET_SPLIT_BYTES = 16 << 20;
   private static final int MAX_BUFFER_BYTES = 1 << 30;
 
-  /** Exceeds the minute after which the encoded columns of a finished job can be evicted. */
-  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(70);
-
-  private static final Duration EVICTION_POLL_INTERVAL = Duration.ofMillis(200);
-
   private final WorkerContext context;
   private final BlockCache blockCache;
   private final EncodedShardCache encodedShards;
@@ -58,9 +53,7 @@ public final class StagingArea implements AutoCloseable {
   private final AtomicInteger activeScanCount = new AtomicInteger();
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
-
-  /** Not fair, so that a run that fits does not wait behind one that does not. */
-  private final Semaphore columnPermits = new Semaphore(ColumnBudget.MAX_COLUMN_COUNT);
+  private final AtomicInteger reservedColumnCount = new AtomicInteger();
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
@@ -145,34 +138,30 @@ public final class StagingArea implements AutoCloseable {
     return entry.shard.file();
   }
 
-  /**
-   * Waits until other runs and the encoded columns leave room for {@code columnCount} staged ones,
-   * which is at most {@link ColumnBudget#MAX_COLUMN_COUNT}. Throws {@code MEMORY_EXHAUSTED} if the
-   * encoded columns stay in use.
-   */
-  public void reserveColumns(int columnCount) {
-    Futures.acquirePermits(columnPermits, columnCount);
-    try {
-      long startNanos = System.nanoTime();
-      while (ColumnBudget.exceedsLimit(
-          ColumnBudget.MAX_COLUMN_COUNT - columnPermits.availablePermits(),
-          encodedShards.getColumnCount())) {
-        if (!encodedShards.evictOne()) {
-          if (System.nanoTime() - startNanos > EVICTION_TIMEOUT.toNanos()) {
-            throw createBudgetFailure();
-          }
-          Futures.sleep(EVICTION_POLL_INTERVAL);
-        }
+  /** Reserves {@code columnCount} staged columns if they fit once idle encoded ones are evicted. */
+  public ReservationStatus tryReserveColumns(int columnCount) {
+    while (true) {
+      int otherCount = reservedColumnCount.get();
+      long totalCount = (long) otherCount + columnCount;
+      if (totalCount > ColumnBudget.MAX_COLUMN_COUNT) {
+        return ReservationStatus.BLOCKED_BY_RUNS;
       }
-    } catch (RuntimeException | Error e) {
-      releaseColumns(columnCount);
-      throw e;
+      long encodedCount = encodedShards.getColumnCount();
+      if (!ColumnBudget.exceedsLimit(totalCount, encodedCount)) {
+        if (reservedColumnCount.compareAndSet(otherCount, (int) totalCount)) {
+          return ReservationStatus.RESERVED;
+        }
+      } else if (!encodedShards.evictOne()) {
+        return ColumnBudget.exceedsLimit(columnCount, encodedCount)
+            ? ReservationStatus.BLOCKED_BY_ENCODED_COLUMNS
+            : ReservationStatus.BLOCKED_BY_RUNS;
+      }
     }
   }
 
-  /** Ends a reservation of {@link #reserveColumns}. */
+  /** Ends a reservation of {@link #tryReserveColumns}. */
   public void releaseColumns(int columnCount) {
-    columnPermits.release(columnCount);
+    reservedColumnCount.addAndGet(-columnCount);
   }
 
   /**
@@ -219,16 +208,9 @@ public final class StagingArea implements AutoCloseable {
     }
     if (!evictForColumnBudget()) {
       unpin(entry, true);
-      throw createBudgetFailure();
+      throw ColumnBudget.createFailure(context.config().workerId(), ColumnBudget.MAX_COLUMN_COUNT);
     }
     return entry;
-  }
-
-  private KeymineException createBudgetFailure() {
-    return new KeymineException(
-        ErrorCode.MEMORY_EXHAUSTED,
-        "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
-            .formatted(context.config().workerId(), ColumnBudget.MAX_COLUMN_COUNT));
   }
 
   /**

@@ -19,6 +19,8 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerReply;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationReply;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
@@ -77,9 +79,6 @@ final class RunState implements JobRegistry.Resource {
   private final Semaphore scanPermits;
   private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
   private final Map<ColumnVersion, ColumnHeader> headersByVersion = new ConcurrentHashMap<>();
-
-  /** Makes a repeated {@link ReserveColumns} wait for the first. */
-  private final Semaphore reservationPermit = new Semaphore(1);
 
   /** Null until the state is activated. */
   private volatile @Nullable Set<ColumnVersion> reusedVersions;
@@ -265,25 +264,22 @@ final class RunState implements JobRegistry.Resource {
     return headersByVersion.computeIfAbsent(header.version(), _ -> header);
   }
 
-  RunStatus reserveColumns(ReserveColumns request) {
-    Futures.runWithPermits(reservationPermit, 1, () -> reserveColumnsOnce(request.columnCount()));
-    return getStatus();
+  synchronized ReservationReply reserveColumns(ReserveColumns request) {
+    checkActive();
+    releaseColumns();
+    ReservationStatus status =
+        request.columnCount() == 0
+            ? ReservationStatus.RESERVED
+            : caches.staging().tryReserveColumns(request.columnCount());
+    if (status == ReservationStatus.RESERVED) {
+      reservedColumnCount = request.columnCount();
+    }
+    return new ReservationReply(status);
   }
 
-  private void reserveColumnsOnce(int columnCount) {
-    synchronized (this) {
-      if (reservedColumnCount > 0) {
-        return;
-      }
-    }
-    caches.staging().reserveColumns(columnCount);
-    synchronized (this) {
-      if (closed) {
-        caches.staging().releaseColumns(columnCount);
-        throw createLostFailure();
-      }
-      reservedColumnCount = columnCount;
-    }
+  private synchronized void releaseColumns() {
+    caches.staging().releaseColumns(reservedColumnCount);
+    reservedColumnCount = 0;
   }
 
   ShardSummary prepareShard(PrepareShard request) {
@@ -413,8 +409,7 @@ final class RunState implements JobRegistry.Resource {
       }
     }
     pinnedShards.clear();
-    caches.staging().releaseColumns(reservedColumnCount);
-    reservedColumnCount = 0;
+    releaseColumns();
   }
 
   @Override

@@ -54,6 +54,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -63,6 +64,7 @@ final class TestCluster implements Transport, AutoCloseable {
 
   private final Path directory;
   private final Settings settings;
+  private final UnaryOperator<Transport> transportDecorator;
   private final InMemoryTransport network = new InMemoryTransport();
   private final Map<String, Worker> workers = new ConcurrentHashMap<>();
   private final Map<Class<?>, AtomicInteger> requestCounts = new ConcurrentHashMap<>();
@@ -82,6 +84,15 @@ final class TestCluster implements Transport, AutoCloseable {
   record Worker(WorkerContext context, EncodingOperators operators, RequestRouter router) {}
 
   TestCluster(Path directory, int workerCount, Settings settings) {
+    this(directory, workerCount, settings, UnaryOperator.identity());
+  }
+
+  TestCluster(
+      Path directory,
+      int workerCount,
+      Settings settings,
+      UnaryOperator<Transport> transportDecorator) {
+    this.transportDecorator = transportDecorator;
     this.directory = directory;
     this.settings = settings;
     for (int i = 0; i < workerCount; i++) {
@@ -102,7 +113,7 @@ final class TestCluster implements Transport, AutoCloseable {
     WorkerContext context =
         new WorkerContext(
             config,
-            createTransport(workerId),
+            transportDecorator.apply(createTransport(workerId)),
             DirectoryDataRoot.createConfined(directory),
             new ComputePool(2),
             new MemoryPool(settings.memoryBytes()),
