@@ -46,9 +46,32 @@ Each row is one run on a loaded machine, and all its jobs finished. Jobs on 1,02
 
 ## Cost
 
-- A run that reserves takes one more round trip to each such worker, in turn. It waits for other runs without a timeout of its own, and regardless of priority.
+- A run that reserves takes one more round trip to all of its workers, and then one to each such worker, in turn. It waits for other runs without a timeout of its own, and regardless of priority.
 - Near the limit, a job still waits until earlier tables' columns have been idle for a minute: the fourth table of 800 files took 54 s, the third 8 s.
   If running jobs keep those columns in use, each attempt now takes 70 s, so by the retry policy the job ends with `out_of_memory` after about ten minutes instead of two.
 - Beyond the table budget, more columns of small files are staged as templates or raw values. On four workers with 500 files of random words each, a job took 10-13 s, against 9-13 s before (three runs each). Large tables were not timed.
 
 **Still outside the pool.** The index of the encoded columns, at about 300 bytes each, while no shards are staged.
+
+## Two regressions of the fix
+
+A second independent tester found both, without any fault. L is a worker's column limit.
+
+| Symptom | Cause | Fix | The tester's script, one run |
+|---|---|---|---|
+| The job on a table of 1.5 L that had grown by 0.8 L failed with `limit_exceeded`, if other tables had been profiled since its snapshot | The run reserved before it was activated, so it evicted the columns that it reused | It activates all of its workers first | Complete in 4.3 s |
+| A job of 0.1 L that fitted timed out behind two jobs of 0.85 L that did not | A waiting run held its reservation, on that worker and on the earlier ones | `ReserveColumns` does not wait. After a refusal, the run releases all of its reservations and tries again in 200 ms | Complete in 0.7 s |
+
+Both tests of `ColumnReservationTest` fail without these fixes.
+
+## Still open
+
+The same tester exhausted a heap of 256 MB below the limit, in two ways:
+
+- Two tables of 1,000 files of 60 columns and 300 rows of 16-letter words. The second fails; before the fix, the first did. With 64 MB, three tables of 0.4 L suffice.
+  `ManySmallFilesTest.completesTwoTablesOfTextJustBelowTheLimit` is an expected failure. A histogram has 20,414 cache files for 60,000 encoded columns, and the limit does not count files.
+- Two tables of 20,000 files of 3 columns. The limit does not count the stores, maps and schema of each shard. The comparison with the build before the fix was inconclusive.
+
+**Failed attempt.** Each staged shard and each encoded file counted as at least 10 columns, and staged columns reserved three times their size and evicted blocks for it.
+The narrow files were then refused. The second table of text stayed at 170 MiB, but its job had not finished after 90 s, and a worker of 64 MB still stopped answering.
+By the code, a resumed run's own files of few columns could also have filled the limit, so the change was dropped.
