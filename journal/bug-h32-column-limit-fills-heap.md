@@ -73,5 +73,5 @@ The same tester exhausted a heap of 256 MB below the limit, in two ways:
 - Two tables of 20,000 files of 3 columns. The limit does not count the stores, maps and schema of each shard. The comparison with the build before the fix was inconclusive.
 
 **Failed attempt.** Each staged shard and each encoded file counted as at least 10 columns, and staged columns reserved three times their size and evicted blocks for it.
-The narrow files were then refused. The second table of text stayed at 170 MiB, but its job had not finished after 90 s, and a worker of 64 MB still stopped answering.
+The narrow files were then refused. The second table of text stayed at 170 MiB, and its job completed in 102 s (one run), but a worker of 64 MB still stopped answering.
 By the code, a resumed run's own files of few columns could also have filled the limit, so the change was dropped.
