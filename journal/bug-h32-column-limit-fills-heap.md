@@ -69,7 +69,8 @@ Both tests of `ColumnReservationTest` fail without these fixes.
 The same tester exhausted a heap of 256 MB below the limit, in two ways:
 
 - Two tables of 1,000 files of 60 columns and 300 rows of 16-letter words. The second fails; before the fix, the first did. With 64 MB, three tables of 0.4 L suffice.
-  `ManySmallFilesTest.completesTwoTablesOfTextJustBelowTheLimit` is an expected failure. A histogram has 20,414 cache files for 60,000 encoded columns, and the limit does not count files.
+  The expected failure of commit 1b6b2746 was withdrawn. Under load it failed 6 of 6 times, but only 3 with the expected error: once the worker was down, and twice the test timed out.
+  A histogram has 20,414 cache files for 60,000 encoded columns, and the limit does not count files.
 - Two tables of 20,000 files of 3 columns. The limit does not count the stores, maps and schema of each shard. The comparison with the build before the fix was inconclusive.
 
 **Failed attempt.** Each staged shard and each encoded file counted as at least 10 columns, and staged columns reserved three times their size and evicted blocks for it.

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.cli.cluster.ClusterSettings;
 import dev.keymine.cli.cluster.LocalCluster;
 import dev.keymine.client.ClientConfig;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +31,14 @@ class ManySmallFilesTest {
     for (int i = 0; i < TABLE_COUNT; i++) {
       writeTable(dataRoot.resolve("worker-0/below" + i), 1000);
     }
-    try (ClusterFixture fixture = startCluster(directory, dataRoot)) {
+    LocalCluster cluster =
+        LocalCluster.create(
+            directory.resolve("cluster"),
+            new ClusterSettings(1, 1, dataRoot, false, 256 << 20, 0, 2, false));
+    cluster.bindToCurrentProcess();
+    cluster.startNodes();
+    try (ClusterFixture fixture =
+        new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null))) {
       fixture.runCommand("snapshot", "create", "above", "--path", "above").assertSuccess();
       CommandResult refusal = fixture.runCommand("job", "submit", "above", "--wait");
       assertThat(refusal.exitStatus()).isNotZero();
@@ -46,40 +51,6 @@ class ManySmallFilesTest {
     }
   }
 
-  @Test
-  @ExpectedFailure(bug = "H32", message = "OutOfMemoryError")
-  void completesTwoTablesOfTextJustBelowTheLimit(@TempDir Path directory) throws IOException {
-    Path dataRoot = directory.resolve("data");
-    for (int i = 0; i < 2; i++) {
-      writeTable(
-          dataRoot.resolve("worker-0/text" + i),
-          1000,
-          COLUMN_COUNT,
-          300,
-          ManySmallFilesTest::generateWord);
-    }
-    try (ClusterFixture fixture = startCluster(directory, dataRoot)) {
-      assertKeyIsFound(fixture, "text0");
-      assertKeyIsFound(fixture, "text1");
-    }
-  }
-
-  /** Returns one of a million words of 16 letters. */
-  private static String generateWord(Random random) {
-    int[] letters = new Random(random.nextInt(1_000_000)).ints(16, 'a', 'z' + 1).toArray();
-    return new String(letters, 0, letters.length);
-  }
-
-  private static ClusterFixture startCluster(Path directory, Path dataRoot) throws IOException {
-    LocalCluster cluster =
-        LocalCluster.create(
-            directory.resolve("cluster"),
-            new ClusterSettings(1, 1, dataRoot, false, 256 << 20, 0, 2, false));
-    cluster.bindToCurrentProcess();
-    cluster.startNodes();
-    return new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null));
-  }
-
   private static void assertKeyIsFound(ClusterFixture fixture, String name) {
     fixture.runCommand("snapshot", "create", name, "--path", name).assertSuccess();
     String jobId =
@@ -89,34 +60,22 @@ class ManySmallFilesTest {
         .containsExactly("key,\"c0\",1,");
   }
 
-  private static void writeTable(Path directory, int fileCount) throws IOException {
-    writeTable(
-        directory, fileCount, COLUMN_COUNT, ROWS_PER_FILE, random -> "w" + random.nextInt(1000));
-  }
-
   /** Only the first column is unique. */
-  private static void writeTable(
-      Path directory,
-      int fileCount,
-      int columnCount,
-      int rowsPerFile,
-      Function<Random, String> generateValue)
-      throws IOException {
+  private static void writeTable(Path directory, int fileCount) throws IOException {
     Random random = new Random(directory.getFileName().toString().hashCode());
     Files.createDirectories(directory);
     for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
-      StringBuilder text = new StringBuilder(formatRow(columnCount, column -> "c" + column));
-      for (int row = 0; row < rowsPerFile; row++) {
-        String id = Integer.toString(fileIndex * rowsPerFile + row);
-        text.append(
-            formatRow(columnCount, column -> column == 0 ? id : generateValue.apply(random)));
+      StringBuilder text = new StringBuilder(formatRow(column -> "c" + column));
+      for (int row = 0; row < ROWS_PER_FILE; row++) {
+        String id = Integer.toString(fileIndex * ROWS_PER_FILE + row);
+        text.append(formatRow(column -> column == 0 ? id : "w" + random.nextInt(1000)));
       }
       Files.writeString(directory.resolve(fileIndex + ".csv"), text);
     }
   }
 
-  private static String formatRow(int columnCount, IntFunction<String> formatField) {
-    return IntStream.range(0, columnCount)
+  private static String formatRow(IntFunction<String> formatField) {
+    return IntStream.range(0, COLUMN_COUNT)
         .mapToObj(formatField)
         .collect(Collectors.joining(",", "", "\n"));
   }
