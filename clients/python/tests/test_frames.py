@@ -79,6 +79,20 @@ def test_refuses_duckdb_times_with_an_offset(expression: str) -> None:
         read_columns(relation)
 
 
+def test_reads_all_rows_of_a_duckdb_relation_after_a_fetch() -> None:
+    relation = duckdb.sql('SELECT range AS "a""", -range AS "A""" FROM range(3)')
+    assert relation.fetchone() == (0, 0)
+    assert read_columns(relation) == {'a"': [0, 1, 2], 'A"': [0, -1, -2]}
+    assert relation.fetchone() == (1, -1)
+
+
+@pytest.mark.parametrize("type_name", ["UHUGEINT", "BIGNUM"])
+def test_stores_wide_duckdb_integers_as_text(type_name: str) -> None:
+    text = str(2**128 - 1)
+    relation = duckdb.sql(f"SELECT '{text}'::{type_name} AS id, {{'id': id, 'count': 1}} AS parent")
+    assert read_columns(relation) == {"id": [text], "parent.id": [text], "parent.count": [1]}
+
+
 def test_stores_categories_of_intervals_as_text() -> None:
     frame = pandas.DataFrame({"band": pandas.cut([1, 5, 2, 99], [0, 2, 9])})
     assert read_columns(frame) == {"band": ["(0, 2]", "(2, 9]", "(0, 2]", None]}

@@ -3,8 +3,44 @@
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+# The stream makes a UHUGEINT from 2^127 negative, and has the internal bytes of a BIGNUM (VARINT).
+_WIDE_INTEGER_TYPE_IDS = {"uhugeint", "bignum", "varint"}
 
-def check_types(relation: Any) -> None:
+
+def create_stream(relation: Any) -> Any:
+    """Returns a new relation whose Arrow stream has all rows and values of ``relation``.
+
+    The stream of ``relation`` itself would continue after the rows that were fetched from it.
+    """
+    _check_types(relation)
+    expressions = []
+    for index, (name, column_type) in enumerate(zip(relation.columns, relation.types, strict=True)):
+        cast = f"::{_format_stream_type(column_type)}" if _has_wide_integer(column_type) else ""
+        expressions.append(f"#{index + 1}{cast} AS {_quote_name(name)}")
+    return relation.select(", ".join(expressions))
+
+
+def _has_wide_integer(column_type: Any) -> bool:
+    fields = _flatten_structs([("", column_type)])
+    return any(field_type.id in _WIDE_INTEGER_TYPE_IDS for _, field_type in fields)
+
+
+def _format_stream_type(field_type: Any) -> str:
+    """Returns the SQL of ``field_type``, with text in place of each wide integer."""
+    if field_type.id == "struct":
+        fields = (
+            f"{_quote_name(name)} {_format_stream_type(child)}"
+            for name, child in field_type.children
+        )
+        return f"STRUCT({', '.join(fields)})"
+    return "VARCHAR" if field_type.id in _WIDE_INTEGER_TYPE_IDS else str(field_type)
+
+
+def _quote_name(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def _check_types(relation: Any) -> None:
     """Raises if the Arrow stream of ``relation`` would make distinct values equal."""
     for name, field_type in _list_fields(relation):
         if field_type.id == "time with time zone":

@@ -101,7 +101,7 @@ def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
         from keymine import arrow_tables
 
         if isinstance(table, DuckDbRelation):
-            duckdb_relations.check_types(table)
+            table = duckdb_relations.create_stream(table)
         arrow_tables.write_stream(table, path)
     else:
         raise TypeError(
