@@ -5,6 +5,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.service.LeaderRedirectException;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.EofException;
 import org.jspecify.annotations.Nullable;
 
 /** The status and the body that report a failure. */
@@ -22,6 +23,12 @@ record ErrorResponse(int status, JsonObject body) {
       }
       case HttpException refusal ->
           create(refusal.getStatus(), refusal.getCode(), refusal.getMessage());
+      // The connection is closing, as when this coordinator exits. Another one can answer.
+      case EofException _ ->
+          create(
+              HttpStatus.SERVICE_UNAVAILABLE_503,
+              ErrorCode.UNAVAILABLE,
+              "The connection was closed during the request");
       default -> {
         KeymineException classified = KeymineException.from(failure);
         yield create(
