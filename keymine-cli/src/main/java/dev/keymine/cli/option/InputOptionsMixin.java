@@ -8,6 +8,8 @@ import dev.keymine.storage.spi.CsvDialect.Quote;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.TableOptions;
 import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Model.ArgSpec;
 
 /** How files are read. What is not given is decided from the files. */
 public final class InputOptionsMixin extends OptionGroup {
@@ -114,6 +116,22 @@ public final class InputOptionsMixin extends OptionGroup {
 
   public void reportSkippedLines(JsonObject snapshot, JobReporter reporter) {
     reportSkippedLines(snapshot.getObject("csv_dialect").getInt("skip_lines", 0, 0), reporter);
+  }
+
+  /** Returns the options that apply only to CSV files. */
+  public List<ArgSpec> listCsvOptions() {
+    return Stream.of(
+            delimiter,
+            header,
+            skipLineCount,
+            nullValue,
+            quote,
+            escape,
+            skipFooterLineCount,
+            encoding,
+            layoutRows)
+        .map(OptionValue::specification)
+        .toList();
   }
 
   public InputOptions toInputOptions() {

@@ -117,7 +117,9 @@ public final class CheckCommand extends BaseCommand {
         .printLine(
             json
                 ? result.report().format()
-                : CheckText.formatSummary(result.report(), job.listTableArguments(getCommandLine()))
+                : CheckText.formatSummary(
+                        result.report(),
+                        listing -> job.listTableArguments(getCommandLine(), listing))
                     .stripTrailing());
     return result.getExitStatus();
   }

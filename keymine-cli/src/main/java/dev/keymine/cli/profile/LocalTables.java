@@ -148,13 +148,16 @@ record LocalTables(LocalEngine engine, InputOptionsMixin inputOptions, JobReport
 
   /** The CSV options of a job on several tables are meant for those that are CSV. */
   private static InputOptions fitFormat(InputOptions options, List<String> patterns) {
-    boolean isParquet =
-        options.hasCsvOptions()
-            && (TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns)
-                || (!InputFiles.namesSharedTable(patterns)
-                    && ShardReaders.isParquet(
-                        new LocalFile(Path.of(InputFiles.listFiles(patterns).getFirst())))));
-    return isParquet ? InputOptions.DEFAULT.withTable(options.table()) : options;
+    return options.hasCsvOptions() && isParquet(patterns)
+        ? InputOptions.DEFAULT.withTable(options.table())
+        : options;
+  }
+
+  static boolean isParquet(List<String> patterns) {
+    return TableDirectories.isLocalTable(DirectoryDataRoot.createUnconfined(), patterns)
+        || (!InputFiles.namesSharedTable(patterns)
+            && ShardReaders.isParquet(
+                new LocalFile(Path.of(InputFiles.listFiles(patterns).getFirst()))));
   }
 
   private List<List<String>> findRealKeys(Snapshot snapshot, long timeoutMillis) {

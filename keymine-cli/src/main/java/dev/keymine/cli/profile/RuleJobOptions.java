@@ -54,15 +54,22 @@ final class RuleJobOptions {
     return submit.toJobOptions(task.set("nulls", nulls));
   }
 
-  /** Returns those of the command's arguments that name the table, and the cluster that has it. */
-  List<String> listTableArguments(CommandLine command) {
+  /**
+   * Returns those of the command's arguments that name the table of {@code listing}, and the
+   * cluster that has it.
+   */
+  List<String> listTableArguments(CommandLine command, JsonObject listing) {
     List<String> arguments =
         new ArrayList<>(snapshotName == null ? patterns : List.of("--snapshot", snapshotName));
     CommandSpec tableOptions = CommandSpec.forAnnotatedObject(new ClientOptions());
-    new InputOptionsMixin().addOptionsTo(tableOptions);
+    InputOptionsMixin inputOptions = new InputOptionsMixin();
+    inputOptions.addOptionsTo(tableOptions);
     Set<String> optionNames = tableOptions.optionsMap().keySet();
     command.getParseResult().matchedOptionsSet().stream()
         .filter(option -> optionNames.contains(option.longestName()))
+        .filter(option ->
+            !inputOptions.listCsvOptions().contains(tableOptions.findOption(option.longestName()))
+                || readsCsv(listing))
         .forEach(option -> {
           if (option.typeInfo().isBoolean()) {
             String name = option.longestName();
@@ -75,6 +82,15 @@ final class RuleJobOptions {
           }
         });
     return arguments;
+  }
+
+  /** A listing without a CSV table refuses the CSV options of the contract's other tables. */
+  private boolean readsCsv(JsonObject listing) {
+    String referencedPath =
+        listing.getObject("violations").getObject("references").findString("snapshot");
+    return isLocal()
+        && (!LocalTables.isParquet(patterns)
+            || (referencedPath != null && !LocalTables.isParquet(List.of(referencedPath))));
   }
 
   boolean isLocal() {

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLOutputFactory;
@@ -37,11 +38,15 @@ public final class CheckText {
   }
 
   static String formatSummary(JsonObject report) {
-    return formatSummary(report, listSnapshotArguments(report));
+    return formatSummary(report, _ -> listSnapshotArguments(report));
   }
 
-  /** {@code tableArguments} name the table in the commands that list the rows of broken rules. */
-  public static String formatSummary(JsonObject report, List<String> tableArguments) {
+  /**
+   * {@code tableArguments} gives the arguments that name the table in the command for a broken
+   * rule's listing.
+   */
+  public static String formatSummary(
+      JsonObject report, Function<JsonObject, List<String>> tableArguments) {
     List<JsonObject> checks = report.getObjects("checks");
     StringBuilder text = new StringBuilder();
     for (JsonObject check : checks) {
@@ -125,7 +130,7 @@ public final class CheckText {
     }
     Stream<String> positions = formatPublicPositions(check.getObjects("witness"));
     xml.writeCharacters(
-        Stream.concat(positions, formatCommand(check, listSnapshotArguments(report)))
+        Stream.concat(positions, formatCommand(check, _ -> listSnapshotArguments(report)))
             .collect(Collectors.joining("\n")));
     xml.writeEndElement();
   }
@@ -167,10 +172,16 @@ public final class CheckText {
   }
 
   /** Returns the command that lists the rows of a broken rule, or nothing. */
-  private static Stream<String> formatCommand(JsonObject check, List<String> tableArguments) {
-    return check.getBoolean("passed") || !check.hasValue("listing") || tableArguments.isEmpty()
+  private static Stream<String> formatCommand(
+      JsonObject check, Function<JsonObject, List<String>> tableArguments) {
+    if (check.getBoolean("passed") || !check.hasValue("listing")) {
+      return Stream.of();
+    }
+    JsonObject listing = check.getObject("listing");
+    List<String> arguments = tableArguments.apply(listing);
+    return arguments.isEmpty()
         ? Stream.of()
-        : Stream.of(ListingCommand.formatCommand(tableArguments, check.getObject("listing")));
+        : Stream.of(ListingCommand.formatCommand(arguments, listing));
   }
 
   private static String formatNamedRule(JsonObject check, JsonObject report) {
