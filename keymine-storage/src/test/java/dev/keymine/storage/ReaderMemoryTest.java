@@ -13,6 +13,7 @@ import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.SmallHeap;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -57,26 +58,7 @@ class ReaderMemoryTest {
   }
 
   private String runScans(String kind) throws Exception {
-    Path log = directory.resolve("log");
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-Xmx128m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Scans.class.getName(),
-                directory.toString(),
-                kind)
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
-    return Files.readString(log).strip();
+    return SmallHeap.runMain(directory, "128m", Scans.class, directory.toString(), kind);
   }
 
   static final class Scans {

@@ -4,34 +4,77 @@ import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.Encoding;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
-import dev.keymine.storage.spi.ShardLocation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Which workers have which versions of one column, for which shards. Not thread-safe. */
+/** Which copies of the shards have which versions of one column. Not thread-safe. */
 final class ColumnHoldings {
-  private final Map<ColumnVersion, List<Holding>> holdingsByVersion = new HashMap<>();
+  private final Map<ColumnVersion, Holding> holdingsByVersion = new HashMap<>();
 
-  /** What one worker has of one version. */
-  private record Holding(String workerId, CachedColumn column, BitSet copies) {}
+  /**
+   * The copies that have one version. It keeps no object for a worker or a copy, since 1,000
+   * workers have 60,000 of those for 60 columns.
+   */
+  private static final class Holding {
+    private static final int ENTRY_LENGTH = 5;
 
-  /** Adds a worker's {@code column}, which {@code copies} of the snapshot's shards have. */
-  void addColumn(String workerId, CachedColumn column, BitSet copies) {
+    final ColumnHeader header;
+    final BitSet copies = new BitSet();
+
+    /** The copies that have the version from an earlier snapshot. */
+    final BitSet adoptedCopies = new BitSet();
+
+    /** For each copy, its index and the fields of its {@link Encoding.Column}. */
+    private long[] entries = new long[ENTRY_LENGTH];
+
+    private int length;
+
+    Holding(ColumnHeader header) {
+      this.header = header;
+    }
+
+    void addCopy(int copyIndex, Encoding.Column statistics, boolean isAdopted) {
+      copies.set(copyIndex);
+      adoptedCopies.set(copyIndex, isAdopted);
+      if (length == entries.length) {
+        entries = Arrays.copyOf(entries, 2 * length);
+      }
+      entries[length++] = copyIndex;
+      entries[length++] = statistics.codeBits();
+      entries[length++] = statistics.nullCount();
+      entries[length++] = statistics.valueBytes();
+      entries[length++] = statistics.maxValueBytes();
+    }
+
+    void forEachCopy(ObjIntConsumer<Encoding.Column> action) {
+      for (int i = 0; i < length; i += ENTRY_LENGTH) {
+        action.accept(
+            new Encoding.Column(
+                (int) entries[i + 1], entries[i + 2], entries[i + 3], (int) entries[i + 4]),
+            (int) entries[i]);
+      }
+    }
+  }
+
+  /** Records that the copy {@code copyIndex} has the version of {@code header}. */
+  void addCopy(ColumnHeader header, int copyIndex, Encoding.Column statistics, boolean isAdopted) {
     holdingsByVersion
-        .computeIfAbsent(column.header().version(), _ -> new ArrayList<>())
-        .add(new Holding(workerId, column, copies));
+        .computeIfAbsent(header.version(), _ -> new Holding(header))
+        .addCopy(copyIndex, statistics, isAdopted);
   }
 
   /** Returns the header of each version, the oldest first. */
   List<ColumnHeader> listHeaders() {
     return holdingsByVersion.values().stream()
-        .map(holdings -> holdings.getFirst().column.header())
+        .map(holding -> holding.header)
         .sorted(Comparator.comparing(header -> header.version().lineage()))
         .toList();
   }
@@ -43,37 +86,39 @@ final class ColumnHoldings {
     return copies;
   }
 
-  /** Returns the version of {@code header} at {@code locations}, or null if none of them has it. */
+  /**
+   * Returns the version of {@code header} in the selected copies, or null if none of them has it.
+   *
+   * @param shardIndexesByCopy has one copy of every shard
+   */
   CachedSelection.@Nullable Column selectColumn(
-      ColumnHeader header, String snapshotId, List<ShardLocation> locations) {
+      ColumnHeader header, Map<Integer, Integer> shardIndexesByCopy) {
     BitSet missingShards = new BitSet();
-    missingShards.set(0, locations.size());
+    missingShards.set(0, shardIndexesByCopy.size());
     BitSet adoptedShards = new BitSet();
-    Encoding.Column statistics = null;
+    List<Encoding.Column> selected = new ArrayList<>();
     for (Holding holding : listHoldings(header.version())) {
-      List<Integer> shardIndexes = holding.column.shardIndexes();
-      for (int i = 0; i < shardIndexes.size(); i++) {
-        int shardIndex = shardIndexes.get(i);
-        if (missingShards.get(shardIndex)
-            && locations.get(shardIndex).workerId().equals(holding.workerId)) {
+      holding.forEachCopy((statistics, copyIndex) -> {
+        Integer shardIndex = shardIndexesByCopy.get(copyIndex);
+        if (shardIndex != null && missingShards.get(shardIndex)) {
           missingShards.clear(shardIndex);
-          adoptedShards.set(shardIndex, !holding.column.header().snapshotId().equals(snapshotId));
-          Encoding.Column added = holding.column.getStatistics(i);
-          statistics = statistics == null ? added : statistics.merge(added);
+          adoptedShards.set(shardIndex, holding.adoptedCopies.get(copyIndex));
+          selected.add(statistics);
         }
-      }
+      });
     }
-    return statistics == null
-        ? null
-        : new CachedSelection.Column(
-            new EncodedColumn(header, statistics), missingShards, adoptedShards);
+    return selected.stream()
+        .reduce(Encoding.Column::merge)
+        .map(statistics ->
+            new CachedSelection.Column(
+                new EncodedColumn(header, statistics), missingShards, adoptedShards))
+        .orElse(null);
   }
 
   private List<Holding> listHoldings(ColumnVersion version) {
-    List<Holding> holdings = new ArrayList<>();
-    for (ColumnVersion generation : version.listGenerations()) {
-      holdings.addAll(holdingsByVersion.getOrDefault(generation, List.of()));
-    }
-    return holdings;
+    return version.listGenerations().stream()
+        .map(holdingsByVersion::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

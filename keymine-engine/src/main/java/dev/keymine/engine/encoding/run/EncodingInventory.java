@@ -43,6 +43,9 @@ final class EncodingInventory {
   /** The number of workers that one process calls at a time. */
   static final int CALL_CONCURRENCY = 256;
 
+  /** The same for {@link ListColumns}, whose reply takes about 340 bytes for each column. */
+  static final int LISTING_CONCURRENCY = 64;
+
   private static final String RUN_ID_PREFIX = "encoding-";
   private static final int GENERATION_DIGIT_COUNT = 8;
 
@@ -91,12 +94,12 @@ final class EncodingInventory {
           }
         };
     List<String> holderIds = inventory.listHolders();
-    Futures.runForEach(holderIds, CALL_CONCURRENCY, askWorker);
+    Futures.runForEach(holderIds, LISTING_CONCURRENCY, askWorker);
     if (inventory.hasOnlyAdoptedColumns()) {
       // The newest version of a donor may be on a worker that has no shard of this snapshot.
       Set<String> otherIds = new TreeSet<>(inventory.liveWorkers.keySet());
       holderIds.forEach(otherIds::remove);
-      Futures.runForEach(List.copyOf(otherIds), CALL_CONCURRENCY, askWorker);
+      Futures.runForEach(List.copyOf(otherIds), LISTING_CONCURRENCY, askWorker);
     }
     return inventory;
   }
@@ -107,15 +110,20 @@ final class EncodingInventory {
     }
     reply.donorHeaders().forEach(header -> donorHeaders.put(header.version(), header));
     for (CachedColumn cached : reply.columns()) {
-      // A cache that was copied from another worker has shards that the manifest places elsewhere.
-      BitSet copies = new BitSet();
-      cached.shardIndexes().stream()
-          .filter(i -> hasCopy(i, workerId))
-          .forEach(i -> copies.set(getCopyIndex(i, workerId)));
-      if (!copies.isEmpty()) {
-        holdingsByColumn
-            .computeIfAbsent(cached.header().version().columnIndex(), _ -> new ColumnHoldings())
-            .addColumn(workerId, cached, copies);
+      ColumnHeader header = cached.header();
+      for (int i = 0; i < cached.shardIndexes().size(); i++) {
+        int shardIndex = cached.shardIndexes().get(i);
+        // A cache that was copied from another worker has shards that the manifest places
+        // elsewhere.
+        if (hasCopy(shardIndex, workerId)) {
+          holdingsByColumn
+              .computeIfAbsent(header.version().columnIndex(), _ -> new ColumnHoldings())
+              .addCopy(
+                  header,
+                  getCopyIndex(shardIndex, workerId),
+                  cached.getStatistics(i),
+                  /* isAdopted= */ !header.snapshotId().equals(snapshot.id()));
+        }
       }
     }
   }
@@ -238,12 +246,16 @@ final class EncodingInventory {
     }
     List<ShardLocation> locations =
         ShardAssignment.orderByLoad(snapshot, candidates).stream().map(List::getFirst).toList();
+    Map<Integer, Integer> shardIndexesByCopy = new HashMap<>();
+    for (int i = 0; i < locations.size(); i++) {
+      shardIndexesByCopy.put(getCopyIndex(i, locations.get(i).workerId()), i);
+    }
     Map<Integer, CachedSelection.Column> columns = new HashMap<>();
     for (Holdings holdings : versions) {
       int columnIndex = holdings.header().version().columnIndex();
       CachedSelection.Column column =
           Objects.requireNonNull(holdingsByColumn.get(columnIndex))
-              .selectColumn(holdings.header(), snapshot.id(), locations);
+              .selectColumn(holdings.header(), shardIndexesByCopy);
       if (column != null) {
         columns.put(columnIndex, column);
       }

@@ -4,7 +4,6 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.Encoding;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ListColumns;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.job.WorkerCapacity;
@@ -74,18 +73,11 @@ final class SharedPlacement {
    * or else at the one with the fewest bytes.
    */
   private Snapshot placeShards(Set<String> failedShardIds) {
-    Map<String, CachedColumns> replies = listCachedColumns();
+    Map<String, List<Integer>> replies = listCachedShards();
     Map<Integer, Set<String>> holdersByShard = new HashMap<>();
-    replies.forEach((workerId, reply) ->
-        reply
-            .columns()
-            .forEach(column ->
-                column
-                    .shardIndexes()
-                    .forEach(index ->
-                        holdersByShard
-                            .computeIfAbsent(index, _ -> new TreeSet<>())
-                            .add(workerId))));
+    replies.forEach((workerId, indexes) ->
+        indexes.forEach(
+            index -> holdersByShard.computeIfAbsent(index, _ -> new TreeSet<>()).add(workerId)));
     WorkerLoads loads = new WorkerLoads();
     Map<Integer, Long> unplacedSizes = new HashMap<>();
     for (int index = 0; index < snapshot.shards().size(); index++) {
@@ -135,18 +127,26 @@ final class SharedPlacement {
         .toList();
   }
 
-  /** Returns the reply of each live worker that can read the files, and answers. */
-  private Map<String, CachedColumns> listCachedColumns() {
-    Map<String, CachedColumns> replies = new ConcurrentHashMap<>();
+  /**
+   * Returns the indexes of the shards with cached columns, for each live worker that can read the
+   * files, and answers.
+   */
+  private Map<String, List<Integer>> listCachedShards() {
+    Map<String, List<Integer>> replies = new ConcurrentHashMap<>();
     Futures.runForEach(
         liveWorkers.stream()
             .map(WorkerCapacity::workerId)
             .filter(snapshot.source()::isReadableBy)
             .toList(),
-        EncodingInventory.CALL_CONCURRENCY,
+        EncodingInventory.LISTING_CONCURRENCY,
         workerId -> {
           try {
-            replies.put(workerId, transport.call(workerId, new ListColumns(snapshot.id())));
+            replies.put(
+                workerId,
+                transport.call(workerId, new ListColumns(snapshot.id())).columns().stream()
+                    .flatMap(column -> column.shardIndexes().stream())
+                    .distinct()
+                    .toList());
           } catch (KeymineException e) {
             if (e.getCode() != ErrorCode.UNAVAILABLE) {
               throw e;
