@@ -114,6 +114,15 @@ public record ClusterSettings(
     return Math.max(heapBytes, MIN_HEAP_BYTES);
   }
 
+  /**
+   * Returns the {@code --memory} of each worker, or 0 if it follows from the worker's whole heap.
+   */
+  long computeWorkerPoolBytes() {
+    return workerMemoryBytes == 0 && NodeJavaOptions.computePeerHeapBytes(this) > 0
+        ? WorkerCommand.computePoolBytes(computeWorkerHeapBytes())
+        : workerMemoryBytes;
+  }
+
   static long computeCoordinatorHeapBytes() {
     return Math.clamp(getMachineMemoryBytes() / 16, 256L << 20, 4L << 30);
   }

@@ -238,8 +238,9 @@ public final class LocalCluster {
     if (isWorker) {
       arguments.addAll(workerArguments);
       arguments.addAll(List.of("--data-root", settings.getDataRoot(node.id()).toString()));
-      if (settings.workerMemoryBytes() > 0) {
-        arguments.addAll(List.of("--memory", (settings.workerMemoryBytes() >> 10) + "k"));
+      long poolBytes = settings.computeWorkerPoolBytes();
+      if (poolBytes > 0) {
+        arguments.addAll(List.of("--memory", (poolBytes >> 10) + "k"));
       }
     }
     try {

@@ -15,13 +15,21 @@ final class NodeJavaOptions {
   /** Below this, C2 would use more memory than the heap, and more CPU time than it saves. */
   private static final long TINY_HEAP_BYTES = 96L << 20;
 
+  /**
+   * A driver's connections, requests and plan of copies take up to 35 KB for each worker, outside
+   * every budget, and the drivers' own budget takes half of any added heap.
+   */
+  private static final long HEAP_BYTES_PER_PEER = 96 << 10;
+
   private static final int MAX_COORDINATOR_CORES = 4;
 
   private NodeJavaOptions() {}
 
   static List<String> forWorker(ClusterSettings settings) {
     long heapBytes = settings.computeWorkerHeapBytes();
-    List<String> options = createSizeOptions(heapBytes, settings.computeWorkerThreadCount());
+    List<String> options =
+        createSizeOptions(
+            heapBytes, computePeerHeapBytes(settings), settings.computeWorkerThreadCount());
     if (heapBytes < SMALL_HEAP_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:-UseTransparentHugePages", "-Xss512k"));
     }
@@ -33,18 +41,28 @@ final class NodeJavaOptions {
     return options;
   }
 
+  /**
+   * Returns by how much a small worker's heap may grow while it leads a job or an encoding. The
+   * serial collector enlarges a heap only for live objects, so the other workers do not use it.
+   */
+  static long computePeerHeapBytes(ClusterSettings settings) {
+    long maxBytes = Math.max(0, SMALL_HEAP_BYTES - settings.computeWorkerHeapBytes());
+    return Math.min(maxBytes, HEAP_BYTES_PER_PEER * settings.workerCount()) >> 20 << 20;
+  }
+
   static List<String> forCoordinator() {
     return createSizeOptions(
         ClusterSettings.computeCoordinatorHeapBytes(),
+        0,
         Math.min(MAX_COORDINATOR_CORES, Runtime.getRuntime().availableProcessors()));
   }
 
-  private static List<String> createSizeOptions(long heapBytes, int coreCount) {
+  private static List<String> createSizeOptions(long heapBytes, long peerHeapBytes, int coreCount) {
     // The default initial heap is a share of the machine, which every node would claim.
     long initialBytes = Math.min(heapBytes / 4, SMALL_HEAP_BYTES);
     return new ArrayList<>(
         List.of(
-            "-Xmx" + (heapBytes >> 20) + "m",
+            "-Xmx" + ((heapBytes + peerHeapBytes) >> 20) + "m",
             "-Xms" + (initialBytes >> 20) + "m",
             "-XX:ActiveProcessorCount=" + coreCount));
   }

@@ -116,8 +116,7 @@ public final class WorkerCommand extends NodeCommand {
   RunningNode startNode(List<CoordinatorAddress> coordinators, NodeCredentials credentials)
       throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    long poolBytes =
-        memoryBytes != null ? memoryBytes : (heapBytes - BASE_HEAP_BYTES) * POOL_PERCENT / 100;
+    long poolBytes = memoryBytes != null ? memoryBytes : computePoolBytes(heapBytes);
     OptionChecks.require(
         poolBytes >= MIN_POOL_BYTES && poolBytes <= heapBytes - BASE_HEAP_BYTES,
         "--memory is %d MiB, but must be at least %d MiB and %d MiB below the heap of %d MiB"
@@ -168,6 +167,11 @@ public final class WorkerCommand extends NodeCommand {
               ::runJobs);
     }
     return new RunningNode(node.getAddress(), node::close, node::awaitTermination);
+  }
+
+  /** Returns the default of {@code --memory}. */
+  static long computePoolBytes(long heapBytes) {
+    return (heapBytes - BASE_HEAP_BYTES) * POOL_PERCENT / 100;
   }
 
   /** Returns the free space plus what the cache holds, so that a restart keeps its budget. */
