@@ -15,6 +15,10 @@
 **Test.** `RowCountChangeTest.keepsThePassOfALoadAfterTheCheckOfItsReplacementIsDeleted` failed in all three cases without the fix. Its first version failed for a wrong reason: its limits also refused the growth of the second night.
 
 **Second find.** A tester of this fix pruned right after the upgrade, which lost the passes and acceptances of 0.3.0 in the same way. The deletion now records those too
-(`StoredChecksTest.keepsAPassOfTheThirdReleaseThatIsDeletedBeforeTheNextCheck`). Like any recorded pass, it takes precedence over a baseline that only a failed report of 0.3.0 names.
+(`StoredChecksTest.keepsAPassOfTheThirdReleaseThatIsDeletedBeforeTheNextCheck`).
+
+**Third find.** The next tester deleted a failed check of 0.3.0 before the first new one. Only its report had the row count of a pruned baseline, so the loss passed. The deletion of any check of 0.3.0 now records
+the baseline that a new check would have taken from the reports (the second case of `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot`). Recording only the deleted job's own baseline was rejected,
+since an old one would then take precedence over the latest failure's. Each such deletion scans the stored checks, as the submission of a check does.
 
 **Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.

@@ -77,23 +77,25 @@ class StoredChecksTest {
     }
   }
 
-  @Test
-  void keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot(boolean deletesReportFirst)
+      throws Exception {
     try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
       String token = api.getCluster().getAdminToken();
       byte[] backup =
           Files.readAllBytes(Path.of("src/test/fixtures/failed-row-count-change/backup.zip"));
       TestApi.requireBody(api.sendBytes("POST", "/restore", backup, token));
+      if (deletesReportFirst) {
+        deleteFailedChecks(api, token);
+      }
       Path dataRoot = Files.createDirectories(api.getCluster().getDataRoot("worker-0"));
       Files.writeString(dataRoot.resolve("table.csv"), "id,note\n" + "1,x\n".repeat(70));
       for (String name : List.of("shipments-2027-01-03", "shipments-2027-01-04")) {
         String body = "{'name': '%s', 'path': 'table.csv', 'expect_shards': 1}".formatted(name);
         TestApi.requireBody(api.sendJson("POST", "/snapshots", body, token));
         assertThat(findPreviousSnapshot(api, name, "10%", token)).isEqualTo("shipments-2027-01-01");
-        for (JsonNode job : api.getJson("/jobs").get("jobs")) {
-          assertThat(job.get("verdict").asText()).isNotEqualTo("passed");
-          TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + job.get("id").asText(), "", token));
-        }
+        deleteFailedChecks(api, token);
       }
     }
   }
@@ -115,6 +117,13 @@ class StoredChecksTest {
             api.sendJson("GET", "/jobs/" + PASSED_CHANGE_ID + "/report", "", token).statusCode());
       }
       assertThat(statuses).containsExactly(403, 200);
+    }
+  }
+
+  private static void deleteFailedChecks(TestApi api, String token) throws Exception {
+    for (JsonNode job : api.getJson("/jobs").get("jobs")) {
+      assertThat(job.get("verdict").asText()).isNotEqualTo("passed");
+      TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + job.get("id").asText(), "", token));
     }
   }
 

@@ -320,7 +320,10 @@ public final class ReplicatedClusterService implements ClusterService {
 
   @Override
   public void deleteJob(User caller, String jobId) {
-    awaitRestoredState().log().submitCommand(new Command.DeleteJob(caller, jobId));
+    TermLog log = awaitRestoredState().log();
+    log.submitCommand(
+        new Command.DeleteJob(
+            caller, jobId, BaselineSelector.findUnrecordedBaseline(state, log, jobId)));
     LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
   }
 

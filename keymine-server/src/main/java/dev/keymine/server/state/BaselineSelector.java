@@ -66,6 +66,27 @@ public final class BaselineSelector {
     return new BaselineSelector(state, log, user, rule, current).createBaseline();
   }
 
+  /**
+   * If {@code jobId} is a check of release 0.3.0, returns the baseline of its series that only a
+   * report of that release names. Deleting the job would otherwise lose it, or put an older pass
+   * before it.
+   */
+  public static @Nullable Member findUnrecordedBaseline(
+      ClusterState state, TermLog log, String jobId) {
+    JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+    JobSubmission check = job.submission();
+    RowCountChange rule = check.options().findRowCountChange();
+    if (rule == null || check.baseline() != null) {
+      return null;
+    }
+    // Neither the row count of this snapshot nor the rights of this user are used.
+    Member snapshot =
+        new Member(check.snapshotId(), check.snapshotName(), 0, 0, state.getAccess(check));
+    User owner = new User(check.owner(), false, false, List.of(), false);
+    BaselineSelector selector = new BaselineSelector(state, log, owner, rule, snapshot);
+    return selector.findBaselineOfOlderFailure(selector.readSeries());
+  }
+
   private RowCountBaseline createBaseline() {
     Member previous = null;
     if (rule.previousRowCount() == null) {
@@ -100,6 +121,40 @@ public final class BaselineSelector {
           ErrorCode.INVALID_ARGUMENT,
           "row_count_change: a table without a named snapshot has no previous one; set previous_rows or previous_snapshot in the rule");
     }
+    Series series = readSeries();
+    List<Approval> approvals = new ArrayList<>(series.approvals);
+    if (approvals.stream()
+        .filter(BaselineSelector::isAcceptance)
+        .map(Approval::snapshotId)
+        .anyMatch(current.id()::equals)) {
+      return current;
+    }
+    Member lost = findBaselineOfOlderFailure(series);
+    if (lost != null) {
+      approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
+    }
+    List<Member> earlier =
+        listEarlierSnapshots(
+            Stream.concat(Stream.ofNullable(lost), series.members.stream()).toList(),
+            approvals,
+            series.rejectedIds);
+    checkUnambiguous(series.members, earlier.isEmpty());
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series.checks);
+  }
+
+  /**
+   * The snapshots of the series' creator, and the checks that count.
+   *
+   * @param approvals those that are {@code recorded}, and those of {@code checks}
+   */
+  private record Series(
+      List<Member> members,
+      List<JobRecord> checks,
+      List<Approval> recorded,
+      List<Approval> approvals,
+      Set<String> rejectedIds) {}
+
+  private Series readSeries() {
     // Before the history, so that a concurrent deletion leaves a snapshot or a pass in one of them.
     List<Member> existing = state.listSnapshots().stream().map(Member::of).toList();
     List<JobRecord> checks =
@@ -114,12 +169,6 @@ public final class BaselineSelector {
     checks.stream()
         .flatMap(job -> Stream.ofNullable(Approval.findApproval(job)))
         .forEach(approvals::add);
-    if (approvals.stream()
-        .filter(BaselineSelector::isAcceptance)
-        .map(Approval::snapshotId)
-        .anyMatch(current.id()::equals)) {
-      return current;
-    }
     List<Member> members =
         Stream.concat(history.deletedSnapshots().stream(), existing.stream())
             .filter(member -> member.access().owner().equals(current.access().owner()))
@@ -130,18 +179,7 @@ public final class BaselineSelector {
                 history.rejections().stream().filter(each -> isApprover(each.userName())))
             .map(Rejection::snapshotId)
             .collect(Collectors.toSet());
-    List<Member> earlier = listEarlierSnapshots(members, approvals, rejectedIds);
-    if (findLastIndex(earlier, recorded, _ -> true) < 0) {
-      Member lost = findBaselineOfOlderFailure(checks, members);
-      if (lost != null) {
-        approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
-        earlier =
-            listEarlierSnapshots(
-                Stream.concat(Stream.of(lost), members.stream()).toList(), approvals, rejectedIds);
-      }
-    }
-    checkUnambiguous(members, earlier.isEmpty());
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, checks);
+    return new Series(members, checks, recorded, approvals, rejectedIds);
   }
 
   private Member selectSnapshot(
@@ -248,12 +286,17 @@ public final class BaselineSelector {
 
   /**
    * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one against which the series last
-   * broke the rule under that release, from the check's report, unless {@code members} has it.
+   * broke the rule under that release, from the check's report, unless {@code series} has it, or an
+   * earlier snapshot with a recorded approval.
    */
-  private @Nullable Member findBaselineOfOlderFailure(
-      List<JobRecord> checks, List<Member> members) {
+  private @Nullable Member findBaselineOfOlderFailure(Series series) {
+    List<Member> earlier =
+        listEarlierSnapshots(series.members, series.approvals, series.rejectedIds);
+    if (findLastIndex(earlier, series.recorded, _ -> true) >= 0) {
+      return null;
+    }
     JobRecord failure =
-        checks.stream()
+        series.checks.stream()
             .filter(this::isOlderFailureOfSeries)
             .max(Comparator.comparingLong(JobRecord::finishTimeMillis))
             .orElse(null);
@@ -263,7 +306,7 @@ public final class BaselineSelector {
     for (JsonObject check : log.readReport(failure).getObjects("checks")) {
       String previousName = check.findString("previous_snapshot");
       if (previousName != null
-          && members.stream().map(Member::name).noneMatch(previousName::equals)) {
+          && series.members.stream().map(Member::name).noneMatch(previousName::equals)) {
         return Member.ofUnrecorded(
             new SnapshotBinding(previousName, "previous-" + failure.getId()),
             check.getLong("previous_row_count"),

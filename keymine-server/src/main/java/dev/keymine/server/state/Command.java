@@ -108,10 +108,16 @@ public sealed interface Command {
    *
    * @param keepsVerdict whether a check's verdict enters the {@link SeriesHistory}; null in older
    *     log entries
+   * @param baseline see {@link BaselineSelector#findUnrecordedBaseline}
    */
-  record DeleteJob(User caller, String jobId, @Nullable Boolean keepsVerdict) implements Command {
-    public DeleteJob(User caller, String jobId) {
-      this(caller, jobId, true);
+  record DeleteJob(
+      User caller,
+      String jobId,
+      @Nullable Boolean keepsVerdict,
+      SeriesHistory.@Nullable Member baseline)
+      implements Command {
+    public DeleteJob(User caller, String jobId, SeriesHistory.@Nullable Member baseline) {
+      this(caller, jobId, true, baseline);
     }
   }
 

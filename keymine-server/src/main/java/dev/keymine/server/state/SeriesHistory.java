@@ -171,9 +171,14 @@ public final class SeriesHistory {
     }
   }
 
-  void addDeletedJob(JobRecord job, @Nullable Boolean keepsVerdict) {
+  void addDeletedJob(JobRecord job, @Nullable Boolean keepsVerdict, @Nullable Member baseline) {
     if (!Objects.requireNonNullElse(keepsVerdict, false)) {
       return;
+    }
+    if (baseline != null) {
+      RowCountChange rule = Objects.requireNonNull(job.submission().options().findRowCountChange());
+      addApproval(Approval.ofPass(baseline.id, job.submission().owner(), rule));
+      addDeletedSnapshot(baseline);
     }
     Rejection rejection = Rejection.findRejection(job);
     if (rejection != null) {

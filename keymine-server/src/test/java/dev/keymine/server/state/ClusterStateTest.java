@@ -93,16 +93,16 @@ class ClusterStateTest {
     DriverId driver = submitAndStart("j1", false);
     apply(createSubmit("queued", "ben", null, JobOptions.DEFAULT));
     apply(new Command.CommitResult(driver, createResult("j1", null), 1));
-    apply(new Command.DeleteJob(ANA, "j1"));
+    apply(new Command.DeleteJob(ANA, "j1", null));
     apply(createSubmit("later", "ben", null, createOptions(3, 500, Priority.LOW)));
     apply(createSubmit("different", "ben", null, createOptions(2, 0, Priority.NORMAL)));
     assertThat(getJob("queued").state()).isEqualTo(JobState.COMPLETE);
     assertThat(getJob("later").result()).isEqualTo(createResult("j1", null));
     assertThat(getJob("different").state()).isEqualTo(JobState.QUEUED);
 
-    apply(new Command.DeleteJob(BEN, "queued"));
+    apply(new Command.DeleteJob(BEN, "queued", null));
     assertThat(state.getReferencedFiles()).hasSize(1);
-    apply(new Command.DeleteJob(BEN, "later"));
+    apply(new Command.DeleteJob(BEN, "later", null));
     assertThat(state.getReferencedFiles()).isEmpty();
     apply(createSubmit("again", "ben", null, JobOptions.DEFAULT));
     assertThat(getJob("again").state()).isEqualTo(JobState.QUEUED);
@@ -216,10 +216,10 @@ class ClusterStateTest {
   void onlyOwnersAndAdminsCancelAndDelete() {
     submitAndStart("j1", false);
     assertRefused(new Command.CancelJob(BEN, "j1", 1), ErrorCode.PERMISSION_DENIED);
-    assertRefused(new Command.DeleteJob(ANA, "j1"), ErrorCode.CONFLICT);
+    assertRefused(new Command.DeleteJob(ANA, "j1", null), ErrorCode.CONFLICT);
     assertRefused(new Command.DeleteSnapshot(ANA, "orders"), ErrorCode.CONFLICT);
     apply(new Command.CancelJob(User.ADMIN, "j1", 1));
-    assertRefused(new Command.DeleteJob(BEN, "j1"), ErrorCode.PERMISSION_DENIED);
+    assertRefused(new Command.DeleteJob(BEN, "j1", null), ErrorCode.PERMISSION_DENIED);
     assertRefused(new Command.DeleteSnapshot(BEN, "orders"), ErrorCode.PERMISSION_DENIED);
     assertThat(apply(new Command.DeleteSnapshot(ANA, "orders"))).isEqualTo(SNAPSHOT.id());
     assertRefused(createSubmit("j2", "ana", null, JobOptions.DEFAULT), ErrorCode.NOT_FOUND);
@@ -335,7 +335,7 @@ class ClusterStateTest {
       case 5 -> new Command.CommitResult(driver, createResult(job.getId(), reason), step);
       case 6 -> new Command.FailJob(driver, "internal", "message", step);
       case 7 -> new Command.CancelJob(random.nextBoolean() ? ANA : BEN, job.getId(), step);
-      case 8 -> new Command.DeleteJob(ANA, job.getId());
+      case 8 -> new Command.DeleteJob(ANA, job.getId(), null);
       case 9 -> new Command.RegisterWorker(Fixtures.createWorker(random.nextInt(3)));
       case 10 -> new Command.AddUser(new UserRecord(BEN, "hash" + step));
       default -> new Command.RevokeUser("ben");
