@@ -6,6 +6,8 @@ import dev.keymine.api.JobType;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.join.ForeignKeySearch;
 import dev.keymine.api.join.JobSnapshots;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.report.model.ResultReader;
 import dev.keymine.report.rank.KeyRanker;
@@ -14,17 +16,19 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.storage.spi.Snapshot;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Reads the real keys of snapshots from their finished profiles, for a search for foreign keys. */
 record ProfiledKeys(ClusterState state, ReplicatedStore store) {
+  private static final int MIN_COMPOSITE_LEVEL = 2;
+
   private static final Comparator<JobRecord> PREFERENCE =
-      Comparator.<JobRecord>comparingInt(job -> job.submission().selectedColumnCount())
-          .thenComparing(job -> job.state() == JobState.COMPLETE)
-          .thenComparingInt(job -> Objects.requireNonNull(job.result()).summary().checkedLevel())
+      Comparator.comparing((JobRecord job) -> getResult(job).findFaultWarning() == null)
+          .thenComparingInt(job -> job.submission().selectedColumnCount())
+          .thenComparingInt(ProfiledKeys::getCheckedLevel)
           .thenComparingLong(JobRecord::finishTimeMillis);
 
   /** Returns no key for a job of any other kind. */
@@ -36,21 +40,57 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
   }
 
   private List<List<String>> findRealKeys(Snapshot snapshot) {
-    Optional<StoredResult> result =
+    List<JobRecord> profiles =
         state.readJobs(JobTable::listJobs).stream()
             .filter(job ->
                 job.submission().snapshotId().equals(snapshot.id())
                     && job.submission().options().getType() == JobType.PROFILE
                     && job.findFinalResult() != null)
-            .max(PREFERENCE)
-            .map(JobRecord::result);
-    if (result.isEmpty()) {
-      return List.of();
+            .sorted(PREFERENCE.reversed())
+            .toList();
+    List<JobRecord> selected = new ArrayList<>();
+    for (JobRecord profile : profiles) {
+      if (getCheckedLevel(profile) >= MIN_COMPOSITE_LEVEL
+          && selected.stream().noneMatch(other -> coversProfile(other, profile))) {
+        selected.add(profile);
+      }
+    }
+    return selected.stream().flatMap(profile -> readRealKeys(profile).stream()).distinct().toList();
+  }
+
+  /** Returns whether {@code job} has searched all candidates of {@code other}. */
+  private static boolean coversProfile(JobRecord job, JobRecord other) {
+    JobOptions options = job.submission().options();
+    JobOptions otherOptions = other.submission().options();
+    return getCheckedLevel(job) >= getCheckedLevel(other)
+        && options.nullsDistinct() == otherOptions.nullsDistinct()
+        && otherOptions.excludedColumns().containsAll(options.excludedColumns())
+        && (options.columns().isEmpty()
+            || (!otherOptions.columns().isEmpty()
+                && options.columns().containsAll(otherOptions.columns())));
+  }
+
+  private static int getCheckedLevel(JobRecord job) {
+    return job.state() == JobState.COMPLETE
+        ? Integer.MAX_VALUE
+        : getResult(job).summary().checkedLevel();
+  }
+
+  private static StoredResult getResult(JobRecord job) {
+    return Objects.requireNonNull(job.result());
+  }
+
+  private List<List<String>> readRealKeys(JobRecord profile) {
+    StoredResult result = getResult(profile);
+    if (result.findFaultWarning() != null) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "Profile %s of snapshot '%s' is from a release with known faults, so its keys may be wrong. Repeat or delete that job, or pass --no-profile-keys"
+              .formatted(profile.getId(), profile.submission().snapshotName()));
     }
     try (ResultReader reader =
         StoredResults.openProfile(
-            result.get().producerJobId(),
-            store.getFiles().getVerifiedContent(result.get().file()))) {
+            result.producerJobId(), store.getFiles().getVerifiedContent(result.file()))) {
       return KeyRanker.listRealKeys(reader, ForeignKeySearch.PROFILED_KEY_COUNT);
     }
   }

@@ -1,0 +1,13 @@
+# W91: a shallow profile hid the keys of a deep one from `foreign-keys`
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** A search found a composite foreign key through a complete profile without one column. After a profile of all columns with `--max-lhs 1`, or one that timed out, the same search omitted it.
+
+**Cause.** `ProfiledKeys` read one profile, and preferred more columns to more levels. No single order is right, since each may have a key that the other lacks.
+
+**Fix.** It reads every profile that no other includes, by columns, levels and the treatment of NULL.
+
+**Test.** `ProfiledKeysTest.keepsTheKeysOfADeepProfileAfterAShallowOneOfMoreColumns` failed before the fix.
+
+**Cost.** A submission reads several results for a snapshot that has no complete profile of all columns.
