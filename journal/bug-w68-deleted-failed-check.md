@@ -10,7 +10,7 @@
 
 **Rejected.** Recording the failure when the check ends would miss the checks that 0.3.0 stored.
 
-**Same mistake elsewhere.** While no snapshot of a series has passed, the start is chosen by each snapshot's latest stored check. The manual says so, and it is unchanged: a record of any failure cannot tell whether a later check passed.
+**Same mistake elsewhere.** While no snapshot of a series has passed, the start is chosen by each snapshot's latest stored check. That became [W89](bug-w89-prune-admits-failed-versions.md).
 
 **Test.** `RowCountChangeTest.keepsThePassOfALoadAfterTheCheckOfItsReplacementIsDeleted` failed in all three cases without the fix. Its first version failed for a wrong reason: its limits also refused the growth of the second night.
 

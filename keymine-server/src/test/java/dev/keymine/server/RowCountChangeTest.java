@@ -94,6 +94,19 @@ class RowCountChangeTest {
   }
 
   @Test
+  void leavesOutFailedVersionsAfterTheirChecksAreDeleted() throws Exception {
+    int[] rowCounts = {100, 91, 83};
+    for (int i = 0; i < rowCounts.length; i++) {
+      createSnapshot("shrinking-v" + i, rowCounts[i]);
+      String supersededCheck = runCheck("shrinking-v" + i, KEY_CONTRACT, nightly);
+      deleteObject(runCheck("shrinking-v" + i, "{'min_rows': 95}", nightly));
+      deleteObject(supersededCheck);
+      deleteObject("/snapshots/shrinking-v" + i);
+    }
+    assertThat(checkNewSnapshot("shrinking-v3", 80)).isEqualTo("failed shrinking-v0");
+  }
+
+  @Test
   void comparesALateLoadWithTheDayBefore() throws Exception {
     checkNewSnapshot("late-2027-01-06", 100);
     checkNewSnapshot("late-2027-01-08", 110);

@@ -8,8 +8,10 @@ import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,45 @@ class StoredChecksTest {
           .isEqualTo("passed");
       assertThat(api.getText("/../../metrics", token))
           .containsPattern("keymine_rule_passed\\{.*table=\"dirty\"} 0.0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesOutAFailureOfTheSecondReleaseWhoseVerdictIsNotStoredYet(
+      boolean deletesCheck, @TempDir Path fixtureDirectory) throws Exception {
+    ReleaseFixture fixture = new ReleaseFixture(fixtureDirectory.resolve("fixture"));
+    ReleaseFixture.copyTree(new ReleaseFixture("format-2").directory(), fixture.directory());
+    // Without the reports, the leader's first attempt fails. Its next one is a minute later.
+    String filesPath = "state/coordinator-0/files";
+    Path files =
+        Files.move(fixture.directory().resolve(filesPath), fixtureDirectory.resolve("files"));
+    try (TestApi api = fixture.startCoordinator(directory)) {
+      api.getCluster().startWorker("worker-0");
+      api.getCluster().startWorker("worker-1");
+      String token = api.getCluster().getAdminToken();
+      Files.writeString(
+          api.getCluster().getDataRoot("worker-0").resolve("next.csv"), "id,note\n1,x\n");
+      for (int i = 0; i < 2; i++) {
+        TestApi.requireBody(api.sendJson("DELETE", "/snapshots/dirty", "", token));
+        String body = "{'name': 'dirty', 'path': 'next.csv', 'expect_shards': 1}";
+        TestApi.requireBody(api.sendJson("POST", "/snapshots", body, token));
+      }
+      try (Stream<Path> reports = Files.list(files)) {
+        for (Path report : reports.toList()) {
+          Files.move(
+              report,
+              directory.resolve(filesPath).resolve(report.getFileName()),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+      if (deletesCheck) {
+        TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + FAILED_CHECK_ID, "", token));
+      }
+
+      String body = "{'snapshot': 'dirty', 'options': {'contract': {'row_count_change': '10%'}}}";
+      assertThat(api.awaitCompletion(api.submitJob(body, token)).get("verdict").asText())
+          .isEqualTo("passed");
     }
   }
 

@@ -3,13 +3,19 @@ package dev.keymine.server.service;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobType;
 import dev.keymine.api.RuleVerdict;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.SeriesName;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.client.format.CheckText;
 import dev.keymine.client.json.JsonObject;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.SnapshotAccess;
+import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
+import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
@@ -36,6 +42,34 @@ record OlderChecks(ClusterState state, TermLog log) {
         Thread.currentThread().interrupt();
       }
     });
+  }
+
+  /** Stores the verdicts from which the baseline of {@code submission} is selected. */
+  void addSeriesVerdicts(JobSubmission submission) {
+    if (submission.options().findUnresolvedChange() != null) {
+      SeriesName name = SeriesName.parseName(submission.snapshotName());
+      state.readJobs(JobTable::listJobs).stream()
+          .filter(job ->
+              job.submission().options().getType() == JobType.CHECK && job.listVerdicts().isEmpty())
+          .filter(job -> SeriesName.parseName(job.submission().snapshotName()).hasSameSeries(name))
+          .forEach(this::addMissingVerdicts);
+    }
+  }
+
+  /** Returns the command that deletes a job, and keeps what its series needs of older reports. */
+  Command prepareDeletion(User caller, String jobId) {
+    try {
+      JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+      addMissingVerdicts(job);
+      return new Command.DeleteJob(
+          caller, jobId, BaselineSelector.findUnrecordedBaseline(state, log, job));
+    } catch (KeymineException e) {
+      if (e.getCode() != ErrorCode.STATE_LOST) {
+        throw e;
+      }
+      // No coordinator has the report, so only this deletion lets the series continue.
+      return new Command.DeleteJob(caller, jobId, null);
+    }
   }
 
   /**
@@ -68,20 +102,24 @@ record OlderChecks(ClusterState state, TermLog log) {
   private boolean addVerdicts() {
     boolean isDone = true;
     for (JobRecord job : state.readJobs(JobTable::listJobs)) {
-      if (job.submission().options().getType() == JobType.CHECK
-          && job.state() == JobState.COMPLETE
-          && job.listVerdicts().isEmpty()) {
-        try {
-          List<RuleVerdict> verdicts = CheckText.listVerdicts(log.readReport(job));
-          log.submitCommand(new Command.AddVerdicts(job.getId(), verdicts));
-        } catch (RuntimeException e) {
-          isDone = false;
-          LOGGER.log(
-              Level.WARNING,
-              "job=%s: its verdicts are not stored yet: %s".formatted(job.getId(), e.getMessage()));
-        }
+      try {
+        addMissingVerdicts(job);
+      } catch (RuntimeException e) {
+        isDone = false;
+        LOGGER.log(
+            Level.WARNING,
+            "job=%s: its verdicts are not stored yet: %s".formatted(job.getId(), e.getMessage()));
       }
     }
     return isDone;
+  }
+
+  private void addMissingVerdicts(JobRecord job) {
+    if (job.submission().options().getType() == JobType.CHECK
+        && job.state() == JobState.COMPLETE
+        && job.listVerdicts().isEmpty()) {
+      List<RuleVerdict> verdicts = CheckText.listVerdicts(log.readReport(job));
+      log.submitCommand(new Command.AddVerdicts(job.getId(), verdicts));
+    }
   }
 }

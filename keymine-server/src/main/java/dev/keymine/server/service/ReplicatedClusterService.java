@@ -259,6 +259,7 @@ public final class ReplicatedClusterService implements ClusterService {
                 options,
                 submitTimeMillis)
             .bindSnapshots(snapshots, new ProfiledKeys(state, store).findKeys(snapshots, options));
+    new OlderChecks(state, term.log()).addSeriesVerdicts(submission);
     submission =
         submission.withBaseline(
             BaselineSelector.selectBaseline(state, term.log(), caller, submission));
@@ -321,9 +322,7 @@ public final class ReplicatedClusterService implements ClusterService {
   @Override
   public void deleteJob(User caller, String jobId) {
     TermLog log = awaitRestoredState().log();
-    log.submitCommand(
-        new Command.DeleteJob(
-            caller, jobId, BaselineSelector.findUnrecordedBaseline(state, log, jobId)));
+    log.submitCommand(new OlderChecks(state, log).prepareDeletion(caller, jobId));
     LOGGER.log(Level.INFO, "job=%s deleted by %s".formatted(jobId, caller.name()));
   }
 

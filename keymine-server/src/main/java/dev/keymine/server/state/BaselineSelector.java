@@ -11,6 +11,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.state.SeriesHistory.Approval;
 import dev.keymine.server.state.SeriesHistory.Member;
+import dev.keymine.server.state.SeriesHistory.Outcome;
 import dev.keymine.server.state.SeriesHistory.Rejection;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,13 +68,12 @@ public final class BaselineSelector {
   }
 
   /**
-   * If {@code jobId} is a check of release 0.3.0, returns the baseline of its series that only a
+   * If {@code job} is a check of release 0.3.0, returns the baseline of its series that only a
    * report of that release names. Deleting the job would otherwise lose it, or put an older pass
    * before it.
    */
   public static @Nullable Member findUnrecordedBaseline(
-      ClusterState state, TermLog log, String jobId) {
-    JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
+      ClusterState state, TermLog log, JobRecord job) {
     JobSubmission check = job.submission();
     RowCountChange rule = check.options().findRowCountChange();
     if (rule == null || check.baseline() != null) {
@@ -139,20 +139,22 @@ public final class BaselineSelector {
             approvals,
             series.rejectedIds);
     checkUnambiguous(series.members, earlier.isEmpty());
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series.checks);
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series.failedIds);
   }
 
   /**
    * The snapshots of the series' creator, and the checks that count.
    *
    * @param approvals those that are {@code recorded}, and those of {@code checks}
+   * @param failedIds the snapshots of which a user's latest check has failed
    */
   private record Series(
       List<Member> members,
       List<JobRecord> checks,
       List<Approval> recorded,
       List<Approval> approvals,
-      Set<String> rejectedIds) {}
+      Set<String> rejectedIds,
+      Set<String> failedIds) {}
 
   private Series readSeries() {
     // Before the history, so that a concurrent deletion leaves a snapshot or a pass in one of them.
@@ -179,11 +181,21 @@ public final class BaselineSelector {
                 history.rejections().stream().filter(each -> isApprover(each.userName())))
             .map(Rejection::snapshotId)
             .collect(Collectors.toSet());
-    return new Series(members, checks, recorded, approvals, rejectedIds);
+    Set<String> failedIds =
+        Stream.concat(
+                history.outcomes().stream().filter(each -> isApprover(each.userName())),
+                checks.stream().map(Outcome::of))
+            .collect(Collectors.toMap(Outcome::createKey, each -> each, Outcome::selectLater))
+            .values()
+            .stream()
+            .filter(Outcome::failed)
+            .map(Outcome::snapshotId)
+            .collect(Collectors.toSet());
+    return new Series(members, checks, recorded, approvals, rejectedIds, failedIds);
   }
 
   private Member selectSnapshot(
-      List<Member> earlier, List<Approval> approvals, List<JobRecord> checks) {
+      List<Member> earlier, List<Approval> approvals, Set<String> failedIds) {
     int start =
         findLastIndex(earlier, approvals, this::hasSameLimits) < 0
             ? findLastIndex(earlier, approvals, _ -> true)
@@ -195,12 +207,6 @@ public final class BaselineSelector {
       candidates = earlier.stream().skip(start).filter(member -> approvedIds.contains(member.id()));
     } else {
       // The rule is new to the series, so no snapshot can have passed it yet.
-      Set<String> failedIds =
-          new LatestChecks(checks)
-              .listChecks().stream()
-                  .filter(job -> job.findVerdict() == RuleVerdict.Status.FAILED)
-                  .map(job -> job.submission().snapshotId())
-                  .collect(Collectors.toSet());
       boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
       candidates =
           earlier.stream().filter(member -> hasOnlyFailures || !failedIds.contains(member.id()));

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeriesHistory {
   private static final int MAX_APPROVAL_COUNT = 20_000;
   private static final int MAX_REJECTION_COUNT = 20_000;
+  private static final int MAX_OUTCOME_COUNT = 20_000;
 
   /** Above {@link #MAX_APPROVAL_COUNT}, so that no approved snapshot is evicted. */
   private static final int MAX_DELETED_SNAPSHOT_COUNT = 30_000;
@@ -96,17 +98,41 @@ public final class SeriesHistory {
     }
   }
 
+  /** Whether a complete check of {@code userName} has failed. */
+  public record Outcome(String snapshotId, String userName, long finishTimeMillis, boolean failed) {
+    static Outcome of(JobRecord job) {
+      return new Outcome(
+          job.submission().snapshotId(),
+          job.submission().owner(),
+          job.finishTimeMillis(),
+          job.findVerdict() == RuleVerdict.Status.FAILED);
+    }
+
+    List<String> createKey() {
+      return List.of(snapshotId, userName);
+    }
+
+    Outcome selectLater(Outcome other) {
+      return other.finishTimeMillis >= finishTimeMillis ? other : this;
+    }
+  }
+
   /**
    * The stored form. Each list starts with what is evicted first.
    *
    * @param rejections those of deleted checks
+   * @param outcomes of each user's latest deleted check of each snapshot
    */
   public record Image(
-      List<Member> deletedSnapshots, List<Approval> approvals, List<Rejection> rejections) {}
+      List<Member> deletedSnapshots,
+      List<Approval> approvals,
+      List<Rejection> rejections,
+      List<Outcome> outcomes) {}
 
   private final Map<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
   private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
   private final SequencedSet<Rejection> rejections = new LinkedHashSet<>();
+  private final SequencedMap<List<String>, Outcome> outcomesByKey = new LinkedHashMap<>();
 
   private long readerCount;
 
@@ -114,7 +140,8 @@ public final class SeriesHistory {
     return new Image(
         List.copyOf(deletedSnapshotsById.values()),
         List.copyOf(approvals),
-        List.copyOf(rejections));
+        List.copyOf(rejections),
+        List.copyOf(outcomesByKey.values()));
   }
 
   /** {@code image} is null in what releases before 0.4.0 stored. */
@@ -122,6 +149,7 @@ public final class SeriesHistory {
     if (image != null) {
       image.approvals.forEach(this::addApproval);
       image.rejections.forEach(this::addRejection);
+      image.outcomes.forEach(this::addOutcome);
       image.deletedSnapshots.forEach(this::addDeletedSnapshot);
     }
   }
@@ -184,6 +212,9 @@ public final class SeriesHistory {
     if (rejection != null) {
       addRejection(rejection);
     }
+    if (job.findVerdict() != null) {
+      addOutcome(Outcome.of(job));
+    }
     // Only the job itself has recorded a pass under release 0.3.0.
     Approval approval = Approval.findApproval(job);
     if (approval != null && job.submission().baseline() == null) {
@@ -195,6 +226,13 @@ public final class SeriesHistory {
     rejections.addLast(rejection);
     if (rejections.size() > MAX_REJECTION_COUNT) {
       rejections.removeFirst();
+    }
+  }
+
+  private void addOutcome(Outcome outcome) {
+    outcomesByKey.merge(outcome.createKey(), outcome, Outcome::selectLater);
+    if (outcomesByKey.size() > MAX_OUTCOME_COUNT) {
+      outcomesByKey.pollFirstEntry();
     }
   }
 
