@@ -1,11 +1,21 @@
-# H38: a short read error makes a worker forget an intact copy (open)
+# H38: a short read error made a worker delete the last copy of some rows
 
-**Found by** an independent tester of the fix for H34.
+**Found by** an independent tester of the fix for [H34](bug-h34-outage-evicts-last-copies.md).
 
 **Symptom.** A long job ran on copies after the loss of a machine. Another worker's disk returned `EIO` for 3 s. The job then stayed `held`, until that worker was restarted. If only reads failed, the copy's file was deleted, and the restart did not help. No answer was wrong.
 
-**Cause.** `SegmentCache` removes a copy after any failed read, so that the driver has it copied again. The last copy has no source.
+**Cause.** `SegmentCache` removed a copy after any failed read, so that the driver had it copied again. The last copy has no source.
 
-**What a fix needs.** None was tried. A copy with a lasting read error must still be removed, or the job would retry it for ever. The removal must therefore wait for a probe of the disk, and a second read.
+**The same mistake.** `EncodedShardCache` deleted a worker's own encoded shards in that way. Some of their copies were on the lost machine, and nothing can be encoded again without its files: a variant of the script stayed `held` too.
+Both caches also deleted a file whose trailer or size was unreadable at the start. By their code, uploads, result files, baselines and checkpoints are not deleted after a read error. Saved dictionaries are, but only an encoding reads them, which can rebuild them.
 
-**Test.** None, since the harness cannot fail a read of an open file for a limited time.
+**Fix.** Only a wrong checksum, an invalid trailer or a truncated file deletes codes. After any other error the file stays on disk, but is not listed, so the driver uses another source at once, or is held.
+`ReadRetrier` repeats the failed read, first every second and at last every minute, and a success lists the file again. A new copy or encoding replaces it, and it is deleted with its snapshot.
+
+**Rejected.** Deleting after a healthy probe and a second failed read would still lose the copy to a fault that fails only some reads.
+
+**Tests.** `CacheReadErrorTest`, for both caches. In the tester's script, also with `--reads-only`, and in the variant, the job runs again. With lasting errors on all copies of one worker, it continues on those of another.
+
+**Cost.** An unreadable file keeps its disk space until it is replaced or evicted.
+
+**Limit.** A full cache or disk evicts an unreadable shard, or a file that has been unreadable since the start, even if a held job waits for it. Otherwise a bad sector could leave no room for the new encoding.

@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -268,6 +269,12 @@ public final class CacheFile {
   }
 
   /** Returns whether a read threw {@code failure} without evidence that its file is damaged. */
+  static boolean isIoError(KeymineException failure) {
+    return failure.getCause() instanceof IOException
+        && !(failure.getCause() instanceof EOFException);
+  }
+
+  /** Returns whether a read threw {@code failure} because it could not open a readable file. */
   public static boolean isOpenFailure(KeymineException failure) {
     return failure.getCause() instanceof OpenException;
   }
@@ -282,6 +289,19 @@ public final class CacheFile {
   }
 
   public synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** As {@link #getSizeBytes}, but confirms a 0, which {@link #openExisting} gets for any error. */
+  synchronized long loadSizeBytes() {
+    if (sizeBytes == 0 && isPublished()) {
+      try {
+        sizeBytes = Files.size(getOpenPath());
+      } catch (IOException e) {
+        throw createReadFailure(e);
+      }
+      directory.addExisting(sizeBytes);
+    }
     return sizeBytes;
   }
 

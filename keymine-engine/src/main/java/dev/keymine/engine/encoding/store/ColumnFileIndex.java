@@ -55,6 +55,22 @@ final class ColumnFileIndex {
   }
 
   void removeUser(ShardKey key, ColumnFile file) {
+    detachUser(key, file);
+    if (usersByFile.containsKey(file)) {
+      file.store().getFile().removeLink(key.formatLabel());
+    } else {
+      file.store().delete();
+    }
+  }
+
+  /** Forgets {@code file}, leaves it on disk, and returns its users. */
+  List<ShardKey> detachFile(ColumnFile file) {
+    List<ShardKey> keys = listUsers(file);
+    keys.forEach(key -> detachUser(key, file));
+    return keys;
+  }
+
+  private void detachUser(ShardKey key, ColumnFile file) {
     List<ColumnFile> files = Objects.requireNonNull(filesByShard.get(key));
     files.removeIf(other -> other.store().equals(file.store()));
     if (files.isEmpty()) {
@@ -67,9 +83,6 @@ final class ColumnFileIndex {
     if (users.isEmpty()) {
       usersByFile.remove(file);
       columnCount -= file.columns().size();
-      file.store().delete();
-    } else {
-      file.store().getFile().removeLink(key.formatLabel());
     }
   }
 

@@ -11,14 +11,17 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,22 +37,50 @@ public final class EncodedShardCache implements AutoCloseable {
   /** Guarded by this. The checker does not see the lock in the callbacks that use it. */
   private final ColumnFileIndex index = new ColumnFileIndex();
 
+  /**
+   * As {@link #index}, for the files of shards that had an I/O error. They count as absent until
+   * the same read succeeds.
+   */
+  private final ColumnFileIndex unreadableIndex = new ColumnFileIndex();
+
+  private final ReadRetrier retrier = new ReadRetrier();
+
   @GuardedBy("this")
   private boolean closed;
 
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
-  public synchronized void recoverFile(BlockStore store, long modifiedMillis) {
-    try {
-      ColumnFile file = ColumnFile.readFrom(store);
-      store.getFile().releaseHandle();
-      store.markIdle(
-          ACTIVE_NANOS + Math.max(0, System.currentTimeMillis() - modifiedMillis) * 1_000_000);
-      for (ShardKey key :
-          store.getFile().listLabels().stream().map(ShardKey::parseLabel).toList()) {
-        indexFile(key, file);
+  public void recoverFile(BlockStore store, long modifiedMillis) {
+    retrier.recoverFile(
+        store,
+        () -> {
+          ColumnFile file = ColumnFile.readFrom(store);
+          store.markIdle(
+              ACTIVE_NANOS + Math.max(0, System.currentTimeMillis() - modifiedMillis) * 1_000_000);
+          restoreFile(
+              file, store.getFile().listLabels().stream().map(ShardKey::parseLabel).toList());
+        });
+  }
+
+  /** Lists the files again whose I/O errors have ended. */
+  public void retryFailedReads() {
+    retrier.runRound();
+  }
+
+  /** Indexes {@code file}, except for shards with other chunks, which a job may be reading. */
+  private synchronized void restoreFile(ColumnFile file, List<ShardKey> keys) {
+    if (closed) {
+      return;
+    }
+    int linkCount = keys.size();
+    for (ShardKey key : keys) {
+      int[] chunkRowCounts = findChunkRowCounts(key.snapshotId(), key.shardIndex());
+      if (chunkRowCounts == null || Arrays.equals(chunkRowCounts, file.chunkRowCounts())) {
+        index.addUser(key, file);
+      } else if (--linkCount > 0) {
+        file.store().getFile().removeLink(key.formatLabel());
+      } else {
+        file.store().delete();
       }
-    } catch (KeymineException e) {
-      store.delete();
     }
   }
 
@@ -90,6 +121,7 @@ public final class EncodedShardCache implements AutoCloseable {
     if (closed) {
       throw new KeymineException(ErrorCode.STATE_LOST, "The cache of encoded shards is closed");
     }
+    unreadableIndex.listFiles(key).forEach(other -> unreadableIndex.removeUser(key, other));
     index.addUser(key, file);
   }
 
@@ -190,7 +222,7 @@ public final class EncodedShardCache implements AutoCloseable {
             .map(version -> Objects.requireNonNull(found.get(version.columnIndex())))
             .toList();
     return new StoredShard(
-        files.getFirst().chunkRowCounts(), columns, failed -> removeDamaged(files, failed));
+        files.getFirst().chunkRowCounts(), columns, failed -> handleFailedRead(files, failed));
   }
 
   /** As {@link #findShard}, but throws {@code STATE_LOST} if a version is missing. */
@@ -207,13 +239,41 @@ public final class EncodedShardCache implements AutoCloseable {
 
   /**
    * Removes all {@code files} of a shard, unless the read failed because its store was evicted.
-   * Otherwise each further damaged file would cost another scan of the shard.
+   * Otherwise each further damaged file would cost another scan of the shard. After an I/O error
+   * they stay on disk, since nothing can be encoded again while any shard's file is lost.
    */
-  private synchronized void removeDamaged(List<ColumnFile> files, BlockStore failed) {
+  private synchronized void handleFailedRead(
+      List<ColumnFile> files, StoredShard.FailedRead failed) {
     if (files.stream()
-        .anyMatch(file -> file.store().equals(failed) && !index.listUsers(file).isEmpty())) {
-      files.forEach(index::removeFile);
+        .noneMatch(
+            file -> file.store().equals(failed.store()) && !index.listUsers(file).isEmpty())) {
+      return;
     }
+    if (!failed.isIoError()) {
+      files.forEach(index::removeFile);
+      return;
+    }
+    for (ColumnFile file : files) {
+      index.detachFile(file).forEach(key -> unreadableIndex.addUser(key, file));
+    }
+    retrier.scheduleRetry(
+        failed.store(),
+        () -> {
+          var _ = failed.store().read(failed.block());
+          restoreUnreadable(files);
+        },
+        () -> removeUnreadable(files));
+  }
+
+  private synchronized void restoreUnreadable(List<ColumnFile> files) {
+    for (ColumnFile file : files) {
+      file.store().markUsed();
+      restoreFile(file, unreadableIndex.detachFile(file));
+    }
+  }
+
+  private synchronized void removeUnreadable(List<ColumnFile> files) {
+    files.forEach(unreadableIndex::removeFile);
   }
 
   public synchronized List<CachedColumn> listColumns(String snapshotId) {
@@ -230,12 +290,16 @@ public final class EncodedShardCache implements AutoCloseable {
   }
 
   public synchronized List<String> listSnapshotIds() {
-    return index.listSnapshotIds();
+    return Stream.of(index, unreadableIndex)
+        .flatMap(each -> each.listSnapshotIds().stream())
+        .distinct()
+        .toList();
   }
 
   /** Deletes the files of a snapshot that no other snapshot uses. */
   public synchronized void dropSnapshot(String snapshotId) {
     index.forEachFile(snapshotId, index::removeUser);
+    unreadableIndex.forEachFile(snapshotId, unreadableIndex::removeUser);
   }
 
   /** Gives up the files of earlier snapshots that are no part of {@code encoding}. */
@@ -268,7 +332,10 @@ public final class EncodedShardCache implements AutoCloseable {
         });
   }
 
-  /** Removes the least recently used file that is not active, and returns whether there was one. */
+  /**
+   * Removes the least recently used file that is not active, or else an unreadable one, and returns
+   * whether there was one.
+   */
   public synchronized boolean evictOne() {
     ColumnFile oldest = null;
     long maxIdleNanos = ACTIVE_NANOS;
@@ -281,8 +348,11 @@ public final class EncodedShardCache implements AutoCloseable {
     }
     if (oldest != null) {
       index.removeFile(oldest);
+      return true;
     }
-    return oldest != null;
+    Optional<ColumnFile> unreadable = unreadableIndex.listAllFiles().stream().findAny();
+    unreadable.ifPresent(unreadableIndex::removeFile);
+    return unreadable.isPresent() || retrier.evictUnrecovered();
   }
 
   /**
@@ -320,8 +390,10 @@ public final class EncodedShardCache implements AutoCloseable {
     writer.awaitAllWrites();
     synchronized (this) {
       closed = true;
-      index.listAllFiles().forEach(file -> file.store().close());
-      index.clear();
+      for (ColumnFileIndex each : List.of(index, unreadableIndex)) {
+        each.listAllFiles().forEach(file -> file.store().close());
+        each.clear();
+      }
     }
   }
 }

@@ -51,7 +51,11 @@ public final class FileTrailer {
 
   /** Reads the metadata, or throws {@code STATE_LOST} if it is corrupt or of another version. */
   public static <T> T readFrom(CacheFile file, MetadataReader<T> reader) {
-    long suffixPosition = file.getSizeBytes() - SUFFIX_BYTES;
+    long suffixPosition = file.loadSizeBytes() - SUFFIX_BYTES;
+    if (suffixPosition < 0) {
+      throw new KeymineException(
+          ErrorCode.STATE_LOST, "Cache file has no trailer: sizeBytes=" + file.getSizeBytes());
+    }
     ByteBuffer suffix = ByteBuffer.wrap(file.read(suffixPosition, SUFFIX_BYTES));
     int length = suffix.getInt();
     int checksum = suffix.getInt();

@@ -16,8 +16,10 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's copies of segments of other workers' shards. They are found again after a restart. */
@@ -38,6 +40,7 @@ public final class SegmentCache implements AutoCloseable {
   private final CacheDirectory directory;
   private final long maxHeapBytes;
   private final long activeNanos;
+  private final ReadRetrier retrier = new ReadRetrier();
 
   /**
    * The estimated heap of the entries, outside the memory pool, once their block indexes are
@@ -65,12 +68,12 @@ public final class SegmentCache implements AutoCloseable {
 
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
   public void recoverFile(BlockStore store) {
-    try {
-      indexSegment(StoredSegment.readFrom(store));
-      store.getFile().releaseHandle();
-    } catch (KeymineException e) {
-      store.delete();
-    }
+    retrier.recoverFile(store, () -> indexSegment(StoredSegment.readFrom(store)));
+  }
+
+  /** Lists the segments again whose I/O errors have ended. */
+  public void retryFailedReads() {
+    retrier.runRound();
   }
 
   /** Throws {@code DISK_FULL} if {@code bytes} of a new copy would displace another active one. */
@@ -92,7 +95,7 @@ public final class SegmentCache implements AutoCloseable {
    */
   private void evictForHeapLimit() {
     while (heapBytes.get() > maxHeapBytes) {
-      if (!evictIdle() && !evictOldest(Entry::isIdle)) {
+      if (!evictOldest(Entry::isIdleAndUnread) && !evictOldest(Entry::isIdle)) {
         return;
       }
     }
@@ -100,6 +103,10 @@ public final class SegmentCache implements AutoCloseable {
 
   private void indexSegment(StoredSegment segment) {
     Entry entry = new Entry(segment);
+    Entry previous = entries.get(entry.key);
+    if (previous != null && previous.isUnreadable.get()) {
+      previous.deleteSegment();
+    }
     if (entries.putIfAbsent(entry.key, entry) != null) {
       entry.releaseResources();
     }
@@ -131,14 +138,15 @@ public final class SegmentCache implements AutoCloseable {
     if (entry != null) {
       entry.store.markUsed();
     }
-    return entry;
+    return entry == null || entry.isUnreadable.get() ? null : entry;
   }
 
   /** Returns the ascending segment ids of each encoding. */
   public List<StoredParts> listSegments() {
     Map<String, SortedSet<Integer>> idsByEncoding = new TreeMap<>();
-    entries
-        .keySet()
+    entries.values().stream()
+        .filter(entry -> !entry.isUnreadable.get())
+        .map(entry -> entry.key)
         .forEach(key ->
             idsByEncoding.computeIfAbsent(key.encodingId, _ -> new TreeSet<>()).add(key.segmentId));
     return idsByEncoding.entrySet().stream()
@@ -175,7 +183,7 @@ public final class SegmentCache implements AutoCloseable {
 
   /** Removes an unread segment of no running job, and returns whether there was one. */
   public boolean evictIdle() {
-    return evictOldest(entry -> entry.isIdle() && !entry.wasRead);
+    return evictOldest(Entry::isIdleAndUnread) || retrier.evictUnrecovered();
   }
 
   /**
@@ -223,6 +231,9 @@ public final class SegmentCache implements AutoCloseable {
     final String snapshotId;
     volatile boolean wasRead;
 
+    /** Set from an I/O error until the same read succeeds. Meanwhile the segment is not listed. */
+    final AtomicBoolean isUnreadable = new AtomicBoolean();
+
     /** Loaded from the file's trailer by the first read, and unloaded when the entry is idle. */
     @GuardedBy("this")
     private @Nullable List<BlockStore.Block[]> blocksByChunk;
@@ -264,14 +275,23 @@ public final class SegmentCache implements AutoCloseable {
       }
     }
 
-    /** Deletes a corrupt segment, so that the driver has it copied again. */
+    /** Deletes a corrupt segment and hides an unreadable one, so that the driver uses another. */
     private byte[] readBlock(int chunkIndex, int columnIndex) {
       wasRead = true;
+      Supplier<byte[]> read = () -> store.read(loadBlockIndex().get(chunkIndex)[columnIndex]);
       try {
-        return store.read(loadBlockIndex().get(chunkIndex)[columnIndex]);
+        return read.get();
       } catch (KeymineException e) {
-        if (!CacheFile.isOpenFailure(e)) {
+        if (!CacheFile.isIoError(e)) {
           deleteSegment();
+        } else if (!CacheFile.isOpenFailure(e) && !isUnreadable.getAndSet(true)) {
+          retrier.scheduleRetry(
+              store,
+              () -> {
+                var _ = read.get();
+                isUnreadable.set(false);
+              },
+              this::deleteSegment);
         }
         throw e;
       }
@@ -279,6 +299,10 @@ public final class SegmentCache implements AutoCloseable {
 
     boolean isIdle() {
       return store.getIdleNanos() > activeNanos;
+    }
+
+    boolean isIdleAndUnread() {
+      return isIdle() && !wasRead;
     }
 
     private synchronized List<BlockStore.Block[]> loadBlockIndex() {

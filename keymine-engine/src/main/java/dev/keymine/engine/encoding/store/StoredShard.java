@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Columns of a shard in block stores. A read that finds damage reports its store to {@code
+ * Columns of a shard in block stores. A read that finds its file damaged or unreadable calls {@code
  * onFailure}.
  */
 public record StoredShard(
-    int[] chunkRowCounts, List<StoredColumn> columns, Consumer<BlockStore> onFailure)
+    int[] chunkRowCounts, List<StoredColumn> columns, Consumer<FailedRead> onFailure)
     implements EncodedShard {
+  /** {@code isIoError} is false if the file is known to be damaged. */
+  public record FailedRead(BlockStore store, BlockStore.Block block, boolean isIoError) {}
+
   @Override
   public int getChunkCount() {
     return chunkRowCounts.length;
@@ -42,7 +45,8 @@ public record StoredShard(
       return column.store().read(column.blocks()[chunkIndex]);
     } catch (KeymineException e) {
       if (!CacheFile.isOpenFailure(e)) {
-        onFailure.accept(column.store());
+        onFailure.accept(
+            new FailedRead(column.store(), column.blocks()[chunkIndex], CacheFile.isIoError(e)));
       }
       throw e;
     }

@@ -46,6 +46,7 @@ import java.util.Set;
 public final class EncodingOperators implements AutoCloseable {
   private static final String RUN_STATE_KEY = "encoding run";
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
+  private static final Duration READ_RETRY_INTERVAL = Duration.ofSeconds(1);
 
   /** The index of these encoded columns takes about a fifth of the heap. */
   private static final long MAX_IDLE_COLUMN_COUNT = 2L * ColumnBudget.MAX_COLUMN_COUNT;
@@ -136,7 +137,11 @@ public final class EncodingOperators implements AutoCloseable {
   private void expireIdleState() {
     try {
       while (true) {
-        Thread.sleep(EXPIRY_INTERVAL);
+        for (long i = 0; i < EXPIRY_INTERVAL.dividedBy(READ_RETRY_INTERVAL); i++) {
+          Thread.sleep(READ_RETRY_INTERVAL);
+          caches.shards().retryFailedReads();
+          caches.segments().retryFailedReads();
+        }
         caches.staging().expireIdle();
         caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
         caches.segments().expireIdle();

@@ -39,9 +39,14 @@ class CacheDescriptorsTest {
   private static final int FILE_COUNT = 1200;
   private static final int MAX_DESCRIPTOR_COUNT = 512;
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
-  private static final long[] CODES = {3, 1, 2};
-  private static final ColumnVersion VERSION = new ColumnVersion(0, "run");
+  static final long[] CODES = {3, 1, 2};
+  static final ColumnVersion VERSION = new ColumnVersion(0, "run");
   private static final Encoding.Column STATISTICS = new Encoding.Column(2, 0, 0, 0);
+
+  static final ShardKey SHARD_KEY = new ShardKey("snapshot", 0);
+  static final CopiedEncoding ENCODING =
+      new CopiedEncoding(
+          new EncodingId("snapshot", List.of(VERSION)).format(), List.of(STATISTICS));
 
   @TempDir Path path;
   private CacheDirectory directory;
@@ -70,9 +75,7 @@ class CacheDescriptorsTest {
     store.delete();
   }
 
-  @Test
-  void keepsAShardWhoseFileCannotBeOpened() throws IOException {
-    BlockStore store = blocks.createPersistentStore(0);
+  static ColumnFile createColumnFile(BlockStore store) {
     StoredColumn column =
         new StoredColumn(
             new EncodedColumn(new ColumnHeader(VERSION, "snapshot", new long[0]), STATISTICS),
@@ -81,10 +84,19 @@ class CacheDescriptorsTest {
     ShardContent content =
         new ShardContent(
             "key", new ScanShard.Result(1, "sum", CODES.length, new TextEvidence(false, false)));
+    return new ColumnFile(content, new int[] {CODES.length}, Map.of(VERSION, column), store);
+  }
+
+  static StoredSegment createSegment(BlockStore store) {
+    List<BlockStore.Block[]> chunks = List.<BlockStore.Block[]>of(appendCodes(store));
+    return new StoredSegment(ENCODING, 0, 0, new int[] {CODES.length}, chunks, store);
+  }
+
+  @Test
+  void keepsAShardWhoseFileCannotBeOpened() throws IOException {
+    BlockStore store = blocks.createPersistentStore(0);
     try (EncodedShardCache cache = new EncodedShardCache()) {
-      cache.addFile(
-          new ShardKey("snapshot", 0),
-          new ColumnFile(content, new int[] {CODES.length}, Map.of(VERSION, column), store));
+      cache.addFile(SHARD_KEY, createColumnFile(store));
 
       assertOnlyDamageRemovesShard(store, () -> cache.findShard("snapshot", 0, List.of(VERSION)));
     }
@@ -93,14 +105,10 @@ class CacheDescriptorsTest {
   @Test
   void keepsASegmentWhoseFileCannotBeOpened() throws IOException {
     BlockStore store = blocks.createPersistentStore(0);
-    CopiedEncoding encoding =
-        new CopiedEncoding(
-            new EncodingId("snapshot", List.of(VERSION)).format(), List.of(STATISTICS));
-    List<BlockStore.Block[]> chunks = List.<BlockStore.Block[]>of(appendCodes(store));
     try (SegmentCache cache = new SegmentCache(directory)) {
-      cache.addSegment(new StoredSegment(encoding, 0, 0, new int[] {CODES.length}, chunks, store));
+      cache.addSegment(createSegment(store));
 
-      assertOnlyDamageRemovesShard(store, () -> cache.findSegment(encoding.id(), 0));
+      assertOnlyDamageRemovesShard(store, () -> cache.findSegment(ENCODING.id(), 0));
     }
   }
 

@@ -1,0 +1,215 @@
+package dev.keymine.engine.encoding.store;
+
+import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.CODES;
+import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.ENCODING;
+import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.SHARD_KEY;
+import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.common.ErrorCode;
+import dev.keymine.engine.encoding.EncodedShard;
+import dev.keymine.engine.runtime.EngineConfig;
+import dev.keymine.engine.runtime.MemoryPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An I/O error hides a file of codes until it is readable, and only damage deletes it. */
+class CacheReadErrorTest {
+  /** A read of the first page, which is never mapped, fails with EIO. */
+  private static final Path FAILING_FILE = Path.of("/proc/self/mem");
+
+  /** Exceeds the longest delay of a retry. */
+  private static final int ROUND_COUNT = 100;
+
+  enum FileKind {
+    SEGMENT,
+    SHARD
+  }
+
+  @TempDir Path path;
+  private CacheDirectory directory;
+  private BlockCache blocks;
+  private SegmentCache segments;
+  private EncodedShardCache shards;
+
+  @BeforeEach
+  void openCaches() {
+    directory = new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64));
+    // The pool holds no block, so every read uses the file.
+    blocks = new BlockCache(new MemoryPool(1), directory);
+    segments = new SegmentCache(directory);
+    shards = new EncodedShardCache();
+  }
+
+  @AfterEach
+  void closeCaches() {
+    segments.close();
+    shards.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SEGMENT, false", "SEGMENT, true", "SHARD, false", "SHARD, true"})
+  void hidesAFileUntilItIsReadable(FileKind kind, boolean failsLookup) throws IOException {
+    Path file = addFile(kind);
+    injectFault(file, failsLookup ? file : FAILING_FILE);
+    assertReadFails(kind);
+    retryFailedReads();
+    assertNotListed(kind);
+
+    removeFault(file);
+    retryFailedReads();
+    assertReadable(kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SEGMENT, false", "SEGMENT, true", "SHARD, false", "SHARD, true"})
+  void recoversAFileThatWasUnreadableAtTheStart(FileKind kind, boolean failsLookup)
+      throws IOException {
+    Path file = addFile(kind);
+    closeCaches();
+    openCaches();
+    if (failsLookup) {
+      injectFault(file, file);
+    }
+    CacheFile existing = CacheFile.openExisting(directory, List.of(file));
+    if (!failsLookup) {
+      injectFault(file, FAILING_FILE);
+    }
+    recoverFile(kind, existing);
+    retryFailedReads();
+    assertNotListed(kind);
+
+    removeFault(file);
+    retryFailedReads();
+    assertReadable(kind);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacesAnUnreadableFile(FileKind kind) throws IOException {
+    injectFault(addFile(kind), FAILING_FILE);
+    assertReadFails(kind);
+
+    addFile(kind);
+    retryFailedReads();
+
+    assertReadable(kind);
+    assertThat(directory.recoverFiles()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void deletesAnUnreadableFileWithItsSnapshot(FileKind kind) throws IOException {
+    injectFault(addFile(kind), FAILING_FILE);
+    assertReadFails(kind);
+
+    segments.listSnapshotIds().forEach(segments::dropSnapshot);
+    shards.listSnapshotIds().forEach(shards::dropSnapshot);
+
+    assertThat(directory.recoverFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void evictsAFileThatWasNeverRecovered(FileKind kind) throws IOException {
+    Path file = addFile(kind);
+    closeCaches();
+    openCaches();
+    injectFault(file, file);
+    recoverFile(kind, CacheFile.openExisting(directory, List.of(file)));
+
+    assertThat(segments.evictIdle() || shards.evictOne()).isTrue();
+
+    assertThat(directory.recoverFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SEGMENT, 0", "SEGMENT, 4096", "SHARD, 0", "SHARD, 4096"})
+  void deletesATruncatedOrCorruptFile(FileKind kind, int sizeBytes) throws IOException {
+    Path file = Files.write(addFile(kind), new byte[sizeBytes]);
+    assertReadFails(kind);
+    assertThat(file).doesNotExist();
+
+    Files.write(file, new byte[sizeBytes]);
+    recoverFile(kind, CacheFile.openExisting(directory, List.of(file)));
+    assertThat(file).doesNotExist();
+  }
+
+  private Path addFile(FileKind kind) {
+    BlockStore store = blocks.createPersistentStore(0);
+    switch (kind) {
+      case SEGMENT -> segments.addSegment(CacheDescriptorsTest.createSegment(store));
+      case SHARD -> shards.addFile(SHARD_KEY, CacheDescriptorsTest.createColumnFile(store));
+    }
+    return directory.recoverFiles().getFirst().getFirst();
+  }
+
+  private void recoverFile(FileKind kind, CacheFile file) {
+    switch (kind) {
+      case SEGMENT -> segments.recoverFile(blocks.openPersistentStore(file));
+      case SHARD -> shards.recoverFile(blocks.openPersistentStore(file), 0);
+    }
+  }
+
+  /** Replaces {@code file} with a link. A link to itself makes every system call on it fail. */
+  private void injectFault(Path file, Path linkTarget) throws IOException {
+    Files.move(file, path.resolve("intact"));
+    Files.createSymbolicLink(file, linkTarget);
+  }
+
+  private void removeFault(Path file) throws IOException {
+    assertThat(file).as("the cache has not deleted it").isSymbolicLink();
+    Files.move(path.resolve("intact"), file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void retryFailedReads() {
+    for (int i = 0; i < ROUND_COUNT; i++) {
+      segments.retryFailedReads();
+      shards.retryFailedReads();
+    }
+  }
+
+  private @Nullable EncodedShard findCodes(FileKind kind) {
+    return switch (kind) {
+      case SEGMENT -> segments.findSegment(ENCODING.id(), 0);
+      case SHARD -> shards.findShard(SHARD_KEY.snapshotId(), 0, List.of(VERSION));
+    };
+  }
+
+  private long[] readCodes(FileKind kind) {
+    long[] codes = new long[CODES.length];
+    Objects.requireNonNull(findCodes(kind)).readCodes(0, 0, codes);
+    return codes;
+  }
+
+  private void assertReadFails(FileKind kind) {
+    assertThatThrownBy(() -> readCodes(kind))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STATE_LOST);
+    assertNotListed(kind);
+  }
+
+  private void assertNotListed(FileKind kind) {
+    assertThat(findCodes(kind)).isNull();
+    assertThat(segments.listSegments()).isEmpty();
+    assertThat(segments.retainSegments(ENCODING.id())).isEmpty();
+    assertThat(shards.listColumns(SHARD_KEY.snapshotId())).isEmpty();
+  }
+
+  private void assertReadable(FileKind kind) {
+    assertThat(segments.listSegments().size() + shards.listColumns(SHARD_KEY.snapshotId()).size())
+        .isOne();
+    assertThat(readCodes(kind)).isEqualTo(CODES);
+  }
+}
