@@ -9,6 +9,7 @@ import dev.keymine.rpc.Routing;
 import dev.keymine.rpc.security.NodeCredentials;
 import dev.keymine.server.config.WorkerConfig;
 import dev.keymine.server.node.WorkerNode;
+import dev.keymine.storage.file.SharedDisk;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -172,7 +173,7 @@ public final class WorkerCommand extends NodeCommand {
 
   /** Returns the free space plus what the cache holds, so that a restart keeps its budget. */
   private static long measureCacheSpace(Path cacheDirectory) throws IOException {
-    return cacheDirectory.toFile().getUsableSpace() + measureCachedBytes(cacheDirectory);
+    return SharedDisk.measureFreeBytes(cacheDirectory) + measureCachedBytes(cacheDirectory);
   }
 
   /** Counts each file once, although it has a hard link for each snapshot that uses it. */

@@ -99,7 +99,8 @@ final class BlockSpool {
           "The index of the result's blocks exceeds %d bytes".formatted(maxEntryBytes));
     }
     // Other jobs need the disk too.
-    if (file != null && file.getSizeBytes() > disk.freeSpace(file.getSizeBytes())) {
+    if (file != null
+        && file.getSizeBytes() > disk.freeSpace(file.getSizeBytes()).orElse(Long.MAX_VALUE)) {
       throw new KeymineException(
           ErrorCode.DISK_FULL,
           "The result takes %d bytes, over half of the free space of %s"

@@ -46,6 +46,14 @@ record UploadPlacement(ClusterState state, WorkerDirectory directory) {
     }
     List<String> selectedIds = selectWorkers(List.of(), sizeBytes);
     if (selectedIds.size() < requiredCount) {
+      for (String workerId : listLiveWorkers()) {
+        WorkerReport report = directory.findReport(workerId);
+        if (report != null && report.diskTotalBytes() == 0) {
+          throw new KeymineException(
+              ErrorCode.UNAVAILABLE,
+              "Worker '" + workerId + "' cannot measure its free disk space");
+        }
+      }
       throw new KeymineException(
           ErrorCode.DISK_FULL,
           "The upload needs %d workers with %,d bytes of free disk space, and has %d"

@@ -2,6 +2,7 @@ package dev.keymine.server.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.storage.file.SharedDisk;
+import java.util.OptionalLong;
 
 /**
  * The largest size of one listing: a share of the disk space that was free at its start, or that
@@ -13,21 +14,37 @@ final class ListingLimit {
 
   private final SharedDisk disk;
 
+  /** Empty until the free space could be measured. */
   @GuardedBy("this")
-  private long availableBytes;
+  private OptionalLong availableBytes;
 
   ListingLimit(SharedDisk disk) {
     this.disk = disk;
     availableBytes = disk.getFreeBytes();
   }
 
-  /** Returns the limit, after raising it to {@code sizeBytes} if eviction allows that. */
+  /**
+   * Returns the limit, after raising it to {@code sizeBytes} if eviction allows that. While the
+   * free space is unknown, any {@code sizeBytes} is allowed.
+   */
   synchronized long raiseLimit(long sizeBytes) {
-    long missingBytes = sizeBytes * DISK_DIVISOR - availableBytes;
-    if (missingBytes > 0) {
-      long freeBytes = disk.getFreeBytes();
-      availableBytes += Math.max(0, disk.freeSpace(freeBytes + missingBytes) - freeBytes);
+    long requiredBytes = sizeBytes * DISK_DIVISOR;
+    return requiredBytes > availableBytes.orElse(0) && !tryUpdateAvailableBytes(requiredBytes)
+        ? sizeBytes
+        : availableBytes.orElse(0) / DISK_DIVISOR;
+  }
+
+  /** Evicts for {@code requiredBytes}. Returns false if the free space cannot be measured. */
+  @GuardedBy("this")
+  private boolean tryUpdateAvailableBytes(long requiredBytes) {
+    OptionalLong before = disk.getFreeBytes();
+    if (before.isEmpty()) {
+      return false;
     }
-    return availableBytes / DISK_DIVISOR;
+    long freeBytes = before.getAsLong();
+    long knownBytes = availableBytes.orElse(freeBytes);
+    OptionalLong after = disk.freeSpace(freeBytes + requiredBytes - knownBytes);
+    availableBytes = OptionalLong.of(knownBytes + Math.max(0, after.orElse(freeBytes) - freeBytes));
+    return after.isPresent();
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -45,8 +46,20 @@ public final class SharedDisk {
     this.cache = cache;
   }
 
-  public long getFreeBytes() {
-    return directory.toFile().getUsableSpace();
+  /** Returns the free bytes, or nothing if the file system reports an error. */
+  public OptionalLong getFreeBytes() {
+    try {
+      return OptionalLong.of(measureFreeBytes(directory));
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Returns the bytes that this process can still write to {@code directory}. */
+  public static long measureFreeBytes(Path directory) throws IOException {
+    // File returns 0 for any error. FileStore throws, but parses the mount table.
+    long freeBytes = directory.toFile().getUsableSpace();
+    return freeBytes > 0 ? freeBytes : Files.getFileStore(directory).getUsableSpace();
   }
 
   /**
@@ -77,13 +90,15 @@ public final class SharedDisk {
   }
 
   /**
-   * Returns the free bytes, after evicting until they are {@code requiredBytes}. Evicts nothing if
-   * the whole cache would not suffice.
+   * Returns {@link #getFreeBytes}, after evicting until they are {@code requiredBytes}. Evicts
+   * nothing if the whole cache would not suffice.
    */
-  public long freeSpace(long requiredBytes) {
-    long freeBytes = getFreeBytes();
-    return freeBytes < requiredBytes
-            && requiredBytes + MIN_FREE_BYTES <= freeBytes + cache.usedBytes().getAsLong()
+  public OptionalLong freeSpace(long requiredBytes) {
+    OptionalLong freeBytes = getFreeBytes();
+    return freeBytes.isPresent()
+            && freeBytes.getAsLong() < requiredBytes
+            && requiredBytes + MIN_FREE_BYTES
+                <= freeBytes.getAsLong() + cache.usedBytes().getAsLong()
             && evictForFullDisk(requiredBytes)
         ? getFreeBytes()
         : freeBytes;
@@ -92,7 +107,8 @@ public final class SharedDisk {
   /** Evicts until the disk has room for {@code bytes}, and returns whether it evicted anything. */
   private boolean evictForFullDisk(long bytes) {
     boolean evicted = false;
-    while (getFreeBytes() < bytes + MIN_FREE_BYTES && cache.evictor().getAsBoolean()) {
+    while (getFreeBytes().orElse(Long.MAX_VALUE) < bytes + MIN_FREE_BYTES
+        && cache.evictor().getAsBoolean()) {
       evicted = true;
     }
     return evicted;

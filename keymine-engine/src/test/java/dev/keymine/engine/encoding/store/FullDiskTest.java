@@ -10,10 +10,12 @@ import dev.keymine.engine.runtime.ScratchFile;
 import dev.keymine.storage.file.SharedDisk;
 import dev.keymine.testsupport.SmallDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,20 @@ class FullDiskTest {
   @Test
   void namesTheFullDiskOfAScratchFile() throws IOException, InterruptedException {
     SmallDisk.runMain(ScratchProcess.class, path, DISK_MEBIBYTES);
+  }
+
+  @Test
+  void evictsNothingIfTheFreeSpaceIsUnknown() throws IOException {
+    // As on a failed disk, both a write and statvfs fail below this link.
+    Path link = path.resolve("loop");
+    SharedDisk disk = new SharedDisk(Files.createSymbolicLink(link, link));
+    AtomicInteger evictionCount = new AtomicInteger();
+    disk.setCache(new SharedDisk.Cache(() -> evictionCount.incrementAndGet() < 3, () -> 1L << 40));
+
+    assertThatThrownBy(() -> disk.createTemporaryFile("scratch")).isInstanceOf(IOException.class);
+    var _ = disk.freeSpace(1);
+
+    assertThat(evictionCount).hasValue(0);
   }
 
   private static void assertDiskFull(ThrowingCallable write) {
