@@ -29,6 +29,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -101,6 +102,48 @@ class DiskFaultTest {
 
       assertThat(api.awaitCompletion(submitJob(api)).get("driver_worker").asText())
           .isEqualTo("worker-0");
+    }
+  }
+
+  /** The probe misses a fault that fails only some reads. */
+  @Test
+  void movesADriverThatCannotReadItsScratchFile() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      List<String> hostIds = new CopyOnWriteArrayList<>();
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            hostIds.add(context.config().workerId());
+            if (hostIds.getFirst().equals(hostIds.getLast())) {
+              throw new KeymineException(ErrorCode.STATE_LOST, "Input/output error");
+            }
+            return DiscoveryJob.runJob(context, specification, listener);
+          });
+
+      api.awaitCompletion(submitJob(api));
+
+      assertThat(hostIds).containsExactlyInAnyOrderElementsOf(WORKER_IDS);
+    }
+  }
+
+  @Test
+  void doesNotReportAFullDiskForAnUploadIfTheFreeSpaceIsUnknown() throws Exception {
+    try (TestApi api = startCluster()) {
+      Files.move(directory.resolve("state/worker-0"), directory.resolve("unmounted"));
+      waitUntil(
+          "the worker reports no free space",
+          () ->
+              api.getCluster().getLeader().listWorkers().getFirst().report().diskFreeBytes() == 0);
+
+      assertThat(
+              api.sendBytes(
+                      "POST",
+                      "/uploads?snapshot=a&file_name=a.csv&size_bytes=2",
+                      new byte[] {'a', '\n'},
+                      api.getCluster().getAdminToken())
+                  .statusCode())
+          .isEqualTo(503);
     }
   }
 

@@ -22,9 +22,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /**
- * Detects a disk that has failed or hangs, by overwriting one block of a file every second. The
- * write bypasses the page cache and is not synced, so it does not wait for the dirty pages of a
- * busy disk. Both threads are platform threads, since a hung disk can block every carrier.
+ * Detects a disk that has failed or hangs, by overwriting and reading one block of a file every
+ * second. Both bypass the page cache, and the write is not synced, so it does not wait for the
+ * dirty pages of a busy disk. Both threads are platform threads, since a hung disk can block every
+ * carrier.
  */
 final class DiskMonitor implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DiskMonitor.class.getName());
@@ -44,11 +45,17 @@ final class DiskMonitor implements AutoCloseable {
     HUNG
   }
 
+  /** Opens the probe file. Tests replace it to inject errors. */
+  interface FileOpener {
+    FileChannel openFile(Path path, OpenOption... options) throws IOException;
+  }
+
   private record Status(Health health, String description) {
     static final Status HEALTHY = new Status(Health.HEALTHY, "works again");
   }
 
   private final Path probeFile;
+  private final FileOpener opener;
   private final Duration timeout;
   private final Consumer<Health> listener;
   private final ExecutorService probeExecutor =
@@ -63,8 +70,10 @@ final class DiskMonitor implements AutoCloseable {
   /** Written only by {@link #thread}. */
   private volatile Health health = Health.HEALTHY;
 
-  private DiskMonitor(Path probeFile, Duration timeout, Consumer<Health> listener) {
+  private DiskMonitor(
+      Path probeFile, FileOpener opener, Duration timeout, Consumer<Health> listener) {
     this.probeFile = probeFile;
+    this.opener = opener;
     this.timeout = timeout;
     this.listener = listener;
   }
@@ -72,12 +81,17 @@ final class DiskMonitor implements AutoCloseable {
   /**
    * Starts to probe.
    *
-   * @param timeout how long one write may block before the disk counts as hung
+   * @param timeout how long one probe may block before the disk counts as hung
    * @param listener gets the result of each probe, and {@code HUNG} every second after {@code
    *     timeout}; it must not block
    */
   static DiskMonitor start(Path probeFile, Duration timeout, Consumer<Health> listener) {
-    DiskMonitor monitor = new DiskMonitor(probeFile, timeout, listener);
+    return start(probeFile, FileChannel::open, timeout, listener);
+  }
+
+  static DiskMonitor start(
+      Path probeFile, FileOpener opener, Duration timeout, Consumer<Health> listener) {
+    DiskMonitor monitor = new DiskMonitor(probeFile, opener, timeout, listener);
     monitor.thread.start();
     return monitor;
   }
@@ -152,27 +166,31 @@ final class DiskMonitor implements AutoCloseable {
   private Status probeDisk() {
     try {
       try {
-        writeBlock(DirectIo.getOpenOption());
+        probeBlock(DirectIo.getOpenOption());
       } catch (IOException | UnsupportedOperationException e) {
         if (isDiskFailure(e)) {
           throw e;
         }
         // Not every file system has direct I/O at BLOCK_BYTES.
-        writeBlock(StandardOpenOption.WRITE);
+        probeBlock(StandardOpenOption.WRITE);
       }
       return Status.HEALTHY;
     } catch (IOException e) {
-      // Only a successful write ends a failure: an unmounted disk gives other errors.
+      // Only a successful probe ends a failure: an unmounted disk gives other errors.
       return isDiskFailure(e) || health == Health.FAILED
           ? new Status(Health.FAILED, "has failed: " + e.getMessage())
           : Status.HEALTHY;
     }
   }
 
-  private void writeBlock(OpenOption option) throws IOException {
+  private void probeBlock(OpenOption option) throws IOException {
     try (FileChannel channel =
-        FileChannel.open(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE, option)) {
+        opener.openFile(probeFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE, option)) {
       channel.write(ByteBuffer.allocate(BLOCK_BYTES));
+    }
+    try (FileChannel channel =
+        opener.openFile(probeFile, StandardOpenOption.READ, StandardOpenOption.WRITE, option)) {
+      channel.read(ByteBuffer.allocate(BLOCK_BYTES), 0);
     }
   }
 

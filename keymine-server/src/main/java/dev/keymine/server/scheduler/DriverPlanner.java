@@ -41,7 +41,8 @@ final class DriverPlanner {
   /**
    * A job that could run now, with the workers that have its shards.
    *
-   * @param holdCounts by host, how many of the job's drivers could not reach the shards from there
+   * @param holdCounts by host, how many of the job's drivers failed or could not reach the shards
+   *     there
    * @param heldForFiles whether its last driver reached all workers, and lacked only readable files
    */
   record WaitingJob(

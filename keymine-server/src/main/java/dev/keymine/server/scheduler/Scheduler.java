@@ -76,10 +76,11 @@ public final class Scheduler {
   private final WorkerDirectory directory;
   private final BiConsumer<JobRecord, List<String>> expireJob;
   private final Map<String, Hold> holds = new HashMap<>();
+  private final DriverFailures driverFailures = new DriverFailures();
 
   /**
-   * By job and host, the drivers that were withdrawn while held, although the leader reached the
-   * shards.
+   * By job and host, the drivers that failed, or were withdrawn while held, although the leader
+   * reached the shards.
    */
   private final Map<String, Map<String, Integer>> holdCounts = new HashMap<>();
 
@@ -114,6 +115,7 @@ public final class Scheduler {
         active.jobs().stream().map(JobRecord::getId).collect(Collectors.toSet());
     holds.keySet().retainAll(activeIds);
     holdCounts.keySet().retainAll(activeIds);
+    driverFailures.retainJobs(activeIds);
     retryTimesMillis.values().removeIf(timeMillis -> timeMillis <= nowMillis);
     MembershipVersion membershipVersion = directory.getVersion();
     if (!membershipVersion.equals(availabilityVersion)) {
@@ -136,7 +138,12 @@ public final class Scheduler {
     Map<String, List<String>> unreachableShards = new HashMap<>();
     for (JobRecord job : active.jobs()) {
       long remainingMillis = job.submission().getRemainingMillis(nowMillis);
+      String failedHostId = driverFailures.pollFailedHost(job, nowMillis);
+      if (failedHostId != null) {
+        incrementHoldCount(job.getId(), failedHostId);
+      }
       if (job.state() == JobState.RUNNING) {
+        driverFailures.recordHost(job.getId(), job.getPlacement().workerId());
         updateHold(job, nowMillis);
         Hold hold = holds.get(job.getId());
         Command.Withdrawal withdrawal = checkDriver(job, hold, nowMillis);
@@ -160,7 +167,9 @@ public final class Scheduler {
       }
       if (remainingMillis <= 0) {
         expireJob.accept(job, shardIds);
-      } else if (shardIds.isEmpty() && !availability.shardWorkerIds().isEmpty()) {
+      } else if (shardIds.isEmpty()
+          && !availability.shardWorkerIds().isEmpty()
+          && driverFailures.isRestartDue(job.getId(), nowMillis)) {
         waiting.add(
             new WaitingJob(
                 job,
@@ -205,13 +214,13 @@ public final class Scheduler {
 
   private void submitDecisions(
       List<Command.Withdrawal> withdrawals, List<Command.DriverStart> starts, long nowMillis) {
+    starts.forEach(
+        start -> driverFailures.recordHost(start.queued().jobId(), start.placement().workerId()));
     log.submitCommand(new Command.ScheduleDrivers(withdrawals, starts, nowMillis));
     for (Command.Withdrawal withdrawal : withdrawals) {
       Hold hold = holds.get(withdrawal.driver().jobId());
       if (hold != null && hold.sinceMillis() < nowMillis) {
-        holdCounts
-            .computeIfAbsent(withdrawal.driver().jobId(), _ -> new HashMap<>())
-            .merge(hold.workerId(), 1, Integer::sum);
+        incrementHoldCount(withdrawal.driver().jobId(), hold.workerId());
       }
       LOGGER.log(
           Level.INFO,
@@ -281,6 +290,10 @@ public final class Scheduler {
           job.getDriverId(), WithdrawalCause.PREEMPTED, workerId + " cannot reach the shards");
     }
     return null;
+  }
+
+  private void incrementHoldCount(String jobId, String workerId) {
+    holdCounts.computeIfAbsent(jobId, _ -> new HashMap<>()).merge(workerId, 1, Integer::sum);
   }
 
   private Map<String, Integer> getHoldCounts(JobRecord job) {

@@ -20,6 +20,7 @@ import dev.keymine.server.protocol.WorkerRegistration;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobExecution;
+import dev.keymine.server.state.JobExecution.WithdrawalCause;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
@@ -208,6 +209,26 @@ class SchedulerTest {
     }
     assertThat(getJob().reason()).isEqualTo("driver_lost");
     assertThat(getJob().message()).startsWith("The job lost 20 drivers");
+  }
+
+  @Test
+  void delaysTheRestartsOfDriversThatFailOnTheOnlyHost() {
+    log.submitCommand(new Command.SetWorkerDraining("worker-1", true));
+    startJob(0);
+    long nowMillis = 0;
+    for (long delayMillis : new long[] {0, 2_000, 4_000, 8_000}) {
+      Command.Withdrawal failure =
+          new Command.Withdrawal(getJob().getDriverId(), WithdrawalCause.DRIVER_LOST, "it failed");
+      log.submitCommand(new Command.ScheduleDrivers(List.of(failure), List.of(), nowMillis));
+      scheduler.runRound(nowMillis);
+      if (delayMillis > 0) {
+        nowMillis += delayMillis;
+        scheduler.runRound(nowMillis - 1);
+        assertThat(getJob().state()).isEqualTo(JobState.QUEUED);
+        scheduler.runRound(nowMillis);
+      }
+      assertThat(getJob().state()).isEqualTo(JobState.RUNNING);
+    }
   }
 
   @Test

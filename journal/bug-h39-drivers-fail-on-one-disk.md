@@ -1,0 +1,16 @@
+# H39: read errors on one worker's disk ended a job as `driver_lost`
+
+**Found by** an independent tester's fuzzer of disk faults.
+
+**Symptom.** All reads, or 30% of them, failed with `EIO` on the driver's disk. Four of four listings and searches with a scratch file ended `failed driver_lost` within 3 to 7 s, although two other workers were healthy.
+
+**Cause.** The scheduler placed each new driver on the same worker, without a delay, so one fault took all five. The disk probe only wrote, so that worker counted as healthy.
+
+**Fix.** A failed driver counts against its host as a held one does, so the next prefers another. After the second, third and fourth failure the job waits 2, 4 and 8 s, since no other host may be free.
+`DiskMonitor` also reads its block, so a worker whose reads all fail counts as down.
+
+**Tests.** `DiskFaultTest.movesADriverThatCannotReadItsScratchFile`, `SchedulerTest.delaysTheRestartsOfDriversThatFailOnTheOnlyHost` and `DiskMonitorTest`. With faults of 8 s, the four jobs are complete.
+
+**Cost.** One read of 4 KiB a second. A job whose drivers all fail ends 14 s later. A job that needs a shard of such a worker waits for its disk even if it would read nothing from it: one took 14.4 s instead of 2.6 s.
+
+**Limit.** If a fault spares the probe, lasts over 14 s, and no other worker has a slot for the driver, the job still fails. A new leader does not know where earlier drivers failed.
