@@ -27,3 +27,15 @@
 **Test.** Both cases of `CsvOptionsTest.refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds` failed before the fix. The tester's script passes.
 
 **Cost.** In this dialect, a skipped line with a carriage return as text is refused above LF rows.
+
+## A backslash in a skipped line, and footers
+
+**Found by** an independent tester of the connectors. Among LF rows, a row was lost and a false key resulted if the skipped title ended in a backslash and CR, or if two lines of `--skip-footer 2` ended in CR.
+
+**Cause.** `findStyle` applied escapes to skipped lines, which the reader counts as physical lines. It also cut the footer at carriage returns, whereas the reader escaped them first, and so cut more.
+
+**Fix.** Skipped lines have no escapes in `findStyle`, so the first file is refused like any other with such a title. The footer is cut before carriage returns are escaped, and the file is refused if they are text and a single one decides where the footer starts.
+
+**Test.** `CsvOptionsTest.refusesAFooterLineThatEndsInACarriageReturnBelowLineFeeds` and two new cases of `refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds` failed before the fix. The tester's two cases pass.
+
+**Cost.** In this dialect, a footer with a carriage return as text is refused below LF rows.

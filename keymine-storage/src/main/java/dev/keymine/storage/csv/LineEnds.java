@@ -98,6 +98,7 @@ public final class LineEnds {
     boolean hasHeader = !Boolean.FALSE.equals(options.header());
     // Another tool may have added the title and the header, so they count only without any row.
     long titleLineCount = Math.max(0L, options.skipLineCount()) + (hasHeader ? 1 : 0);
+    int remainingSkipCount = options.skipLineCount();
     long lineFeedCount = 0;
     long crlfCount = 0;
     long carriageReturnCount = 0;
@@ -143,9 +144,13 @@ public final class LineEnds {
             }
           }
           lineIsBlank = endsLine || (lineIsBlank && buffer[i] == ' ' && !spaceIsDelimiter);
+          if (remainingSkipCount > 0 && (buffer[i] == '\r' || (endsLine && !afterCarriageReturn))) {
+            remainingSkipCount--;
+          }
           afterCarriageReturn = buffer[i] == '\r' && !escaped;
           carriageReturnCount += afterCarriageReturn ? 1 : 0;
-          escaped = !escaped && buffer[i] == CsvBytes.BACKSLASH;
+          // --skip-lines counts physical lines, which have no escapes.
+          escaped = remainingSkipCount <= 0 && !escaped && buffer[i] == CsvBytes.BACKSLASH;
         }
       }
     }

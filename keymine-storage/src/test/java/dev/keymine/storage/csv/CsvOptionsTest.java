@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvOptionsTest {
@@ -226,8 +227,8 @@ class CsvOptionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds(boolean hasHeader)
+  @CsvSource({"false,title", "true,title", "false,C:\\exports\\", "true,C:\\exports\\"})
+  void refusesASkippedLineThatEndsInACarriageReturnAboveLineFeeds(boolean hasHeader, String title)
       throws IOException {
     InputOptions options =
         new InputOptions(
@@ -242,8 +243,21 @@ class CsvOptionsTest {
             LayoutRows.KEEP,
             TableOptions.DEFAULT);
     String body = (hasHeader ? "a,b\n" : "") + "1,x\n2,y\n1,y\n";
-    assertThat(readRows(writeFile("title\r\n" + body), options)).hasSize(3);
-    Path file = writeFile("title\r" + body);
+    assertThat(readRows(writeFile(title + "\r\n" + body), options)).hasSize(3);
+    Path file = writeFile(title + "\r" + body);
+    assertThatThrownBy(() -> readRows(file, options))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining("convert the file to one line end");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"end\r3 rows\r", "end\r3 rows", "end\r3 rows\n"})
+  void refusesAFooterLineThatEndsInACarriageReturnBelowLineFeeds(String footer) throws IOException {
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 2, null, LayoutRows.KEEP);
+    String body = "a,b\n1,x\n2,y\n1,z\n";
+    assertThat(readRows(writeFile(body + "end\r\n3 rows\r"), options)).hasSize(3);
+    assertThat(readRows(writeFile(body.replace('\n', '\r') + footer), options)).hasSize(3);
+    Path file = writeFile(body + footer);
     assertThatThrownBy(() -> readRows(file, options))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
         .hasMessageContaining("convert the file to one line end");

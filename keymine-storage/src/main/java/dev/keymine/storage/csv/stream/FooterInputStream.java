@@ -1,5 +1,7 @@
 package dev.keymine.storage.csv.stream;
 
+import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -9,7 +11,9 @@ final class FooterInputStream extends InputStream {
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
 
   private final InputStream input;
+  private final DataFile file;
   private final int footerLineCount;
+  private final boolean carriageReturnIsText;
 
   /** The bytes in {@code [position, limit)} precede the footer; {@code [limit, end)} may be it. */
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
@@ -19,9 +23,12 @@ final class FooterInputStream extends InputStream {
   private int end;
   private boolean ended;
 
-  FooterInputStream(InputStream input, int footerLineCount) {
+  FooterInputStream(
+      InputStream input, DataFile file, int footerLineCount, boolean carriageReturnIsText) {
     this.input = input;
+    this.file = file;
     this.footerLineCount = footerLineCount;
+    this.carriageReturnIsText = carriageReturnIsText;
   }
 
   @Override
@@ -64,10 +71,18 @@ final class FooterInputStream extends InputStream {
   /** Returns where the footer would start if the text ended at {@code end}. */
   private int findFooterStart() {
     int remainingCount = footerLineCount;
+    boolean hasSingleCarriageReturn = false;
     for (int start = end - 1; start > 0; start--) {
       byte previous = buffer[start - 1];
-      if ((previous == '\n' || (previous == '\r' && buffer[start] != '\n'))
-          && --remainingCount == 0) {
+      boolean afterCarriageReturn = previous == '\r' && buffer[start] != '\n';
+      hasSingleCarriageReturn |= afterCarriageReturn;
+      if ((previous == '\n' || afterCarriageReturn) && --remainingCount == 0) {
+        if (ended && carriageReturnIsText && hasSingleCarriageReturn) {
+          throw InputErrors.createInvalidInput(
+              file,
+              "a single carriage return decides where the lines of --skip-footer %d start, but it may be text, since the rows do not all end in one; convert the file to one line end"
+                  .formatted(footerLineCount));
+        }
         return start;
       }
     }

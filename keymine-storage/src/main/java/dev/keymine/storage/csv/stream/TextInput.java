@@ -90,11 +90,11 @@ public final class TextInput implements AutoCloseable {
     if (charset != null) {
       text = Transcoder.transcodeToUtf8(text, charset);
     }
+    if (footerLineCount > 0) {
+      text = new FooterInputStream(text, file, footerLineCount, carriageReturnIsText);
+    }
     if (carriageReturnIsText) {
       text = new CarriageReturnEscaper(text, file);
-    }
-    if (footerLineCount > 0) {
-      text = new FooterInputStream(text, footerLineCount);
     }
   }
 
