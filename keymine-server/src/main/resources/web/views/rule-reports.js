@@ -72,7 +72,7 @@ function describeRule(report, check) {
 }
 
 function describeWitness({witness, lhs, rhs}) {
-  const names = findRuleColumns([...lhs, rhs], Object.keys(witness[0]?.values ?? {}));
+  const names = findRuleColumns([...lhs, rhs], Object.keys(witness[0]?.values ?? {}), witness[0]?.struct_fields);
   return witness.map((row, index) => html('div', {},
       html('span', {class: 'hint'}, `${escapeInvisible(row.shard)}, row ${formatCount(row.row)}: `),
       names.map((name) => [createValue(row.values[name], (witness[1 - index] ?? row).values[name]), ' '])));

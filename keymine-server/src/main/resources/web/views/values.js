@@ -8,10 +8,16 @@ const MAX_LISTED_CODE_POINTS = 6;
 /** Spaces at either end of a value, and spaces other than U+0020. */
 const HIDDEN_SPACES = /^ +|(?<! ) +$|[^\P{Zs} ]+/u;
 
-/** Returns the `columnNames` that a rule's `names` stand for. The name of a struct stands for its fields. */
-export function findRuleColumns(names, columnNames) {
+/**
+ * Returns the `columnNames` that a rule's `names` stand for. The name of a struct stands for its fields:
+ * those that `structFields` lists, or else all columns with its prefix.
+ */
+export function findRuleColumns(names, columnNames, structFields = {}) {
+  const fieldsByStruct = new Map(Object.entries(structFields));
   return names.filter((name) => name != null).flatMap((name) =>
-    columnNames.includes(name) ? [name] : columnNames.filter((columnName) => columnName.startsWith(`${name}.`)));
+    columnNames.includes(name)
+      ? [name]
+      : fieldsByStruct.get(name) ?? columnNames.filter((columnName) => columnName.startsWith(`${name}.`)));
 }
 
 /** Shows `value` (null for NULL), and marks it if it differs from `otherValue`. */

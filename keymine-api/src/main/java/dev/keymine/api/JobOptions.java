@@ -246,16 +246,19 @@ public record JobOptions(
     }
     return IntStream.range(0, names.size())
         .filter(i ->
-            (columns.isEmpty() || isNamed(names.get(i), columns, structNames))
-                && !isNamed(names.get(i), excludedColumns, structNames)
+            (columns.isEmpty() || isNamed(schema, i, columns, structNames))
+                && !isNamed(schema, i, excludedColumns, structNames)
                 && !schema.isStructPlaceholder(schema.columns().get(i)))
         .toArray();
   }
 
   /** The name of a struct, such as {@code a}, stands for its fields, such as {@code a.b}. */
-  private static boolean isNamed(String column, List<String> givenNames, Set<String> structNames) {
+  private static boolean isNamed(
+      TableSchema schema, int columnIndex, List<String> givenNames, Set<String> structNames) {
+    TableColumn column = schema.columns().get(columnIndex);
     for (String name : givenNames) {
-      if (column.equals(name) || (structNames.contains(name) && column.startsWith(name + "."))) {
+      if (column.name().equals(name)
+          || (structNames.contains(name) && schema.isStructField(column, name))) {
         return true;
       }
     }

@@ -16,10 +16,15 @@ import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableColumn.Origin;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +172,46 @@ public record SchemaUnion(
                   : "; all shards need the same format, delimiter and --encoding, and shards without a header need --no-header"));
     }
     InputErrors.checkColumnCount("The union of the files", columns.size());
-    return schema.withColumns(columns);
+    return mergePaths(columns, other);
+  }
+
+  /**
+   * Returns the schema of {@code columns} with the paths of both unions. The field {@code b} of a
+   * struct {@code a} matches a column {@code a.b} of another file, unless some file has both: the
+   * suffix that one of them then gets depends on the file.
+   */
+  private TableSchema mergePaths(List<TableColumn> columns, SchemaUnion other) {
+    Map<String, Set<List<String>>> pathsByName = new HashMap<>();
+    for (TableSchema source : List.of(schema, other.schema)) {
+      for (TableColumn column : source.columns()) {
+        pathsByName
+            .computeIfAbsent(column.name(), _ -> new LinkedHashSet<>())
+            .addAll(source.listPaths(column));
+      }
+    }
+    List<List<List<String>>> paths =
+        columns.stream()
+            .map(column -> List.copyOf(Objects.requireNonNull(pathsByName.get(column.name()))))
+            .toList();
+    List<TableColumn> merged = new ArrayList<>(columns);
+    for (int i = 0; i < paths.size(); i++) {
+      for (int j = 0; paths.get(i).size() > 1 && j < paths.size(); j++) {
+        if (i != j && !Collections.disjoint(paths.get(i), paths.get(j))) {
+          merged.set(i, markAmbiguous(columns.get(i)));
+          merged.set(j, markAmbiguous(columns.get(j)));
+        }
+      }
+    }
+    return schema.withColumns(merged).withAlternativePaths(paths);
+  }
+
+  /** The type is not "mixed", since listings show the values of such a column. */
+  private static TableColumn markAmbiguous(TableColumn column) {
+    return new TableColumn(
+        column.name(),
+        "nested",
+        "a struct field and another column have the same name, and the shards do not all have both in the same order",
+        column.origin());
   }
 
   private static boolean hasStructConflict(

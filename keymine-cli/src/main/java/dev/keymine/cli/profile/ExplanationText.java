@@ -47,22 +47,19 @@ final class ExplanationText {
               + TextTable.escapeControls(row.getString("shard")));
     }
     lines.add("");
-    lines.add(
-        formatValues(
-            witness.getFirst().getObject("values"),
-            witness.getLast().getObject("values"),
-            lhs,
-            rhs));
+    lines.add(formatValues(witness.getFirst(), witness.getLast(), lhs, rhs));
     return lines.toString();
   }
 
   /** Lists the LHS, the RHS, the other columns that differ, and then those that are equal. */
   private static String formatValues(
-      JsonObject first, JsonObject second, List<String> lhs, @Nullable String rhs) {
+      JsonObject firstRow, JsonObject secondRow, List<String> lhs, @Nullable String rhs) {
+    JsonObject first = firstRow.getObject("values");
+    JsonObject second = secondRow.getObject("values");
     Map<String, String> roles = new LinkedHashMap<>();
-    ColumnLists.expandStructs(lhs, first.keySet()).forEach(name -> roles.put(name, "lhs"));
+    ColumnLists.expandStructs(lhs, firstRow).forEach(name -> roles.put(name, "lhs"));
     if (rhs != null) {
-      ColumnLists.expandStructs(List.of(rhs), first.keySet())
+      ColumnLists.expandStructs(List.of(rhs), firstRow)
           .forEach(name -> roles.putIfAbsent(name, "rhs"));
     }
     for (String name : first.keySet()) {

@@ -239,7 +239,7 @@ public final class CheckText {
     for (JsonObject row : check.getObjects("witness")) {
       StringJoiner line =
           new StringJoiner(", ", formatPosition(row, row.getString("shard")) + ": ", "");
-      for (String column : ColumnLists.expandStructs(columns, row.getObject("values").keySet())) {
+      for (String column : ColumnLists.expandStructs(columns, row)) {
         String value = row.getObject("values").findString(column);
         line.add(Names.formatName(column) + "=" + (value == null ? "NULL" : Names.quote(value)));
       }

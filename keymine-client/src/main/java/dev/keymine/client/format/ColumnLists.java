@@ -1,5 +1,6 @@
 package dev.keymine.client.format;
 
+import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import java.util.ArrayList;
@@ -30,14 +31,20 @@ public final class ColumnLists {
   }
 
   /**
-   * Replaces each of {@code names} that is not among {@code columns} by the fields of that struct.
+   * Replaces each of {@code names} that is no column of the witness {@code row} by the fields of
+   * that struct.
    */
-  public static List<String> expandStructs(List<String> names, Set<String> columns) {
+  public static List<String> expandStructs(List<String> names, JsonObject row) {
+    Set<String> columns = row.getObject("values").keySet();
+    JsonObject structFields =
+        row.hasValue("struct_fields") ? row.getObject("struct_fields") : new JsonObject();
     return names.stream()
         .flatMap(name ->
             columns.contains(name)
                 ? Stream.of(name)
-                : columns.stream().filter(column -> column.startsWith(name + ".")))
+                : structFields.hasValue(name)
+                    ? structFields.getStrings(name).stream()
+                    : columns.stream().filter(column -> column.startsWith(name + ".")))
         .distinct()
         .toList();
   }

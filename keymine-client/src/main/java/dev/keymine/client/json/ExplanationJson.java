@@ -16,9 +16,13 @@ public final class ExplanationJson {
   }
 
   static JsonObject encodeRow(Explanation.Row row) {
-    return new JsonObject()
-        .set("shard", row.shard())
-        .set("row", row.row())
-        .set("values", row.values());
+    JsonObject encoded =
+        new JsonObject()
+            .set("shard", row.shard())
+            .set("row", row.row())
+            .set("values", row.values());
+    return row.structFields().isEmpty()
+        ? encoded
+        : encoded.set("struct_fields", row.structFields());
   }
 }

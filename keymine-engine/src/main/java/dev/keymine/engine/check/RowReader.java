@@ -98,6 +98,7 @@ record RowReader(ClusterSession session) {
     ReadRow.Result result = readRows(shardIndex, columnIndexes, rowIndexes, Long.MAX_VALUE);
     List<byte[]> rows = result.rows();
     long[] rowNumbers = computeRowNumbers(shardIndex, result);
+    Map<String, List<String>> structFields = session.snapshot.schema().findAmbiguousStructs();
     for (int i = 0; i < rowIndexes.length; i++) {
       Map<String, @Nullable String> values = new LinkedHashMap<>();
       for (String value :
@@ -108,7 +109,10 @@ record RowReader(ClusterSession session) {
       described.put(
           new FindRows.RowId(shardIndex, rowIndexes[i]),
           new Explanation.Row(
-              getFileName(session.snapshot.shards().get(shardIndex)), rowNumbers[i], values));
+              getFileName(session.snapshot.shards().get(shardIndex)),
+              rowNumbers[i],
+              values,
+              structFields));
     }
   }
 

@@ -334,7 +334,10 @@ public final class SharedTable {
     }
   }
 
-  /** The snapshots of release 0.3.0 do not record {@link StoredField#padded}. */
+  /**
+   * The snapshots of release 0.3.0 do not record {@link StoredField#padded} or {@link
+   * TableSchema#dottedPaths}.
+   */
   private static TableSchema clearPadding(TableSchema schema) {
     List<TableColumn> columns = new ArrayList<>();
     for (TableColumn column : schema.columns()) {
@@ -349,7 +352,7 @@ public final class SharedTable {
                   ? null
                   : new StoredField(field.id(), field.paths(), field.defaultText())));
     }
-    return schema.withColumns(columns);
+    return new TableSchema(columns, schema.format(), schema.csvDialect(), Map.of());
   }
 
   /**

@@ -1365,6 +1365,10 @@ components:
                 type: object
                 description: By column name
                 additionalProperties: {type: [string, "null"]}
+              struct_fields:
+                type: object
+                description: The columns of each struct whose name and a dot also start the name of a column outside it
+                additionalProperties: {type: array, items: {type: string}}
     Worker:
       type: object
       additionalProperties: false

@@ -2,6 +2,7 @@ package dev.keymine.storage.delta;
 
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import io.delta.kernel.Snapshot;
 import io.delta.kernel.internal.util.ColumnMapping;
 import io.delta.kernel.types.BinaryType;
@@ -28,30 +29,37 @@ import org.jspecify.annotations.Nullable;
 final class DeltaColumns {
   private final ColumnMapping.ColumnMappingMode mode;
   private final List<TableColumn> columns = new ArrayList<>();
+  private final List<List<String>> logicalPaths = new ArrayList<>();
 
-  private DeltaColumns(ColumnMapping.ColumnMappingMode mode) {
-    this.mode = mode;
+  DeltaColumns(Snapshot snapshot) {
+    mode = ColumnMapping.getColumnMappingMode(snapshot.getTableProperties());
+    collectFields(snapshot.getSchema(), List.of(), List.of());
   }
 
-  static List<TableColumn> listColumns(Snapshot snapshot) {
-    DeltaColumns collector =
-        new DeltaColumns(ColumnMapping.getColumnMappingMode(snapshot.getTableProperties()));
-    collector.collectFields(snapshot.getSchema(), "", List.of());
-    return collector.columns;
+  List<TableColumn> listColumns() {
+    return columns;
   }
 
-  private void collectFields(StructType struct, String namePrefix, List<String> parentPath) {
+  TableSchema createSchema() {
+    return TableSchema.ofFields(columns).withPaths(logicalPaths);
+  }
+
+  private void collectFields(
+      StructType struct, List<String> logicalParentPath, List<String> parentPath) {
     for (StructField field : struct.fields()) {
-      String name = namePrefix + field.getName();
+      List<String> logicalPath = new ArrayList<>(logicalParentPath);
+      logicalPath.add(field.getName());
       List<String> path = new ArrayList<>(parentPath);
       path.add(
           mode == ColumnMapping.ColumnMappingMode.NONE
               ? field.getName()
               : ColumnMapping.getPhysicalName(field));
       if (field.getDataType() instanceof StructType nested) {
-        collectFields(nested, name + ".", path);
+        collectFields(nested, logicalPath, path);
         continue;
       }
+      logicalPaths.add(logicalPath);
+      String name = String.join(".", logicalPath);
       int id =
           mode == ColumnMapping.ColumnMappingMode.ID
               ? Math.toIntExact(field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY))

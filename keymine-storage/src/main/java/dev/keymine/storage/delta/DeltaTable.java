@@ -9,7 +9,6 @@ import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
-import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import io.delta.kernel.Snapshot;
 import io.delta.kernel.SnapshotBuilder;
@@ -97,13 +96,13 @@ public final class DeltaTable implements TableSource {
         log.checkRecordedVersion(recorded, snapshot.getVersion());
         log.checkBackfilled(snapshot.getVersion());
       }
-      List<TableColumn> columns = DeltaColumns.listColumns(snapshot);
-      List<AddedFile> files = listFiles(engine, snapshot, columns, options);
+      DeltaColumns columns = new DeltaColumns(snapshot);
+      List<AddedFile> files = listFiles(engine, snapshot, columns.listColumns(), options);
       return new Plan(
           Kind.DELTA,
           snapshot.getVersion(),
           paths.resolveLocation(snapshot.getLogSegment().getDeltaFileAtEndVersion().getPath()),
-          TableSchema.ofFields(columns),
+          columns.createSchema(),
           describeFiles(files, options),
           collectRowCounts(files),
           List.of());

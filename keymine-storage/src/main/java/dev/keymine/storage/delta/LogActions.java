@@ -75,7 +75,7 @@ record LogActions(KernelFileIo files) {
   private ObjectNode rewriteAction(ObjectNode action) {
     for (String name : List.of("add", "remove")) {
       if (action.get(name) instanceof ObjectNode file && file.hasNonNull("path")) {
-        file.put("path", qualifyPath(file.get("path").asText()));
+        file.put("path", qualifyPath(escapePath(file.get("path").asText())));
       }
     }
     // The second spelling is that of a version's checksum file.
@@ -85,6 +85,17 @@ record LogActions(KernelFileIo files) {
       }
     }
     return action;
+  }
+
+  /**
+   * Returns {@code path} as a valid URI. delta-rs escapes neither a space nor a colon in the name
+   * of a partition column. Only a colon in the first segment can be taken for the end of a scheme.
+   */
+  private static String escapePath(String path) {
+    int segmentEnd = Math.max(0, path.indexOf('/'));
+    String firstSegment = path.substring(0, segmentEnd);
+    String prefix = firstSegment.contains("=") ? firstSegment.replace(":", "%3A") : firstSegment;
+    return (prefix + path.substring(segmentEnd)).replace(" ", "%20");
   }
 
   /**

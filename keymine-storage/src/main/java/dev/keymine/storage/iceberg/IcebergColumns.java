@@ -2,6 +2,7 @@ package dev.keymine.storage.iceberg;
 
 import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
+import dev.keymine.storage.spi.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,20 +51,33 @@ final class IcebergColumns {
   }
 
   /** Returns the columns of {@code schema}, with each struct replaced by its fields. */
-  List<TableColumn> listColumns(Schema schema) {
+  private List<TableColumn> listColumns(Schema schema) {
     List<TableColumn> columns = new ArrayList<>();
-    collectColumns(schema.asStruct(), "", columns);
+    collectColumns(schema.asStruct(), List.of(), columns, new ArrayList<>());
     return columns;
   }
 
+  TableSchema createSchema(Schema schema) {
+    List<TableColumn> columns = new ArrayList<>();
+    List<List<String>> paths = new ArrayList<>();
+    collectColumns(schema.asStruct(), List.of(), columns, paths);
+    return TableSchema.ofFields(columns).withPaths(paths);
+  }
+
   private void collectColumns(
-      Types.StructType struct, String namePrefix, List<TableColumn> columns) {
+      Types.StructType struct,
+      List<String> parentPath,
+      List<TableColumn> columns,
+      List<List<String>> paths) {
     for (Types.NestedField field : struct.fields()) {
-      String name = namePrefix + field.name();
+      List<String> path = new ArrayList<>(parentPath);
+      path.add(field.name());
       if (field.type().isStructType()) {
-        collectColumns(field.type().asStructType(), name + ".", columns);
+        collectColumns(field.type().asStructType(), path, columns, paths);
         continue;
       }
+      paths.add(path);
+      String name = String.join(".", path);
       String type = findTypeName(field.type());
       String defaultText = type == null ? null : formatValue(field.type(), field.initialDefault());
       StoredField stored =
@@ -72,7 +86,7 @@ final class IcebergColumns {
       if (type == null) {
         columns.add(
             TableColumn.ofUnsupportedField(name, "it is a list, map, variant or geometry", stored));
-      } else if (defaultText != null && !namePrefix.isEmpty()) {
+      } else if (defaultText != null && !parentPath.isEmpty()) {
         // The default would also have to be NULL wherever the struct is.
         columns.add(
             TableColumn.ofUnsupportedField(

@@ -5,7 +5,6 @@ import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.TableOptions;
-import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TableSource;
 import java.io.IOException;
 import java.util.List;
@@ -67,7 +66,7 @@ public final class IcebergTable implements TableSource {
           Kind.ICEBERG,
           scan.snapshot() == null ? null : scan.snapshot().snapshotId(),
           metadataFile.path(),
-          TableSchema.ofFields(columns.listColumns(scan.schema())),
+          columns.createSchema(scan.schema()),
           files,
           translator.getRowCounts(),
           List.of());

@@ -26,6 +26,10 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
               && columns.stream()
                   .allMatch(column -> Objects.requireNonNull(column.field()).paths().isEmpty());
       for (TableColumn column : columns) {
+        if (column.unsupportedReason() != null && !column.hasNestedValues()) {
+          // A witness reads unscanned columns too, and would report an ambiguous one as damage.
+          var _ = footer.findField(Objects.requireNonNull(column.field()));
+        }
         bindings.add(
             column.unsupportedReason() != null
                 ? UNSUPPORTED
@@ -50,8 +54,10 @@ record ColumnBinding(@Nullable ColumnConverter converter, @Nullable ColumnConsta
       List<ShardFile.Constant> constants,
       boolean byPosition) {
     StoredField field = Objects.requireNonNull(column.field());
+    // Delta's partition columns are flat, and one named a.b has the key of the field b of a.
+    boolean mayBePartition = field.id() >= 0 || field.paths().getFirst().size() == 1;
     for (ShardFile.Constant constant : constants) {
-      if (constant.fieldKey().equals(field.formatKey())) {
+      if (mayBePartition && constant.fieldKey().equals(field.formatKey())) {
         return new ColumnBinding(null, ColumnConstant.parseText(column.type(), constant.text()));
       }
     }

@@ -12,12 +12,14 @@ import dev.keymine.storage.spi.TableColumn;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,26 +191,53 @@ record ParquetFooter(List<Field> fields, List<RowGroup> rowGroups, long footerOf
   /**
    * Finds a field by its id if both it and the file have ids, and otherwise by its paths. As in
    * Spark, a name may differ in case if none is equal.
+   *
+   * @throws IllegalArgumentException if several fields match
    */
   @Nullable Field findField(StoredField stored) {
     if (stored.id() >= 0 && hasFieldIds()) {
-      return fields.stream()
-          .filter(field -> Objects.equals(field.id(), stored.id()))
-          .findFirst()
-          .orElse(null);
+      return findUniqueField(field -> Objects.equals(field.id(), stored.id()));
     }
-    Field similar = null;
+    if (stored.paths().size() > 1) {
+      checkMappedNames(stored.paths());
+    }
+    Field found = findUniqueField(field -> stored.paths().contains(field.path()));
+    if (found != null || stored.id() >= 0) {
+      return found;
+    }
+    String joinedPath = String.join("\0", stored.paths().getFirst());
+    return findUniqueField(field -> joinedPath.equalsIgnoreCase(String.join("\0", field.path())));
+  }
+
+  private @Nullable Field findUniqueField(Predicate<Field> predicate) {
+    List<Field> matches = fields.stream().filter(predicate).toList();
+    if (matches.size() > 1) {
+      throw new IllegalArgumentException(
+          "the fields '%s' match the same column of the table; rewrite the file with only one of them"
+              .formatted(String.join("' and '", listNames(matches))));
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /**
+   * Throws if the file has two of the names that {@code paths} give a field, or a struct above it.
+   * A rename to the name of a dropped column maps both names to the renamed one, in no order.
+   */
+  private void checkMappedNames(List<List<String>> paths) {
+    Map<Integer, List<String>> prefixesByDepth = new HashMap<>();
     for (Field field : fields) {
-      for (List<String> path : stored.paths()) {
-        if (path.equals(field.path())) {
-          return field;
-        }
-        if (stored.id() < 0
-            && String.join("\0", path).equalsIgnoreCase(String.join("\0", field.path()))) {
-          similar = field;
+      for (List<String> path : paths) {
+        int maxDepth = Math.min(path.size(), field.path().size());
+        for (int i = 0; i < maxDepth && path.get(i).equals(field.path().get(i)); i++) {
+          List<String> prefix = path.subList(0, i + 1);
+          List<String> previous = prefixesByDepth.put(i, prefix);
+          if (previous != null && !previous.equals(prefix)) {
+            throw new IllegalArgumentException(
+                "the file has no field ids, and the table property schema.name-mapping.default maps both '%s' and '%s' to one field; keep only the name that this file has for the field, or rewrite the file"
+                    .formatted(String.join(".", previous), String.join(".", prefix)));
+          }
         }
       }
     }
-    return similar;
   }
 }

@@ -5,6 +5,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.StoredField;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
@@ -17,10 +18,12 @@ public final class ParquetSchemas {
 
   public static TableSchema readSchema(DataFile data) {
     try (VerifiedFile file = new VerifiedFile(data)) {
-      List<TableColumn> columns =
-          file.decodePart("footer", () -> listColumns(ParquetFooter.readFooter(file).fields()));
+      List<ParquetFooter.Field> fields =
+          file.decodePart("footer", () -> ParquetFooter.readFooter(file).fields());
+      List<TableColumn> columns = listColumns(fields);
       InputErrors.checkColumnCount(data, columns.size());
-      return TableSchema.ofParquet(columns);
+      return TableSchema.ofParquet(columns)
+          .withPaths(fields.stream().map(ParquetFooter.Field::path).toList());
     }
   }
 
@@ -55,9 +58,10 @@ public final class ParquetSchemas {
       for (int i = 0; i < descriptions.length; i++) {
         TableColumn column = columns.get(i);
         int fieldIndex = names.indexOf(column.name());
+        StoredField stored = column.field();
         ParquetFooter.Field field =
-            column.field() != null
-                ? footer.findField(column.field())
+            stored != null
+                ? file.decodePart("footer", () -> footer.findField(stored))
                 : fieldIndex < 0 ? null : footer.fields().get(fieldIndex);
         descriptions[i] =
             field == null || field.leaf() == null ? 0 : describe.applyAsInt(field.leaf().column());

@@ -23,7 +23,7 @@ public final class StructFields {
       try (VerifiedFile file = new VerifiedFile(openFile.get())) {
         ParquetFooter footer = file.decodePart("footer", () -> ParquetFooter.readFooter(file));
         for (TableColumn column : dottedColumns) {
-          List<String> path = findPath(footer, column);
+          List<String> path = file.decodePart("footer", () -> findPath(footer, column));
           if (path.size() > 1) {
             paths.put(column.name(), path);
           }
@@ -36,7 +36,9 @@ public final class StructFields {
   private static List<String> findPath(ParquetFooter footer, TableColumn column) {
     StoredField stored = column.field();
     if (stored == null) {
-      int index = ParquetFooter.listNames(footer.fields()).indexOf(column.name());
+      int index =
+          TableColumn.makeNamesUnique(ParquetFooter.listNames(footer.fields()))
+              .indexOf(column.name());
       return index < 0 ? List.of() : footer.fields().get(index).path();
     }
     // The files of a Delta or Iceberg table may have other names, but have the same depth.

@@ -26,7 +26,8 @@ public final class Digest {
 
   /** Adds the columns, and all options with which files are read. */
   public Digest addSchema(TableSchema schema) {
-    if (schema instanceof TableSchema(var columns, var format, var dialect)) {
+    // dottedPaths selects columns, and does not affect their values.
+    if (schema instanceof TableSchema(var columns, var format, var dialect, _)) {
       addValues(format, columns.size());
       columns.forEach(this::addColumn);
       if (dialect

@@ -1,17 +1,27 @@
 package dev.keymine.storage.spi;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything needed to read any shard of a snapshot.
  *
  * @param csvDialect present exactly if the format is CSV
+ * @param dottedPaths by column name with a dot, the paths of the fields that it stands for in any
+ *     file. A column is omitted if its only path is its name split at each dot.
  */
 public record TableSchema(
-    List<TableColumn> columns, Format format, @Nullable CsvDialect csvDialect) {
+    List<TableColumn> columns,
+    Format format,
+    @Nullable CsvDialect csvDialect,
+    Map<String, List<List<String>>> dottedPaths) {
   public static final int MAX_COLUMN_COUNT = 1024;
 
   /** The format of every file of a table. */
@@ -23,14 +33,16 @@ public record TableSchema(
   public TableSchema {
     // Absent from the snapshots that release 0.1.0 stored.
     format = Objects.requireNonNullElse(format, csvDialect == null ? Format.PARQUET : Format.CSV);
+    // Absent from the snapshots that release 0.3.0 stored.
+    dottedPaths = Objects.requireNonNullElse(dottedPaths, Map.of());
   }
 
   public TableSchema(List<TableColumn> columns, CsvDialect csvDialect) {
-    this(columns, Format.CSV, csvDialect);
+    this(columns, Format.CSV, csvDialect, Map.of());
   }
 
   public static TableSchema ofParquet(List<TableColumn> columns) {
-    return new TableSchema(columns, Format.PARQUET, null);
+    return new TableSchema(columns, Format.PARQUET, null, Map.of());
   }
 
   /** Returns the schema of a table format, where a struct's field may repeat a column's name. */
@@ -47,14 +59,79 @@ public record TableSchema(
   }
 
   public TableSchema withColumns(List<TableColumn> newColumns) {
-    return new TableSchema(newColumns, format, csvDialect);
+    return new TableSchema(newColumns, format, csvDialect, dottedPaths);
   }
 
-  /** Returns whether some columns are fields of a struct {@code name}. CSV has no structs. */
+  /** Returns this schema with {@code paths}, which has the field path of each column. */
+  public TableSchema withPaths(List<List<String>> paths) {
+    return withAlternativePaths(paths.stream().map(List::of).toList());
+  }
+
+  /** Like {@link #withPaths}, for files that may have different paths for one column. */
+  public TableSchema withAlternativePaths(List<List<List<String>>> pathsByColumn) {
+    Map<String, List<List<String>>> pathsByName = new TreeMap<>();
+    for (int i = 0; i < columns.size(); i++) {
+      String name = columns.get(i).name();
+      if (name.contains(".") && !pathsByColumn.get(i).equals(List.of(splitName(columns.get(i))))) {
+        pathsByName.put(name, pathsByColumn.get(i));
+      }
+    }
+    return new TableSchema(columns, format, csvDialect, pathsByName);
+  }
+
+  /** Returns the field paths that {@code column} has in any file, with the outermost name first. */
+  public List<List<String>> listPaths(TableColumn column) {
+    return dottedPaths.getOrDefault(column.name(), List.of(splitName(column)));
+  }
+
+  /** Neither CSV nor a partition directory has structs. */
+  private List<String> splitName(TableColumn column) {
+    return format == Format.CSV || column.origin() == TableColumn.Origin.DIRECTORY
+        ? List.of(column.name())
+        : List.of(column.name().split("\\.", -1));
+  }
+
+  /** Returns the full names of the structs that contain {@code column} in any file. */
+  public Set<String> listStructNames(TableColumn column) {
+    Set<String> names = new LinkedHashSet<>();
+    for (List<String> path : listPaths(column)) {
+      for (int depth = 1; depth < path.size(); depth++) {
+        names.add(String.join(".", path.subList(0, depth)));
+      }
+    }
+    return names;
+  }
+
+  public boolean isStructField(TableColumn column, String structName) {
+    return column.name().startsWith(structName)
+        && column.name().startsWith(".", structName.length())
+        && listStructNames(column).contains(structName);
+  }
+
+  /** Returns whether some columns are fields of a struct {@code name}. */
   public boolean hasStructFields(String name) {
-    String prefix = name + ".";
-    return format != Format.CSV
-        && columns.stream().anyMatch(column -> column.name().startsWith(prefix));
+    return columns.stream().anyMatch(column -> isStructField(column, name));
+  }
+
+  /**
+   * Returns the columns of each struct whose name, followed by a dot, also starts the name of a
+   * column outside it.
+   */
+  public Map<String, List<String>> findAmbiguousStructs() {
+    Map<String, List<String>> fieldsByStruct = new LinkedHashMap<>();
+    for (TableColumn column : columns) {
+      for (String structName : listStructNames(column)) {
+        fieldsByStruct.computeIfAbsent(structName, _ -> new ArrayList<>()).add(column.name());
+      }
+    }
+    fieldsByStruct
+        .entrySet()
+        .removeIf(struct -> {
+          String prefix = struct.getKey() + ".";
+          return columns.stream().filter(column -> column.name().startsWith(prefix)).count()
+              == struct.getValue().size();
+        });
+    return fieldsByStruct;
   }
 
   /**

@@ -288,6 +288,52 @@ class DeltaTableTest {
     assertThat(readLines(null, null)).containsExactly("0,FI", "1,FI", "2, FI");
   }
 
+  /** delta-rs escapes neither a space nor a colon in the name of a partition column. */
+  @ParameterizedTest
+  @CsvSource({"order date,order%20date", "ga:date,ga%3Adate", "time: 1:2,time%3A%201%3A2"})
+  void readsAPathWithUnescapedCharacters(String name, String escapedName) throws Exception {
+    createTable("string", "'v'");
+    Path file = Files.createDirectory(directory.resolve(name + "=x")).resolve("a");
+    TestTables.writeParquet(file, "SELECT 1 id", "");
+    addFile(escapedName + "=x/a", "'v':'x'");
+    replaceInCommit(1, escapedName, name);
+    assertThat(readLines(null, null)).containsExactly("1,x");
+    commitActions("{'remove':{'path':'%s=x/a','dataChange':true}}".formatted(escapedName));
+    assertThat(readLines(null, null)).isEmpty();
+  }
+
+  @Test
+  void refusesAFileWithTwoNamesThatDifferFromAColumnInCase() throws Exception {
+    createTable("long", "");
+    // DuckDB keeps two names apart only if they differ in the case of a non-ASCII letter.
+    replaceInCommit(0, "\\\"v\\\"", "\\\"ää\\\"");
+    TestTables.writeParquet(directory.resolve("a"), "SELECT 1 id, 2 \"Ää\", 3 \"ää\"", "");
+    addFile("a", "");
+    assertThat(readLines(null, null)).containsExactly("1,3");
+    TestTables.writeParquet(directory.resolve("b"), "SELECT 1 id, 2 \"Ää\", 3 \"ÄÄ\"", "");
+    addFile("b", "");
+    assertThatThrownBy(() -> readLines(null, null)).hasMessageContainingAll("'Ää'", "'ÄÄ'");
+  }
+
+  @Test
+  void doesNotTakeAStructFieldForADottedPartitionColumn() throws Exception {
+    createTable("string", "'id.b'");
+    replaceInCommit(0, "\\\"v\\\"", "\\\"id.b\\\"");
+    replaceInCommit(
+        0,
+        "\\\"long\\\"",
+        "{'type':'struct','fields':[{'name':'b','type':'string','nullable':true,'metadata':{}}]}"
+            .replace("'", "\\\""));
+    TestTables.writeParquet(directory.resolve("a"), "SELECT {b: 'field'} id", "");
+    addFile("a", "'id.b':'partition'");
+    assertThat(readLines(null, null)).containsExactly("field,partition");
+  }
+
+  private void replaceInCommit(int version, String target, String replacement) throws IOException {
+    Path commit = getLogFile(version, "json");
+    Files.writeString(commit, Files.readString(commit).replace(target, replacement));
+  }
+
   private Path getLogFile(int version, String extension) {
     return directory.resolve("_delta_log/%020d.%s".formatted(version, extension));
   }

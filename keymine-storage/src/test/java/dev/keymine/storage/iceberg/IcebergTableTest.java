@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.Storage;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.TestTables;
 import dev.keymine.storage.file.DirectoryDataRoot;
 import dev.keymine.storage.file.LocalStore;
 import dev.keymine.storage.spi.FileStore;
+import dev.keymine.storage.spi.SplitSizing;
+import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableOptions;
+import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.storage.spi.TableSource;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
@@ -30,12 +35,15 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -217,6 +225,57 @@ class IcebergTableTest {
     appendRows("'b' w, 2 id");
     assertThatThrownBy(() -> readLines(resolveTable()))
         .hasMessageContaining("schema.name-mapping.default");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'dropped' v, 'kept' w", "'kept' w, 'dropped' v"})
+  void refusesAFileWithTwoMappedNamesOfOneField(String selectList) throws Exception {
+    table.updateSchema().addColumn("w", Types.StringType.get()).commit();
+    createNameMapping();
+    appendRows("2 id, " + selectList);
+    table.updateSchema().deleteColumn("v").commit();
+    assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("1,", "2,kept");
+    table.updateSchema().renameColumn("w", "v").commit();
+    assertThatThrownBy(() -> readLines(resolveTable()))
+        .hasMessageContainingAll("'v'", "'w'", "schema.name-mapping.default");
+
+    Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
+    TableSource.Plan plan =
+        Objects.requireNonNull(TableDirectories.findSource(storage, List.of(resolveTable())))
+            .planTable(TableOptions.DEFAULT);
+    TableSchema unscanned =
+        TableSchema.ofFields(
+            plan.schema().columns().stream().map(TableColumn::markUnscanned).toList());
+    assertThatThrownBy(() ->
+            plan.files()
+                .forEach(file ->
+                    ShardReaders.openShard(storage, file, unscanned, SplitSizing.DEFAULT).close()))
+        .hasMessageContaining("schema.name-mapping.default");
+  }
+
+  @Test
+  void refusesAFileWithTwoMappedNamesOfOneStruct() throws Exception {
+    Types.StructType struct =
+        Types.StructType.of(Types.NestedField.optional(1, "x", Types.StringType.get()));
+    table.updateSchema().addColumn("s", struct).addColumn("t", struct).commit();
+    createNameMapping();
+    appendRows("2 id, {x: 'dropped'} s, {y: 'unmapped'} t");
+    table.updateSchema().deleteColumn("s").commit();
+    table.updateSchema().renameColumn("t", "s").commit();
+    assertThatThrownBy(() -> readLines(resolveTable())).hasMessageContainingAll("'s'", "'t'");
+  }
+
+  @Test
+  void readsFilesWithDifferentMappedNamesOfOneField() throws Exception {
+    createNameMapping();
+    table.updateSchema().renameColumn("v", "w").commit();
+    appendRows("'b' w, 2 id");
+    assertThat(readLines(resolveTable())).containsExactlyInAnyOrder("1,a", "2,b");
+  }
+
+  private void createNameMapping() {
+    String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
+    table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
   }
 
   /** A block starts with a record count of one byte, and a length of two bytes. */

@@ -26,6 +26,11 @@ public record ShardContent(String lookupKey, ScanShard.Result scan) {
     if (schema.columns().stream().anyMatch(column -> column.type().contains("timestamp"))) {
       digest.addValues("legacy offsets");
     }
+    // Release 0.3.0 encoded the first of several fields that a name mapping matches.
+    if (schema.columns().stream()
+        .anyMatch(column -> column.field() != null && column.field().paths().size() > 1)) {
+      digest.addValues("unique mapped names");
+    }
     return digest.formatValue() + "/";
   }
 

@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.storage.spi.DeleteFile;
+import dev.keymine.storage.spi.Digest;
 import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
@@ -23,6 +24,14 @@ class ShardContentTest {
   @Test
   void distinguishesANullDefaultFromTheTextNull() {
     assertThat(computeSchemaKey(null)).isNotEqualTo(computeSchemaKey("null"));
+  }
+
+  @Test
+  void doesNotReuseTheCodesOfRelease030ForAFieldWithTwoMappedNames() {
+    StoredField field = new StoredField(1, List.of(List.of("a"), List.of("b")), null);
+    TableSchema schema = TableSchema.ofFields(List.of(TableColumn.ofField("a", "text", field)));
+    assertThat(ShardContent.computeSchemaKey(schema))
+        .doesNotStartWith(new Digest().addSchema(schema).formatValue());
   }
 
   private static String computeSchemaKey(String defaultText) {
