@@ -437,30 +437,6 @@ class FaultScenarioTest {
     assertThat(probeEnded).isTrue();
   }
 
-  @Test
-  void endsAHopelessSearchAtItsTimeoutWithWholeLevels() throws IOException {
-    // Columns that are nearly constant keep the groups large, so that one task has minutes of work.
-    SplittableRandom random = new SplittableRandom(1);
-    table =
-        new RandomTable(
-            120,
-            Stream.generate(() ->
-                    random
-                        .ints(120, 0, 8)
-                        .mapToObj(value -> value < 6 ? "0" : Integer.toString(random.nextInt(9)))
-                        .toList())
-                .limit(1500)
-                .toList());
-    startCluster(new Resources(1 << 30, Long.MAX_VALUE, 1 << 29));
-    long startNanos = System.nanoTime();
-
-    JobOutcome outcome = cluster.runJob(DRIVER_ID, TAG, snapshot, 6000, SearchConfig.DEFAULT);
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
-    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
-    assertThat(outcome.result().checkedLevel()).isGreaterThanOrEqualTo(2);
-  }
-
   private static RandomTable createRandomTable(int columnCount, int rowCount, int valueCount) {
     SplittableRandom random = new SplittableRandom(1);
     return new RandomTable(

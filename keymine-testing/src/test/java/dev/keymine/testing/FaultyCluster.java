@@ -294,6 +294,10 @@ final class FaultyCluster implements AutoCloseable {
     return progress instanceof JobProgress last ? last.phase() : "";
   }
 
+  int getCheckedLevel() {
+    return progress instanceof JobProgress last ? last.checkedLevel() : -1;
+  }
+
   int getFinishedPivotCount() {
     return progress instanceof JobProgress last ? last.finishedPivotCount() : 0;
   }

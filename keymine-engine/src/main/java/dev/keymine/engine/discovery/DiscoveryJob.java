@@ -15,6 +15,7 @@ import dev.keymine.engine.job.JobSpecification;
 import dev.keymine.engine.runtime.WorkerContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** The job that finds all minimal keys and dependencies of a snapshot. */
 public final class DiscoveryJob implements JobKind<JobOutcome> {
@@ -52,6 +53,7 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
       PartialReason stopReason =
           runSearch(
               search,
+              session.config.nanoClock(),
               specification.remainingMillis() == 0
                   ? NO_TIMEOUT
                   : Duration.ofMillis(specification.remainingMillis()));
@@ -72,9 +74,10 @@ public final class DiscoveryJob implements JobKind<JobOutcome> {
   }
 
   /** Runs the search, and returns why it stopped in case it is not finished. */
-  private static PartialReason runSearch(LatticeSearch search, Duration timeout) {
+  private static PartialReason runSearch(
+      LatticeSearch search, LongSupplier nanoClock, Duration timeout) {
     try {
-      if (Deadlines.runWithin(timeout, search::run) && !search.isFinished()) {
+      if (Deadlines.runWithin(nanoClock, timeout, search::run) && !search.isFinished()) {
         throw new KeymineException(ErrorCode.INTERNAL, "The search ended with open candidates");
       }
       return PartialReason.TIMEOUT;

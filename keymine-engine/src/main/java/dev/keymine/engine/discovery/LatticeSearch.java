@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,8 @@ final class LatticeSearch implements AutoCloseable {
   private final SearchHistory history;
   private final int[] selectedColumns;
   private final long memoryBytes;
-  private final long startNanos = System.nanoTime();
+  private final LongSupplier nanoClock;
+  private final long startNanos;
   private final long timeoutNanos;
 
   /** The deepest level that the job asks for. */
@@ -92,6 +94,8 @@ final class LatticeSearch implements AutoCloseable {
     checkpointer = new Checkpointer(session);
     selectedColumns = session.options.selectColumns(session.snapshot.schema());
     memoryBytes = specification.driverMemoryBytes();
+    nanoClock = session.config.nanoClock();
+    startNanos = nanoClock.getAsLong();
     timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
     int maxLhs = session.options.maxLhs();
     targetLevel = maxLhs < 0 || maxLhs >= selectedColumns.length ? PairRegion.UNLIMITED : maxLhs;
@@ -293,7 +297,7 @@ final class LatticeSearch implements AutoCloseable {
     long reservedNanos =
         Math.clamp(SINGLE_LEVEL_TIME.toNanos(), remainingNanos / 4, remainingNanos / 3 * 2);
     Duration undisturbed = Duration.ofNanos(remainingNanos - reservedNanos);
-    if (!Deadlines.runWithin(undisturbed, () -> searchPass(pass, regions))) {
+    if (!Deadlines.runWithin(nanoClock, undisturbed, () -> searchPass(pass, regions))) {
       singleLevelsOnly =
           remainingBandSeconds < 0 || remainingBandSeconds * 1e9 > getRemainingNanos();
       if (!singleLevelsOnly) {
@@ -308,7 +312,11 @@ final class LatticeSearch implements AutoCloseable {
   }
 
   private long getRemainingNanos() {
-    return startNanos + timeoutNanos - System.nanoTime();
+    return timeoutNanos - getElapsedNanos();
+  }
+
+  private long getElapsedNanos() {
+    return nanoClock.getAsLong() - startNanos;
   }
 
   private void reportInterimResult() {
@@ -345,7 +353,7 @@ final class LatticeSearch implements AutoCloseable {
     PassProgress progress =
         level == targetLevel && mainProgress != null
             ? mainProgress
-            : new PassProgress(this::reportProgress);
+            : new PassProgress(nanoClock, this::reportProgress);
     mainProgress = level == targetLevel ? progress : mainProgress;
     progress.startPass(known, pass);
     if (known.finished.level() >= level
@@ -355,8 +363,8 @@ final class LatticeSearch implements AutoCloseable {
     }
     work =
         level == targetLevel ? work.addMain(progress.getWork()) : work.addBand(progress.getWork());
-    session.log.logDetail(() ->
-        "pass %s %s job_ms=%d".formatted(pass, work, (System.nanoTime() - startNanos) / 1_000_000));
+    session.log.logDetail(
+        () -> "pass %s %s job_ms=%d".formatted(pass, work, getElapsedNanos() / 1_000_000));
   }
 
   /** Returns whether a list of candidates has finished the levels up to {@code level}. */
@@ -383,8 +391,7 @@ final class LatticeSearch implements AutoCloseable {
             Objects.requireNonNull(results).counts(),
             progress.equals(mainProgress) ? remainingBandSeconds : -1);
     session.statistics.setSearchProgress(report);
-    session.log.logDetail(
-        () -> "%s job_ms=%d".formatted(report, (System.nanoTime() - startNanos) / 1_000_000));
+    session.log.logDetail(() -> "%s job_ms=%d".formatted(report, getElapsedNanos() / 1_000_000));
   }
 
   private void storeLevels(int level) {
@@ -407,7 +414,7 @@ final class LatticeSearch implements AutoCloseable {
       enumerated = StoredLevels.enumerateItems(session, known, level);
     }
     results = enumerated;
-    reportProgress(new PassProgress(this::reportProgress));
+    reportProgress(new PassProgress(nanoClock, this::reportProgress));
   }
 
   private void storeFinishedLevels() {

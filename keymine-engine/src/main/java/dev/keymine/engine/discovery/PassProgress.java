@@ -5,6 +5,7 @@ import dev.keymine.engine.discovery.regions.RegionScheduler;
 import dev.keymine.lattice.ColumnSet;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Records the finished pivots of a pass, ends it at its work limit, and estimates its rest. */
@@ -21,6 +22,7 @@ final class PassProgress implements RegionScheduler.Listener {
    */
   private static final double PEAK_SHARE = 0.55;
 
+  private final LongSupplier nanoClock;
   private final Consumer<PassProgress> onPivot;
   private @Nullable SearchState state;
   private SearchPlanner.@Nullable Pass pass;
@@ -30,7 +32,8 @@ final class PassProgress implements RegionScheduler.Listener {
   private int finishedCount;
   private int remainingCount;
 
-  PassProgress(Consumer<PassProgress> onPivot) {
+  PassProgress(LongSupplier nanoClock, Consumer<PassProgress> onPivot) {
+    this.nanoClock = nanoClock;
     this.onPivot = onPivot;
   }
 
@@ -39,7 +42,7 @@ final class PassProgress implements RegionScheduler.Listener {
     state = nextState;
     pass = nextPass;
     initialWork = nextState.getWork();
-    lastNanos = System.nanoTime();
+    lastNanos = nanoClock.getAsLong();
   }
 
   /** Returns the work since {@link #startPass}. */
@@ -79,7 +82,7 @@ final class PassProgress implements RegionScheduler.Listener {
   public void reportPivot(ColumnSet pivot, int openCount) {
     SearchState known = Objects.requireNonNull(state);
     known.finished = known.finished.addPivots(Objects.requireNonNull(pass).level(), pivot);
-    long nowNanos = System.nanoTime();
+    long nowNanos = nanoClock.getAsLong();
     elapsedNanos += nowNanos - lastNanos;
     lastNanos = nowNanos;
     finishedCount++;

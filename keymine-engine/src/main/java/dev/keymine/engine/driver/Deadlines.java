@@ -4,11 +4,15 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs blocking work for a limited time. */
 public final class Deadlines {
+  private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
+
   private Deadlines() {}
 
   /** Lets a timeout or a cancellation stop a computation that does not block. */
@@ -21,18 +25,30 @@ public final class Deadlines {
    * it finished. In either case, and if the caller is interrupted, the work has stopped on return.
    */
   public static boolean runWithin(Duration timeout, Runnable work) {
+    return runWithin(System::nanoTime, timeout, work);
+  }
+
+  /** As {@link #runWithin(Duration, Runnable)}, with {@code timeout} on {@code nanoClock}. */
+  public static boolean runWithin(LongSupplier nanoClock, Duration timeout, Runnable work) {
+    long startNanos = nanoClock.getAsLong();
+    // Unlike Duration.toNanos, this conversion saturates.
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     Thread thread =
         Thread.ofVirtual().uncaughtExceptionHandler((_, e) -> failure.set(e)).start(work);
     boolean expired = false;
     boolean cancelled = false;
     while (thread.isAlive()) {
+      long remainingNanos = timeoutNanos - (nanoClock.getAsLong() - startNanos);
+      expired = remainingNanos <= 0;
+      if (expired || cancelled) {
+        thread.interrupt();
+      }
       try {
-        expired |= !thread.join(expired || cancelled ? Duration.ofMillis(100) : timeout);
+        thread.join(Duration.ofNanos(expired ? POLL_NANOS : Math.min(remainingNanos, POLL_NANOS)));
       } catch (InterruptedException e) {
         cancelled = true;
       }
-      thread.interrupt();
     }
     if (cancelled) {
       Thread.currentThread().interrupt();

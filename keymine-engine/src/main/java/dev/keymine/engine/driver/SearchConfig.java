@@ -2,6 +2,7 @@ package dev.keymine.engine.driver;
 
 import dev.keymine.engine.validation.protocol.ValidationLimits;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The thresholds of the search. None of them changes the result; tests make them tiny.
@@ -24,6 +25,7 @@ import java.time.Duration;
  * @param forcesNewRowChecks whether old rows are skipped and filtered whatever that costs; for
  *     tests
  * @param baselinePageSetCount the agree sets in one file of a baseline
+ * @param nanoClock measures the timeout of the search; tests replace it
  */
 public record SearchConfig(
     int sampleRowCount,
@@ -43,7 +45,8 @@ public record SearchConfig(
     int maxUnpackedSetCount,
     Duration stragglerMargin,
     boolean forcesNewRowChecks,
-    int baselinePageSetCount) {
+    int baselinePageSetCount,
+    LongSupplier nanoClock) {
   /**
    * With {@code -Dkeymine.smallThresholds=true}, small tables take the paths of large ones. That is
    * slower on every table, so only the history test sets it (journal/history-test.md).
@@ -103,6 +106,7 @@ public record SearchConfig(
 
     private boolean forcesNewRowChecks;
     private int baselinePageSetCount = 1 << 19;
+    private LongSupplier nanoClock = System::nanoTime;
 
     private Builder() {}
 
@@ -196,6 +200,11 @@ public record SearchConfig(
       return this;
     }
 
+    public Builder setNanoClock(LongSupplier nanoClock) {
+      this.nanoClock = nanoClock;
+      return this;
+    }
+
     public SearchConfig build() {
       return new SearchConfig(
           sampleRowCount,
@@ -215,7 +224,8 @@ public record SearchConfig(
           maxUnpackedSetCount,
           stragglerMargin,
           forcesNewRowChecks,
-          baselinePageSetCount);
+          baselinePageSetCount,
+          nanoClock);
     }
   }
 }
