@@ -100,17 +100,22 @@ class OversizedSearchTest {
 
   @Test
   void startsAgainIfTheCheckpointExceedsTheDriversMemory() throws IOException {
-    assertResumedJobKeepsLevels(MAX_SET_COUNT + 20);
+    assertResumedJobKeepsLevels(MAX_SET_COUNT + 20, /* maxLhs= */ -1);
   }
 
   @Test
-  @ExpectedFailure(bug = "K43", message = "the checked level of the resumed job")
   void reachesTheSameLevelFromACheckpointThatFillsTheDriversMemory() throws IOException {
-    assertResumedJobKeepsLevels(MAX_SET_COUNT);
+    assertResumedJobKeepsLevels(MAX_SET_COUNT, /* maxLhs= */ -1);
+  }
+
+  @Test
+  void dropsTheSetsOfTheCheckpointIfItsFirstPassIsASingleLevel() throws IOException {
+    assertResumedJobKeepsLevels(MAX_SET_COUNT, /* maxLhs= */ 3);
   }
 
   /** Compares a job that resumes from {@code setCount} agree sets with one that has no fault. */
-  private void assertResumedJobKeepsLevels(int setCount) throws IOException {
+  private void assertResumedJobKeepsLevels(int setCount, int maxLhs) throws IOException {
+    String expectedReason = maxLhs < 0 ? "result_too_large" : "max_lhs";
     SplittableRandom random = new SplittableRandom(1);
     RandomTable table =
         new RandomTable(
@@ -127,14 +132,16 @@ class OversizedSearchTest {
       }
       return cluster.network.deliverMessage(message);
     });
-    JobOutcome expected = cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, 0, CONFIG);
-    assertThat(expected.formatPartialReason()).isEqualTo("result_too_large");
+    JobOutcome expected =
+        cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, 0, maxLhs, CONFIG);
+    assertThat(expected.formatPartialReason()).isEqualTo(expectedReason);
     FaultyCluster.waitUntil("a checkpoint is saved", () -> space.get() != null);
-    saveCheckpoint(table, Objects.requireNonNull(space.get()), setCount);
+    saveCheckpoint(table, Objects.requireNonNull(space.get()), setCount, Math.max(1, maxLhs - 1));
 
-    JobOutcome resumed = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 0, CONFIG);
+    JobOutcome resumed =
+        cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 0, maxLhs, CONFIG);
 
-    assertThat(resumed.formatPartialReason()).isEqualTo("result_too_large");
+    assertThat(resumed.formatPartialReason()).isEqualTo(expectedReason);
     int level = resumed.result().checkedLevel();
     assertThat(EngineScenario.listItems(resumed.result()))
         .isEqualTo(
@@ -147,7 +154,7 @@ class OversizedSearchTest {
   }
 
   /** Stores a checkpoint of the main pass with the {@code setCount} smallest maximal agree sets. */
-  private void saveCheckpoint(RandomTable table, SearchSpace space, int setCount) {
+  private void saveCheckpoint(RandomTable table, SearchSpace space, int setCount, int level) {
     Set<Long> agreeSets = new TreeSet<>();
     for (int i = 0; i < table.rows().size(); i++) {
       for (List<String> other : table.rows().subList(0, i)) {
@@ -169,7 +176,7 @@ class OversizedSearchTest {
             List.of(),
             List.of(),
             List.of(),
-            FinishedRegions.LEVEL_ONE,
+            FinishedRegions.LEVEL_ONE.addLevel(level),
             List.of(),
             List.of());
     var _ =

@@ -1,14 +1,17 @@
 package dev.keymine.engine.discovery;
 
+import dev.keymine.common.Compute;
 import dev.keymine.engine.discovery.knowledge.FinishedRegions;
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.discovery.knowledge.SearchState;
 import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.LhsStatistics;
 import dev.keymine.lattice.NegativeCover;
 import dev.keymine.lattice.PackedSets;
+import dev.keymine.lattice.SetList;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.BulkRequest;
 import dev.keymine.rpc.Request;
@@ -35,6 +38,9 @@ public record Checkpoint(
     @Nullable FinishedRegions finished,
     List<LhsStatistics> lhsStatistics,
     List<Item> decidedItems) {
+  /** {@link #reduceToLevelOne} unpacks about this many sets at once. */
+  private static final int UNPACKED_SET_COUNT = 1 << 14;
+
   /** Asks a worker which runs of a job it has. */
   public record ListRuns(JobTag tag) implements Request<ListRuns.Reply> {
     /** In any order. */
@@ -91,6 +97,29 @@ public record Checkpoint(
   Checkpoint withRuns(List<PackedSets> sets) {
     return new Checkpoint(
         space, agreeSets, runIds, sets, verifiedItems, finished, lhsStatistics, decidedItems);
+  }
+
+  /**
+   * Returns this checkpoint of reduced columns without what only deeper levels need. No item stays
+   * decided, because its violations may be among the dropped sets.
+   */
+  Checkpoint reduceToLevelOne(Compute compute) {
+    long[][] selected = SearchHistory.selectLevelOneSets(agreeSets);
+    for (PackedSets part :
+        PackedSets.concatenate(agreeSets.length, runs).splitBlocks(UNPACKED_SET_COUNT)) {
+      Deadlines.throwIfInterrupted();
+      List<SetList> lists = List.of(new SetList(selected), new SetList(part.unpackSets(compute)));
+      selected = SearchHistory.selectLevelOneSets(SetList.concatenate(agreeSets.length, lists));
+    }
+    return new Checkpoint(
+        space,
+        selected,
+        List.of(),
+        List.of(),
+        verifiedItems.stream().filter(item -> item.lhs().size() <= 1).toList(),
+        FinishedRegions.LEVEL_ONE,
+        lhsStatistics,
+        List.of());
   }
 
   SearchState restoreState(ClusterSession session, long memoryBytes) {

@@ -74,6 +74,9 @@ final class LatticeSearch implements AutoCloseable {
   private LhsRanker.Ranking ranking = LhsRanker.Ranking.EMPTY;
   private List<ColumnShape> columnShapes = List.of();
 
+  /** Whether {@link #levelOneCheckpoint} is an earlier driver's, with the sets of any pass. */
+  private boolean resumed;
+
   private boolean ranked;
   private boolean allLevelsTooLarge;
   private boolean singleLevelsOnly;
@@ -249,12 +252,12 @@ final class LatticeSearch implements AutoCloseable {
       searchPasses(sample);
     } catch (ResultTooLargeException e) {
       if (allLevelsTooLarge
-          || (deepestBandLevel > 0 && deepestBandLevel <= getCheckedLevel() + 1)) {
+          || (!resumed && deepestBandLevel > 0 && deepestBandLevel <= getCheckedLevel() + 1)) {
         throw e;
       }
       // The agree sets and the items of deeper levels give way to the next whole level.
-
-      restoreCheckpoint(Objects.requireNonNull(levelOneCheckpoint));
+      Checkpoint initial = Objects.requireNonNull(levelOneCheckpoint);
+      restoreCheckpoint(resumed ? initial.reduceToLevelOne(session.compute) : initial);
 
       allLevelsTooLarge = true;
 
@@ -455,6 +458,7 @@ final class LatticeSearch implements AutoCloseable {
   private void restoreCheckpointIfItFits(Checkpoint checkpoint) {
     try {
       restoreCheckpoint(checkpoint);
+      resumed = checkpoint.hasReducedColumns();
       session.statistics.addCount("checkpoints_restored", 1);
     } catch (ResultTooLargeException e) {
       session.log.logDetail(() -> "the checkpoint exceeds memory_bytes=" + memoryBytes);

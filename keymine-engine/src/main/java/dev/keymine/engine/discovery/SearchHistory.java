@@ -193,7 +193,7 @@ final class SearchHistory {
   /**
    * Returns few of the word-major {@code sets} that refute the same items of levels 0 and 1 as all.
    */
-  private static long[][] selectLevelOneSets(long[][] sets) {
+  static long[][] selectLevelOneSets(long[][] sets) {
     // By LHS bit, what is unrefuted. The key bit, which no set has, stands for the empty LHS.
     long[][] unrefuted = new long[sets.length * Long.SIZE][sets.length];
     Arrays.stream(unrefuted).forEach(words -> Arrays.fill(words, -1));
