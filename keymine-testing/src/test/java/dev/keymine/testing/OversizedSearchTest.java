@@ -4,11 +4,14 @@ import static dev.keymine.testing.FaultyCluster.DRIVER_ID;
 import static dev.keymine.testing.FaultyCluster.createTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.discovery.knowledge.FinishedRegions;
 import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.result.ResultRequests;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -84,6 +87,27 @@ class OversizedSearchTest {
     assertThat(outcome.formatPartialReason())
         .as("the reason for trillions of dependencies")
         .isEqualTo("result_too_large");
+  }
+
+  @Test
+  void listsTheLowLevelsAfterTheListingOfAllLevelsHasFailed() throws IOException {
+    startCluster(createTableOfTriples(30), Resources.DEFAULT);
+    // This comes before the interim enumeration has started.
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof ResultRequests.EnumerateRegion request
+          && request.region().maxSize() > 6) {
+        throw new KeymineException(ErrorCode.DISK_FULL, "Injected failure");
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    SearchConfig config = SearchConfig.builder().setMaxRegionItemCount(1000).build();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("job", 1), snapshot, 0, config);
+
+    assertThat(outcome.formatPartialReason()).isEqualTo("disk_full");
+    assertThat(outcome.result().checkedLevel()).isEqualTo(6);
+    // Any two columns of a triple determine the third.
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(90);
   }
 
   @Test

@@ -403,9 +403,8 @@ final class LatticeSearch implements AutoCloseable {
         "every unrefuted candidate holds");
     SearchState known = Objects.requireNonNull(state);
     known.compactCoverForEnumeration();
-    StoredLevels enumerated;
-    try (var _ =
-        new InterimEnumeration(
+    results =
+        InterimEnumeration.enumerateLevels(
             session,
             known,
             Objects.requireNonNull(results),
@@ -413,10 +412,7 @@ final class LatticeSearch implements AutoCloseable {
             lowLevels -> {
               results = lowLevels;
               reportInterimResult();
-            })) {
-      enumerated = StoredLevels.enumerateItems(session, known, level);
-    }
-    results = enumerated;
+            });
     reportProgress(new PassProgress(nanoClock, this::reportProgress));
   }
 
