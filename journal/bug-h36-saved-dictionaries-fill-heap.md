@@ -17,4 +17,8 @@ Evicting the oldest files would remove the first generations, which the newest s
 That alone changed nothing, because each column had its own copy of a long lineage, and the heap was full before the limit. With shared strings, all 800 nights of one run completed, and the live heap stayed below 43 MB.
 A table that has grown beyond twice the limit over many nights can now be refused.
 
-**Still open.** The current snapshot keeps up to 64 generations of each dictionary. The next tester ended a worker of 64 MB that way, at night 28 of a table of 600 text columns. No fix was tried, and there is no test.
+**Third cause.** The current snapshot is never dropped, and kept up to 64 generations of each dictionary. The next tester ended a worker of 64 MB that way, at night 28 of a table of 600 text columns.
+An owner now stops offering a snapshot's adopted dictionaries once their added generations exceed the same sixteenth. The run encodes those columns afresh, and then drops the old generations.
+`SavedDictionariesTest.boundsTheGenerationsOfTheNewestSnapshot` fails without that. In one run of the tester's script, all 45 nights completed, and the live heap of every fifth night was 20-25 MB.
+
+That table is parsed in full about every sixth night. A table that has grown beyond the column limit is refused on such a night, as it was on the night after its 64th generation.

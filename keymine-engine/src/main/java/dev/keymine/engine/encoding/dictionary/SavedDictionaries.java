@@ -81,6 +81,10 @@ public final class SavedDictionaries implements AutoCloseable {
   private record Key(ColumnVersion version, int passIndex) {}
 
   private record Entry(DictionaryFile file, Set<String> snapshotIds) {
+    boolean isAdoptedBy(String snapshotId) {
+      return snapshotIds.contains(snapshotId) && !file.snapshotId().equals(snapshotId);
+    }
+
     long estimateHeapBytes() {
       return HEAP_BYTES_PER_FILE
           + file.dictionary().version().lineage().length()
@@ -191,7 +195,11 @@ public final class SavedDictionaries implements AutoCloseable {
     }
   }
 
-  /** Lists the versions of which all generations are here, with the sizes of all of those. */
+  /**
+   * Lists the versions of which all generations are here, with the sizes of all of those. Omits the
+   * adopted versions if they exceed {@link #maxHeapBytes}, so that the run replaces them with roots
+   * instead of adding a generation.
+   */
   public synchronized List<SavedDictionary> listDictionaries(String snapshotId) {
     List<DictionaryFile> files =
         entries.values().stream()
@@ -219,7 +227,19 @@ public final class SavedDictionaries implements AutoCloseable {
                 parent.valueBytes() + added.valueBytes()));
       }
     }
+    if (countAdoptedHeapBytes(snapshotId) > maxHeapBytes) {
+      complete.keySet().removeIf(key -> getEntry(key).isAdoptedBy(snapshotId));
+    }
     return List.copyOf(complete.values());
+  }
+
+  /** Leaves out the roots, since new roots would take as much. */
+  private synchronized long countAdoptedHeapBytes(String snapshotId) {
+    return entries.values().stream()
+        .filter(entry ->
+            entry.isAdoptedBy(snapshotId) && entry.file.dictionary().version().findParent() != null)
+        .mapToLong(Entry::estimateHeapBytes)
+        .sum();
   }
 
   /**

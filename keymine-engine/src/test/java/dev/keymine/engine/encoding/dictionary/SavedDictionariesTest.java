@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.api.JobOptions;
 import dev.keymine.engine.encoding.ColumnVersion;
+import dev.keymine.engine.encoding.EncodingId;
 import dev.keymine.engine.encoding.protocol.AdoptionProtocol.AdoptDictionaries;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.OpenRun;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.CacheDirectory;
 import dev.keymine.engine.encoding.values.PackedValues;
@@ -13,6 +15,7 @@ import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,41 @@ class SavedDictionariesTest {
       assertThat(dictionaries.listSnapshotIds()).containsOnly("s39");
       assertThat(dictionaries.readGenerations(version, 0, 0)).hasSize(SNAPSHOT_COUNT);
     }
+  }
+
+  /** Like a run, each snapshot extends the version of its predecessor only if that is listed. */
+  @Test
+  void boundsTheGenerationsOfTheNewestSnapshot() {
+    try (SavedDictionaries dictionaries = createDictionaries()) {
+      ColumnVersion version = new ColumnVersion(0, "run");
+      saveDictionary(dictionaries, "s0", version);
+      int maxFileCount = 0;
+      for (int i = 1; i < SNAPSHOT_COUNT; i++) {
+        String snapshotId = "s" + i;
+        String runId = "%016d".formatted(i);
+        dictionaries.adoptDictionaries(new AdoptDictionaries(snapshotId, 1, Set.of("s" + (i - 1))));
+        version =
+            listVersions(dictionaries, snapshotId).contains(version)
+                ? version.createChild(runId)
+                : new ColumnVersion(0, runId);
+        saveDictionary(dictionaries, snapshotId, version);
+        dictionaries.dropReplaced(new EncodingId(snapshotId, List.of(version)));
+
+        assertThat(listVersions(dictionaries, snapshotId)).contains(version);
+        maxFileCount =
+            Math.max(
+                maxFileCount, Collections.frequency(dictionaries.listSnapshotIds(), snapshotId));
+      }
+      // A file takes between 1,200 and 2,000 bytes.
+      assertThat(maxFileCount).isBetween(MAX_HEAP_BYTES / 2000, MAX_HEAP_BYTES / 1200);
+    }
+  }
+
+  private static List<ColumnVersion> listVersions(
+      SavedDictionaries dictionaries, String snapshotId) {
+    return dictionaries.listDictionaries(snapshotId).stream()
+        .map(SavedDictionary::version)
+        .toList();
   }
 
   private SavedDictionaries createDictionaries() {
