@@ -10,6 +10,8 @@ import java.util.List;
  *     any
  * @param heldForFiles whether the job is held although no link is known to be cut, so that a driver
  *     on another worker would be held too
+ * @param holdCauses why the job is held although {@code unreachableShards} have usable copies;
+ *     empty if they have none
  * @param checkedLevel the deepest fully checked level, or -1
  * @param remainingSeconds an estimate, or -1 if there is none
  * @param steps the steps that the current driver has started, in order
@@ -18,6 +20,7 @@ public record JobProgress(
     String phase,
     List<String> unreachableShards,
     boolean heldForFiles,
+    List<String> holdCauses,
     int finishedPivotCount,
     int pivotCount,
     int checkedLevel,
@@ -26,6 +29,8 @@ public record JobProgress(
     double remainingSeconds,
     List<Step> steps,
     JobStatistics statistics) {
+  /** The status of a held job lists at most this many causes. */
+  public static final int MAX_LISTED_CAUSE_COUNT = 5;
 
   /** A step of the search, with the reason for which the planner chose it. */
   public record Step(String description, String reason, boolean finished) {}

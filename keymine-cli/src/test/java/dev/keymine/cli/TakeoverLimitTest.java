@@ -52,7 +52,10 @@ class TakeoverLimitTest {
         Futures.sleep(Duration.ofMillis(100));
         status = fixture.runCommand("job", "status", jobId).assertSuccess();
       } while (status.lines().anyMatch(line -> line.matches("state +(queued|running).*")));
-      assertThat(status).containsPattern("state +held");
+      assertThat(status)
+          .containsPattern("state +held")
+          .contains("column limit", "worker-1 is down")
+          .doesNotContain("has changed");
 
       var _ = cluster.startNode("worker-1");
       fixture.runCommand("job", "wait", jobId);

@@ -206,7 +206,8 @@ public final class EncodedTable {
             || !coversAllShards(session.workers.listReachableWorkers());
     session.statistics.setUnreachableShards(
         failure.getShardIds(),
-        !heldForWorkers && !failure.hasIsolatedWorker() && !session.workers.hasSilentWorkers());
+        !heldForWorkers && !failure.hasIsolatedWorker() && !session.workers.hasSilentWorkers(),
+        failure.getHoldCauses());
   }
 
   private boolean coversAllShards(List<WorkerCapacity> candidates) {

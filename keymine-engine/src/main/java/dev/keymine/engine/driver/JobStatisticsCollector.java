@@ -60,6 +60,9 @@ public final class JobStatisticsCollector {
   private boolean heldForFiles;
 
   @GuardedBy("this")
+  private List<String> holdCauses = List.of();
+
+  @GuardedBy("this")
   private SearchProgress search = new SearchProgress(0, 0, -1, new ItemCounts(0, 0), -1);
 
   @GuardedBy("this")
@@ -127,14 +130,18 @@ public final class JobStatisticsCollector {
   }
 
   void clearUnreachableShards() {
-    setUnreachableShards(List.of(), /* lacksFiles= */ false);
+    setUnreachableShards(List.of(), /* lacksFiles= */ false, List.of());
   }
 
   /** {@code lacksFiles} is {@link JobProgress#heldForFiles}. */
-  synchronized void setUnreachableShards(List<String> shardIds, boolean lacksFiles) {
-    if (!shardIds.equals(unreachableShards) || lacksFiles != heldForFiles) {
+  synchronized void setUnreachableShards(
+      List<String> shardIds, boolean lacksFiles, List<String> causes) {
+    if (!shardIds.equals(unreachableShards)
+        || lacksFiles != heldForFiles
+        || !causes.equals(holdCauses)) {
       unreachableShards = shardIds;
       heldForFiles = lacksFiles;
+      holdCauses = causes;
       reportProgress();
     }
   }
@@ -215,6 +222,7 @@ public final class JobStatisticsCollector {
               phase,
               unreachableShards,
               heldForFiles,
+              holdCauses,
               search.finishedPivotCount,
               search.pivotCount,
               search.checkedLevel,

@@ -68,7 +68,8 @@ final class TableCopies {
               e.getShardIds().stream().filter(id -> !coveredShardIds.contains(id)).toList();
           throw missingIds.isEmpty()
               ? e
-              : new ShardsUnreachableException(missingIds, e.hasIsolatedWorker());
+              : new ShardsUnreachableException(
+                  missingIds, e.hasIsolatedWorker(), e.getHoldCauses());
         }
       }
     }

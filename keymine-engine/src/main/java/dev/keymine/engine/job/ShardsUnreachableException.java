@@ -1,5 +1,6 @@
 package dev.keymine.engine.job;
 
+import dev.keymine.api.JobProgress;
 import java.util.List;
 
 /** Thrown when shards have no reachable copy. The job is held until they have one. */
@@ -8,15 +9,23 @@ public final class ShardsUnreachableException extends RuntimeException {
 
   private final transient List<String> shardIds;
   private final boolean hasIsolatedWorker;
+  private final transient List<String> holdCauses;
 
   public ShardsUnreachableException(List<String> shardIds) {
-    this(shardIds, /* hasIsolatedWorker= */ false);
+    this(shardIds, /* hasIsolatedWorker= */ false, List.of());
   }
 
-  public ShardsUnreachableException(List<String> shardIds, boolean hasIsolatedWorker) {
+  public ShardsUnreachableException(
+      List<String> shardIds, boolean hasIsolatedWorker, List<String> holdCauses) {
     super("No reachable copy of shards " + shardIds);
     this.shardIds = List.copyOf(shardIds);
     this.hasIsolatedWorker = hasIsolatedWorker;
+    this.holdCauses = List.copyOf(holdCauses);
+  }
+
+  /** Returns the value for {@link JobProgress#holdCauses}. */
+  public List<String> getHoldCauses() {
+    return holdCauses;
   }
 
   /** Returns whether an encoding excluded a worker for its cut links, although it may answer. */

@@ -1,5 +1,7 @@
 package dev.keymine.server.scheduler;
 
+import static dev.keymine.api.JobProgress.MAX_LISTED_CAUSE_COUNT;
+
 import dev.keymine.api.JobProgress;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobStatistics;
@@ -23,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the replicated state of a job with what only the leader knows of it. */
 public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler scheduler) {
-  private static final int MAX_LISTED_CAUSE_COUNT = 5;
 
   public JobView createView(JobRecord job, User viewer) {
     ReuseVisibility visibility = new ReuseVisibility(state, job, viewer);
@@ -31,12 +32,18 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
     JobProgress progress = job.state() == JobState.RUNNING ? directory.findProgress(job) : null;
     StoredResult result = job.findFinalResult();
     StoredResult interimResult = result == null ? job.result() : null;
-    ResultSummary summary = result == null ? summarizeProgress(job, progress) : result.summary();
+    Scheduler.QueueStatus queue = scheduler.getQueueStatus();
+    ResultSummary summary =
+        result == null ? summarizeProgress(job, progress, queue) : result.summary();
     JobState shownState =
         job.state().isFinal() || summary.unreachableShards().isEmpty()
             ? job.state()
             : JobState.HELD;
-    Map<String, Integer> positions = scheduler.getQueueStatus().positions();
+    Map<String, Integer> positions = queue.positions();
+    List<String> holdCauses =
+        progress != null
+            ? progress.holdCauses()
+            : queue.holdCauses().getOrDefault(job.getId(), List.of());
     DriverPlacement placement = job.execution().placement();
     long endTimeMillis =
         job.state().isFinal() ? job.finishTimeMillis() : System.currentTimeMillis();
@@ -55,7 +62,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         .setReason(job.reason())
         .setMessage(
             reusedJobId == null
-                ? describeState(job, shownState, summary.unreachableShards())
+                ? describeState(job, shownState, summary.unreachableShards(), holdCauses)
                 : "Answered from the stored result of job %s, without a search; the statistics are that job's"
                     .formatted(reusedJobId))
         .setVerdict(job.findVerdict())
@@ -89,7 +96,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
 
   /** Returns why the job or its contract failed, or for which workers and files it is held. */
   private @Nullable String describeState(
-      JobRecord job, JobState shownState, List<String> shardIds) {
+      JobRecord job, JobState shownState, List<String> shardIds, List<String> holdCauses) {
     // A check of a release before 0.3.0 gains a verdict, but keeps the message that it had.
     if (job.findVerdict() == RuleVerdict.Status.FAILED && job.submission().version() != null) {
       return "%d of %d rules failed"
@@ -107,22 +114,26 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
     if (snapshots == null) {
       return job.message();
     }
-    Set<String> heldIds = new HashSet<>(shardIds);
-    List<String> causes =
-        snapshots.listSnapshots().stream()
-            .flatMap(snapshot -> snapshot.shards().stream())
-            .filter(shard -> heldIds.contains(shard.id()))
-            .flatMap(shard -> shard.locations().stream())
-            .map(location ->
-                directory.isAlive(location.workerId())
-                    ? "%s on %s has changed, is missing or cannot be reached"
-                        .formatted(location.path(), location.workerId())
-                    : location.workerId() + " is down")
-            .distinct()
-            .limit(MAX_LISTED_CAUSE_COUNT + 1)
-            .toList();
+    List<String> causes = holdCauses.isEmpty() ? describeCopies(snapshots, shardIds) : holdCauses;
     return String.join("; ", causes.stream().limit(MAX_LISTED_CAUSE_COUNT).toList())
         + (causes.size() > MAX_LISTED_CAUSE_COUNT ? "; ..." : "");
+  }
+
+  /** Describes all copies of {@code shardIds} as unavailable. */
+  private List<String> describeCopies(JobSnapshots snapshots, List<String> shardIds) {
+    Set<String> heldIds = new HashSet<>(shardIds);
+    return snapshots.listSnapshots().stream()
+        .flatMap(snapshot -> snapshot.shards().stream())
+        .filter(shard -> heldIds.contains(shard.id()))
+        .flatMap(shard -> shard.locations().stream())
+        .map(location ->
+            directory.isAlive(location.workerId())
+                ? "%s on %s has changed, is missing or cannot be reached"
+                    .formatted(location.path(), location.workerId())
+                : location.workerId() + " is down")
+        .distinct()
+        .limit(MAX_LISTED_CAUSE_COUNT + 1)
+        .toList();
   }
 
   private @Nullable String describeLostShards(JobRecord job) {
@@ -140,7 +151,8 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
         : null;
   }
 
-  private ResultSummary summarizeProgress(JobRecord job, @Nullable JobProgress progress) {
+  private ResultSummary summarizeProgress(
+      JobRecord job, @Nullable JobProgress progress, Scheduler.QueueStatus queue) {
     if (progress != null) {
       return new ResultSummary(
           null,
@@ -153,7 +165,7 @@ public record JobViews(ClusterState state, WorkerDirectory directory, Scheduler 
     }
     List<String> unreachableShards =
         job.state() == JobState.QUEUED
-            ? scheduler.getQueueStatus().unreachableShards().getOrDefault(job.getId(), List.of())
+            ? queue.unreachableShards().getOrDefault(job.getId(), List.of())
             : List.of();
     Snapshot snapshot = state.findSnapshot(job.submission());
     JobStatistics statistics = createEmptyStatistics(snapshot == null ? 0 : snapshot.countRows());

@@ -53,8 +53,15 @@ public final class Scheduler {
 
   private static final System.Logger LOGGER = System.getLogger(Scheduler.class.getName());
 
-  /** The jobs that have no driver: their position from 1, or the shards that they wait for. */
-  record QueueStatus(Map<String, Integer> positions, Map<String, List<String>> unreachableShards) {}
+  /**
+   * The jobs that have no driver: their position from 1, or the shards that they wait for.
+   *
+   * @param holdCauses the {@link JobProgress#holdCauses} of each job's last driver
+   */
+  record QueueStatus(
+      Map<String, Integer> positions,
+      Map<String, List<String>> unreachableShards,
+      Map<String, List<String>> holdCauses) {}
 
   /**
    * A driver's report that it cannot reach shards.
@@ -66,6 +73,7 @@ public final class Scheduler {
       String workerId,
       List<String> shardIds,
       boolean heldForFiles,
+      List<String> causes,
       long firstMillis,
       long sinceMillis) {}
 
@@ -88,7 +96,7 @@ public final class Scheduler {
   private MembershipVersion availabilityVersion = MembershipVersion.NONE;
   private long stateVersion;
   private long segmentsVersion;
-  private volatile QueueStatus queueStatus = new QueueStatus(Map.of(), Map.of());
+  private volatile QueueStatus queueStatus = new QueueStatus(Map.of(), Map.of(), Map.of());
 
   /** {@code expireJob} ends a job, with its unreachable shards, at its timeout without blocking. */
   public Scheduler(
@@ -134,6 +142,7 @@ public final class Scheduler {
     List<RunningJob> running = new ArrayList<>();
     List<WaitingJob> waiting = new ArrayList<>();
     Map<String, List<String>> unreachableShards = new HashMap<>();
+    Map<String, List<String>> holdCauses = new HashMap<>();
     for (JobRecord job : active.jobs()) {
       long remainingMillis = job.submission().getRemainingMillis(nowMillis);
       if (job.state() == JobState.RUNNING) {
@@ -151,10 +160,11 @@ public final class Scheduler {
       }
       Hold hold = holds.get(job.getId());
       Availability availability = getAvailability(job);
-      List<String> shardIds =
-          hold != null && retryTimesMillis.containsKey(job.getId())
-              ? hold.shardIds()
-              : availability.unreachableShards();
+      List<String> shardIds = availability.unreachableShards();
+      if (hold != null && retryTimesMillis.containsKey(job.getId())) {
+        shardIds = hold.shardIds();
+        holdCauses.put(job.getId(), hold.causes());
+      }
       if (!shardIds.isEmpty()) {
         unreachableShards.put(job.getId(), shardIds);
       }
@@ -172,7 +182,7 @@ public final class Scheduler {
     waiting = DriverPlanner.sortFairly(waiting, running);
     Map<String, Integer> positions = new HashMap<>();
     waiting.forEach(next -> positions.put(next.job().getId(), positions.size() + 1));
-    queueStatus = new QueueStatus(positions, unreachableShards);
+    queueStatus = new QueueStatus(positions, unreachableShards, holdCauses);
 
     // The withdrawn jobs must compete for the slots, so nothing starts until they are queued.
     if (!withdrawals.isEmpty()) {
@@ -242,6 +252,7 @@ public final class Scheduler {
             job.getPlacement().workerId(),
             progress.unreachableShards(),
             progress.heldForFiles(),
+            progress.holdCauses(),
             previous != null && continues ? previous.firstMillis() : nowMillis,
             // Only the time for which the leader reaches the shards counts towards a relocation.
             previous != null && continues && !getAvailability(job).shardWorkerIds().isEmpty()

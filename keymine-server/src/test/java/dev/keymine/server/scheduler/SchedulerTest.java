@@ -152,6 +152,26 @@ class SchedulerTest {
   }
 
   @Test
+  void keepsTheHoldCausesOfAPreemptedDriver() {
+    DriverId driver = startJob(0);
+    sendHeartbeat(0, List.of(createHeldDriver(driver, /* heldForFiles= */ true, "column limit")));
+    scheduler.runRound(0);
+    for (int i = 0; i < 20; i++) {
+      log.submitCommand(
+          new Command.SubmitJob(
+              JobSubmission.create("job" + i, "user" + i, null, SNAPSHOT, JobOptions.DEFAULT, 0)));
+    }
+
+    scheduler.runRound(6_000);
+    scheduler.runRound(6_001);
+    scheduler.runRound(6_002);
+
+    assertThat(getJob().state()).isEqualTo(JobState.QUEUED);
+    assertThat(scheduler.getQueueStatus().holdCauses())
+        .containsEntry(JOB_ID, List.of("column limit"));
+  }
+
+  @Test
   void endsAJobWhoseDriverIsTwoMinutesPastItsTimeout() {
     startJob(1_000);
     scheduler.runRound(121_000);
@@ -273,12 +293,14 @@ class SchedulerTest {
     return createHeldDriver(driver, /* heldForFiles= */ false);
   }
 
-  private static Heartbeat.Driver createHeldDriver(DriverId driver, boolean heldForFiles) {
+  private static Heartbeat.Driver createHeldDriver(
+      DriverId driver, boolean heldForFiles, String... holdCauses) {
     JobProgress held =
         new JobProgress(
             "encode",
             List.of("s0"),
             heldForFiles,
+            List.of(holdCauses),
             0,
             0,
             -1,

@@ -120,24 +120,32 @@ public final class EncodingProtocol {
    *     controller
    * @param declined true only in {@link #DECLINED}
    * @param hasIsolatedWorker whether {@code unreachableShardIds} may be due to cut links
+   * @param holdCauses not empty if {@code unreachableShardIds} have usable copies
    */
   public record RunOutcome(
       @Nullable Encoding encoding,
       List<String> unreachableShardIds,
       @Nullable String failure,
       boolean declined,
-      boolean hasIsolatedWorker) {
+      boolean hasIsolatedWorker,
+      List<String> holdCauses) {
     /**
      * The receiver has no route to a holder that the driver reaches, so the driver should control
      * the run.
      */
     public static final RunOutcome DECLINED =
         new RunOutcome(
-            null, List.of(), "The run's controller cannot reach every holder", true, false);
+            null,
+            List.of(),
+            "The run's controller cannot reach every holder",
+            true,
+            false,
+            List.of());
 
     public RunOutcome(
         @Nullable Encoding encoding, List<String> unreachableShardIds, @Nullable String failure) {
-      this(encoding, unreachableShardIds, failure, false, /* hasIsolatedWorker= */ false);
+      this(
+          encoding, unreachableShardIds, failure, false, /* hasIsolatedWorker= */ false, List.of());
     }
   }
 

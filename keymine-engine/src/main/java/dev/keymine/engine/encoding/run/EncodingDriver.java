@@ -75,7 +75,7 @@ public final class EncodingDriver {
       encoding = outcome.encoding();
       if (encoding == null) {
         throw new ShardsUnreachableException(
-            outcome.unreachableShardIds(), outcome.hasIsolatedWorker());
+            outcome.unreachableShardIds(), outcome.hasIsolatedWorker(), outcome.holdCauses());
       }
     } else {
       inventory.discardStagedShards(transport);

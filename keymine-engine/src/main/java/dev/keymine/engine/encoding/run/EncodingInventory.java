@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.run;
 
+import dev.keymine.api.JobProgress;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -197,6 +198,23 @@ final class EncodingInventory {
     return IntStream.range(0, firstCopyIndexes.length)
         .filter(i -> listLiveLocations(i).size() < snapshot.shards().get(i).locations().size())
         .mapToObj(i -> snapshot.shards().get(i).id())
+        .toList();
+  }
+
+  /** Returns up to {@link JobProgress#MAX_LISTED_CAUSE_COUNT} causes of unavailable copies. */
+  synchronized List<String> describeUnavailableCopies() {
+    return IntStream.range(0, firstCopyIndexes.length)
+        .boxed()
+        .flatMap(i ->
+            snapshot.shards().get(i).locations().stream()
+                .filter(Predicate.not(listLiveLocations(i)::contains)))
+        .map(location ->
+            liveWorkers.containsKey(location.workerId())
+                ? "%s on %s has changed or is missing"
+                    .formatted(location.path(), location.workerId())
+                : location.workerId() + " is down or cannot be reached")
+        .distinct()
+        .limit(JobProgress.MAX_LISTED_CAUSE_COUNT)
         .toList();
   }
 

@@ -228,7 +228,9 @@ final class EncodingRun {
   private void requireAllCopies() {
     List<String> shardIds = inventory.listShardsWithUnavailableCopy();
     if (!shardIds.isEmpty()) {
-      throw new ShardsUnreachableException(shardIds);
+      List<String> causes = new ArrayList<>(inventory.describeUnavailableCopies());
+      causes.addFirst("The available copies exceed a worker's column limit");
+      throw new ShardsUnreachableException(shardIds, /* hasIsolatedWorker= */ false, causes);
     }
   }
 

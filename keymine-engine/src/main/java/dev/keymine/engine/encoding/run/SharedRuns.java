@@ -99,7 +99,12 @@ public final class SharedRuns implements AutoCloseable {
       return encodeWithoutIsolatedWorkers(request, isolatedIds);
     } catch (ShardsUnreachableException e) {
       return new RunOutcome(
-          null, e.getShardIds(), null, /* declined= */ false, !isolatedIds.isEmpty());
+          null,
+          e.getShardIds(),
+          null,
+          /* declined= */ false,
+          !isolatedIds.isEmpty(),
+          e.getHoldCauses());
     }
   }
 
