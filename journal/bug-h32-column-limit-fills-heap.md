@@ -64,15 +64,47 @@ A second independent tester found both, without any fault. L is a worker's colum
 
 Both tests of `ColumnReservationTest` fail without these fixes.
 
-## Still open
+## Objects of files and shards
 
 The same tester exhausted a heap of 256 MB below the limit, in two ways:
 
 - Two tables of 1,000 files of 60 columns and 300 rows of 16-letter words. The second fails; before the fix, the first did. With 64 MB, three tables of 0.4 L suffice.
   The expected failure of commit 1b6b2746 was withdrawn. Under load it failed 6 of 6 times, but only 3 with the expected error: once the worker was down, and twice the test timed out.
-  A histogram has 20,414 cache files for 60,000 encoded columns, and the limit does not count files.
-- Two tables of 20,000 files of 3 columns. The limit does not count the stores, maps and schema of each shard. The comparison with the build before the fix was inconclusive.
+  A histogram has 20,414 cache files for 60,000 encoded columns, and the limit did not count files.
+- Two tables of 20,000 files of 3 columns. The limit did not count the stores, maps and schema of each shard. The comparison with the build before the fix was inconclusive.
 
 **Failed attempt.** Each staged shard and each encoded file counted as at least 10 columns, and staged columns reserved three times their size and evicted blocks for it.
 The narrow files were then refused. The second table of text stayed at 170 MiB, and its job completed in 102 s (one run), but a worker of 64 MB still stopped answering.
 By the code, a resumed run's own files of few columns could also have filled the limit, so the change was dropped.
+
+**Second attempt.** The causes come from class histograms and one heap dump.
+
+| Cause | Fix |
+|---|---|
+| An encoded file kept about 1.8 KB, and a staged shard with its encoder about 4 KB. Nothing counted them | `StagingArea` estimates their heap, and checks a bound before each scan of a run and each step. It evicts what is unused, or the job retries. A shard counts as at least three columns |
+| Blocks filled the pool beside those objects | Blocks leave room for what `ColumnBudget` has not reserved |
+| Each staged shard kept a schema, and each file two hash tables and a deque of default size | Shards share the schema, and the collections are compact |
+| A resumed run passed over all of its files for each shard, and an eviction for each file. Each took about two minutes | One pass for each activation, and one for each 1/64 of a limit |
+
+Each row is one run on four loaded cores. The live heap is the largest histogram of one worker, taken every 4-8 s; on 256 MB, about 10 MiB of it is the collector's filler.
+After the fix, a small job was submitted every few seconds beside them. All of those completed, the slowest in 29 s.
+
+| Heap | Tables | Before | After |
+|---|---|---|---|
+| 256 MB | 1,000 files of text | 211 MiB with two tables | Three complete in 46-55 s each; 188 MiB |
+| 256 MB | 20,000 files of 3 columns | `OutOfMemoryError` on the second; 223 MiB | Three complete in 28-46 s each; 204 MiB |
+| 3 x 64 MB | 400 files of 16 text columns on each | The tester's `OutOfMemoryError` with three tables | Five complete; 51 MiB |
+| 64 MB | 5,000 files of 3 columns | `OutOfMemoryError`, also for a small snapshot | No such error, but the job was still retrying after 140 s |
+
+The tester's fuzzer, which had ended workers of 64 MB in 2 of 2 runs, ran once with 16 exact results and no such error.
+A first version only gave blocks a share of what the objects left. Tables and dictionaries then still exhausted 64 MB, in 3 of 3 runs.
+
+**Tests.** `StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideBlocks` fails without the fix. `ManyNarrowFilesTest` has the tester's narrow tables; its one run without the fix was stopped before it had a result.
+
+**Cost.** The limit for files of one or two columns is that for three. Near the bound, blocks spill earlier, and a job repeats its run until earlier tables have been idle for a minute.
+
+## Still open
+
+The objects are bounded, but reservations can still fill the whole pool beside them. On 128 MB, one table of 500 files of 60 columns and 900 rows of words has a file for each column.
+With its dictionaries it caused one `OutOfMemoryError`; the worker stayed up, and the job completed in 184 s (one run).
+`StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideReservations` is the expected failure. By the estimates, reserving all objects would refuse tables that complete, so it was not tried.

@@ -31,14 +31,7 @@ class ManySmallFilesTest {
     for (int i = 0; i < TABLE_COUNT; i++) {
       writeTable(dataRoot.resolve("worker-0/below" + i), 1000);
     }
-    LocalCluster cluster =
-        LocalCluster.create(
-            directory.resolve("cluster"),
-            new ClusterSettings(1, 1, dataRoot, false, 256 << 20, 0, 2, false));
-    cluster.bindToCurrentProcess();
-    cluster.startNodes();
-    try (ClusterFixture fixture =
-        new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null))) {
+    try (ClusterFixture fixture = startCluster(directory, dataRoot)) {
       fixture.runCommand("snapshot", "create", "above", "--path", "above").assertSuccess();
       CommandResult refusal = fixture.runCommand("job", "submit", "above", "--wait");
       assertThat(refusal.exitStatus()).isNotZero();
@@ -51,7 +44,17 @@ class ManySmallFilesTest {
     }
   }
 
-  private static void assertKeyIsFound(ClusterFixture fixture, String name) {
+  static ClusterFixture startCluster(Path directory, Path dataRoot) throws IOException {
+    LocalCluster cluster =
+        LocalCluster.create(
+            directory.resolve("cluster"),
+            new ClusterSettings(1, 1, dataRoot, false, 256 << 20, 0, 2, false));
+    cluster.bindToCurrentProcess();
+    cluster.startNodes();
+    return new ClusterFixture(cluster, ClientConfig.load(cluster.getClientConfigFile(), null));
+  }
+
+  static void assertKeyIsFound(ClusterFixture fixture, String name) {
     fixture.runCommand("snapshot", "create", name, "--path", name).assertSuccess();
     String jobId =
         fixture.runCommand("job", "submit", name, "--max-lhs", "1", "--wait").output().strip();

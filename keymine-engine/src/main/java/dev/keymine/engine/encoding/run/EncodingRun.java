@@ -14,6 +14,7 @@ import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
+import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ShardsUnreachableException;
@@ -210,7 +211,8 @@ final class EncodingRun {
     List<ShardLocation> locations = reuse.getSelection().locations();
     Map<String, Long> columnCounts = new HashMap<>();
     for (int shardIndex = 0; shardIndex < locations.size(); shardIndex++) {
-      long columnCount = listPendingColumns(reuse, shardIndex).length;
+      long columnCount =
+          ColumnBudget.countChargedColumns(listPendingColumns(reuse, shardIndex).length);
       columnCounts.merge(locations.get(shardIndex).workerId(), columnCount, Long::sum);
     }
     return columnCounts;

@@ -17,6 +17,22 @@ public final class ColumnBudget {
   public static final int MAX_COLUMN_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_COLUMN, 0, Integer.MAX_VALUE);
 
+  /** A shard's own objects take as much heap as those of several columns. */
+  private static final int MIN_COLUMNS_PER_SHARD = 3;
+
+  /** The live heap of an idle worker. */
+  private static final long BASE_HEAP_BYTES = 16 << 20;
+
+  /**
+   * Bounds the staged shards, their tables and the index of the encoded files together. The count
+   * of those files depends on the values, so {@link #MAX_COLUMN_COUNT} cannot bound it.
+   */
+  static final long MAX_OBJECT_BYTES = computeMaxObjectBytes(Runtime.getRuntime().maxMemory());
+
+  // By class histograms, with the state of the run that encodes the shard.
+  private static final long STAGED_BYTES_PER_COLUMN = 800;
+  private static final long STAGED_BYTES_PER_SHARD = 2500;
+
   /**
    * The objects of one staged column and of two encoded ones, by a class histogram: the run's own
    * output, and the earlier output that {@link #exceedsLimit} does not count.
@@ -47,11 +63,32 @@ public final class ColumnBudget {
     this.pool = pool;
   }
 
+  /** The minimum applies to heaps below 40 MiB. */
+  private static long computeMaxObjectBytes(long heapBytes) {
+    return Math.max((heapBytes - BASE_HEAP_BYTES) / 8 * 5, heapBytes / 8 * 3);
+  }
+
   public static KeymineException createFailure(String workerId, long maxColumnCount) {
     return new KeymineException(
         ErrorCode.MEMORY_EXHAUSTED,
         "The staged and encoded shards in use on %s exceed maxColumnCount=%d"
             .formatted(workerId, maxColumnCount));
+  }
+
+  /**
+   * Returns how much of {@link #MAX_COLUMN_COUNT} a shard with {@code columnCount} columns takes.
+   */
+  public static int countChargedColumns(int columnCount) {
+    return columnCount == 0 ? 0 : Math.max(columnCount, MIN_COLUMNS_PER_SHARD);
+  }
+
+  /** Returns the heap of the staged shards, without their tables and blocks. */
+  synchronized long estimateHeapBytes(int shardCount) {
+    return STAGED_BYTES_PER_COLUMN * columnCount + STAGED_BYTES_PER_SHARD * shardCount;
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
   }
 
   synchronized boolean isExceeded(long encodedColumnCount) {

@@ -29,7 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +44,10 @@ public final class StagingArea implements AutoCloseable {
   private static final int MAX_CSV_SPLIT_BYTES = 4 << 20;
   private static final int MAX_PARQUET_SPLIT_BYTES = 16 << 20;
   private static final int MAX_BUFFER_BYTES = 1 << 30;
+  private static final int RECENT_ENTRY_COUNT = 16;
+
+  /** An eviction passes over all encoded files, so it frees at least this fraction of a limit. */
+  private static final int EVICTION_DIVISOR = 64;
 
   private final WorkerContext context;
   private final BlockCache blockCache;
@@ -57,7 +61,7 @@ public final class StagingArea implements AutoCloseable {
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
-  private final Set<Entry> entries = new LinkedHashSet<>();
+  private final SequencedSet<Entry> entries = new LinkedHashSet<>();
 
   /** The newest entry by the id of its file. Older ones are obsolete. */
   @GuardedBy("this")
@@ -126,6 +130,7 @@ public final class StagingArea implements AutoCloseable {
 
   public ScanShard.Result scanShard(ScanShard request) {
     int[] columnIndexes = IntStream.range(0, request.schema().columns().size()).toArray();
+    displaceBlocks();
     Entry entry =
         stageFile(
             request.tag(),
@@ -134,7 +139,7 @@ public final class StagingArea implements AutoCloseable {
             request.schema(),
             columnIndexes);
     // The first job parses the file again if the pinned shards leave no room for it.
-    unpin(entry, /* obsolete= */ !evictForColumnBudget());
+    unpin(entry, /* obsolete= */ !evictForColumnBudget() || !evictForHeapLimit());
     return entry.shard.file();
   }
 
@@ -151,7 +156,7 @@ public final class StagingArea implements AutoCloseable {
         if (reservedColumnCount.compareAndSet(otherCount, (int) totalCount)) {
           return ReservationStatus.RESERVED;
         }
-      } else if (!encodedShards.evictOne()) {
+      } else if (!evictEncodedColumns()) {
         return ColumnBudget.exceedsLimit(columnCount, encodedCount)
             ? ReservationStatus.BLOCKED_BY_ENCODED_COLUMNS
             : ReservationStatus.BLOCKED_BY_RUNS;
@@ -190,6 +195,7 @@ public final class StagingArea implements AutoCloseable {
         return entry;
       }
     }
+    enforceHeapLimit();
     Entry entry;
     try {
       entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
@@ -220,13 +226,71 @@ public final class StagingArea implements AutoCloseable {
   private boolean evictForColumnBudget() {
     while (columnBudget.isExceeded(encodedShards.getColumnCount())) {
       boolean evicted =
-          encodedShards.getColumnCount() > ColumnBudget.MAX_COLUMN_COUNT
-              && encodedShards.evictOne();
+          encodedShards.getColumnCount() > ColumnBudget.MAX_COLUMN_COUNT && evictEncodedColumns();
       if (!evicted && !evictOne()) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Makes room for a staged shard or an encoded file. Throws {@code MEMORY_EXHAUSTED} if those in
+   * use exceed {@link ColumnBudget#MAX_OBJECT_BYTES}.
+   */
+  public void enforceHeapLimit() {
+    if (!evictForHeapLimit()) {
+      throw new KeymineException(
+          ErrorCode.MEMORY_EXHAUSTED,
+          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d; use fewer and larger files, more workers or a larger heap"
+              .formatted(context.config().workerId(), ColumnBudget.MAX_OBJECT_BYTES));
+    }
+    displaceBlocks();
+  }
+
+  /** Evicts unpinned shards and then idle files, and returns whether that was enough. */
+  private boolean evictForHeapLimit() {
+    while (countExcessBytes() > 0) {
+      if (!evictOne()) {
+        encodedShards.reclaimHeap(
+            countExcessBytes() + ColumnBudget.MAX_OBJECT_BYTES / EVICTION_DIVISOR);
+        return countExcessBytes() <= 0;
+      }
+    }
+    return true;
+  }
+
+  private boolean evictEncodedColumns() {
+    return encodedShards.evictColumns(ColumnBudget.MAX_COLUMN_COUNT / EVICTION_DIVISOR);
+  }
+
+  private void displaceBlocks() {
+    blockCache.setUnreservedBytes(
+        Math.max(0, estimateObjectBytes() - columnBudget.getReservedBytes()));
+  }
+
+  private long countExcessBytes() {
+    return estimateObjectBytes()
+        + tableMemory.reservedBytes().get()
+        - ColumnBudget.MAX_OBJECT_BYTES;
+  }
+
+  private long estimateObjectBytes() {
+    return columnBudget.estimateHeapBytes(countShards()) + encodedShards.estimateHeapBytes();
+  }
+
+  private synchronized int countShards() {
+    return entries.size();
+  }
+
+  /** Returns an equal schema of a recent entry, since each request has its own copy. */
+  private synchronized TableSchema internSchema(TableSchema schema) {
+    return entries.reversed().stream()
+        .limit(RECENT_ENTRY_COUNT)
+        .map(entry -> entry.schema)
+        .filter(other -> Objects.equals(other, schema))
+        .findFirst()
+        .orElse(schema);
   }
 
   private void releaseShard(Entry entry) {
@@ -344,7 +408,8 @@ public final class StagingArea implements AutoCloseable {
               tableAccount,
               tableBudgetBytes,
               () -> tableMemory.reservedBytes().get() > tableBudgetBytes);
-      entry = new Entry(file, schema, stager.stageShard(reader, compute, splitPermits));
+      StagedShard shard = stager.stageShard(reader, compute, splitPermits);
+      entry = new Entry(file, internSchema(schema), shard);
     } catch (RuntimeException | Error e) {
       store.delete();
       tableAccount.close();

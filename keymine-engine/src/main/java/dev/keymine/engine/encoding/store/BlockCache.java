@@ -13,14 +13,34 @@ public final class BlockCache {
   /** The page cache takes a smaller file without waiting for the disk. */
   private static final long MIN_DEFERRED_BYTES = 16 << 20;
 
+  private static final int SURPLUS_DIVISOR = 32;
+
   private final MemoryPool pool;
   private final CacheDirectory directory;
   private final AtomicLong residentBytes = new AtomicLong();
   private final Set<BlockStore> stores = ConcurrentHashMap.newKeySet();
+  private volatile long unreservedBytes;
 
   public BlockCache(MemoryPool pool, CacheDirectory directory) {
     this.pool = pool;
     this.directory = directory;
+  }
+
+  /**
+   * Makes blocks leave {@code bytes} of the pool free, for objects that it has not reserved. Throws
+   * {@code DISK_FULL} if blocks cannot spill.
+   */
+  public void setUnreservedBytes(long bytes) {
+    unreservedBytes = bytes;
+    long excessBytes = Math.min(residentBytes.get(), -countFreeBytes());
+    // Each reclaim sorts all stores.
+    if (excessBytes > pool.getCapacityBytes() / SURPLUS_DIVISOR) {
+      reclaimMemory(excessBytes);
+    }
+  }
+
+  private long countFreeBytes() {
+    return pool.getCapacityBytes() - pool.getReservedBytes() - unreservedBytes;
   }
 
   /** Creates a store that writes a block to disk only if it does not fit in memory. */
@@ -62,7 +82,9 @@ public final class BlockCache {
     // Deferred blocks are added while the staged shards still fill their share.
     int eighths = onDisk ? 4 : kind == BlockStore.Kind.DEFERRED ? 6 : 5;
     long limitBytes = pool.getCapacityBytes() / 8 * eighths;
-    if (residentBytes.addAndGet(bytes) <= limitBytes && pool.tryReserve(bytes)) {
+    if (residentBytes.addAndGet(bytes) <= limitBytes
+        && bytes <= countFreeBytes()
+        && pool.tryReserve(bytes)) {
       return true;
     }
     residentBytes.addAndGet(-bytes);
@@ -86,7 +108,7 @@ public final class BlockCache {
             .thenComparingLong(Candidate::idleNanos)
             .reversed());
     // The surplus covers what other threads reserve before the caller does.
-    long remainingBytes = bytes + pool.getCapacityBytes() / 32;
+    long remainingBytes = bytes + pool.getCapacityBytes() / SURPLUS_DIVISOR;
     for (Candidate candidate : candidates) {
       remainingBytes -= candidate.store().evictBlocks(remainingBytes);
     }

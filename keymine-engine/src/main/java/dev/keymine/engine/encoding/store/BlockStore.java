@@ -30,7 +30,7 @@ public final class BlockStore {
 
   // No I/O happens under the lock.
   @GuardedBy("this")
-  private final Deque<Block> residentBlocks = new ArrayDeque<>();
+  private final Deque<Block> residentBlocks = new ArrayDeque<>(0);
 
   @GuardedBy("this")
   private boolean closed;

@@ -12,11 +12,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ public final class CacheFile {
 
   /** The names of a published file. {@link #path} is one of them. */
   @GuardedBy("this")
-  private final Set<Path> links = new HashSet<>();
+  private final List<Path> links = new ArrayList<>(0);
 
   /** A readable file could not be opened, as at the process's limit of open files. */
   private static final class OpenException extends IOException {

@@ -19,6 +19,11 @@ public record ColumnFile(
     BlockStore store) {
   public static final String SUFFIX = ".codes";
 
+  public ColumnFile {
+    // A HashMap would take about twice the heap.
+    columns = Map.copyOf(columns);
+  }
+
   /** Reads the trailer of the store's file, or throws {@code STATE_LOST}. */
   public static ColumnFile readFrom(BlockStore store) {
     return FileTrailer.readFrom(store.getFile(), input -> readMetadata(input, store));

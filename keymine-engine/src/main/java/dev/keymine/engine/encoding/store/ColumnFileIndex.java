@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * last user. Not thread-safe.
  */
 final class ColumnFileIndex {
+  // By class histograms. A link is the use of a file by one shard of one snapshot.
+  private static final long HEAP_BYTES_PER_COLUMN = 220;
+  private static final long HEAP_BYTES_PER_FILE = 900;
+  private static final long HEAP_BYTES_PER_LINK = 450;
+  private static final long HEAP_BYTES_PER_SHARD = 300;
+
   private final NavigableMap<ShardKey, List<ColumnFile>> filesByShard = new TreeMap<>();
   private final IdentityHashMap<ColumnFile, Set<ShardKey>> usersByFile = new IdentityHashMap<>();
   private final Map<String, NavigableSet<ShardKey>> shardsByLookupKey = new HashMap<>();
@@ -30,6 +36,7 @@ final class ColumnFileIndex {
   private final Map<ContentKey, NavigableSet<ShardKey>> shardsByContent = new HashMap<>();
 
   private long columnCount;
+  private long linkCount;
 
   private record ContentKey(String lookupKey, String checksum) {
     ContentKey(ColumnFile file) {
@@ -46,6 +53,7 @@ final class ColumnFileIndex {
       }
     }
     filesByShard.computeIfAbsent(key, _ -> new ArrayList<>()).add(file);
+    linkCount++;
     if (!usersByFile.containsKey(file)) {
       columnCount += file.columns().size();
     }
@@ -64,6 +72,7 @@ final class ColumnFileIndex {
     }
     Set<ShardKey> users = Objects.requireNonNull(usersByFile.get(file));
     users.remove(key);
+    linkCount--;
     if (users.isEmpty()) {
       usersByFile.remove(file);
       columnCount -= file.columns().size();
@@ -89,6 +98,13 @@ final class ColumnFileIndex {
 
   long getColumnCount() {
     return columnCount;
+  }
+
+  long estimateHeapBytes() {
+    return HEAP_BYTES_PER_COLUMN * columnCount
+        + HEAP_BYTES_PER_FILE * usersByFile.size()
+        + HEAP_BYTES_PER_LINK * linkCount
+        + HEAP_BYTES_PER_SHARD * filesByShard.size();
   }
 
   List<ColumnFile> listAllFiles() {
@@ -161,6 +177,7 @@ final class ColumnFileIndex {
     filesByShard.clear();
     usersByFile.clear();
     columnCount = 0;
+    linkCount = 0;
     shardsByLookupKey.clear();
     shardsByContent.clear();
   }

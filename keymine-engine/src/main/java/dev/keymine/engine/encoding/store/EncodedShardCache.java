@@ -11,12 +11,14 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.CachedColumn;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +98,11 @@ public final class EncodedShardCache implements AutoCloseable {
   /** Returns the sum of the column counts of all files. */
   public synchronized long getColumnCount() {
     return index.getColumnCount();
+  }
+
+  /** Returns the heap of the index, without the resident blocks. */
+  public synchronized long estimateHeapBytes() {
+    return index.estimateHeapBytes();
   }
 
   public synchronized boolean isEmpty() {
@@ -285,14 +292,43 @@ public final class EncodedShardCache implements AutoCloseable {
     return oldest != null;
   }
 
+  /** Evicts idle files until the index is {@code bytes} smaller. */
+  public synchronized void reclaimHeap(long bytes) {
+    var _ = evictIdleFiles(index::estimateHeapBytes, bytes);
+  }
+
+  /** Evicts idle files with {@code columnCount} columns, and returns whether there was one. */
+  public synchronized boolean evictColumns(long columnCount) {
+    return evictIdleFiles(index::getColumnCount, columnCount);
+  }
+
+  /**
+   * Evicts like {@link #evictOne} until {@code getSize} has fallen by {@code amount}, with a single
+   * pass over the files.
+   */
+  private synchronized boolean evictIdleFiles(LongSupplier getSize, long amount) {
+    record Candidate(ColumnFile file, long idleNanos) {}
+    long targetSize = getSize.getAsLong() - amount;
+    List<Candidate> candidates =
+        index.listAllFiles().stream()
+            .map(file -> new Candidate(file, file.store().getIdleNanos()))
+            .filter(candidate -> candidate.idleNanos() >= ACTIVE_NANOS)
+            .sorted(Comparator.comparingLong(Candidate::idleNanos).reversed())
+            .toList();
+    for (int i = 0; i < candidates.size() && getSize.getAsLong() > targetSize; i++) {
+      index.removeFile(candidates.get(i).file());
+    }
+    return !candidates.isEmpty();
+  }
+
   /**
    * Evicts idle files while there are over {@code maxColumnCount} columns. Releases the memory and
    * the descriptors of the other idle columns that are in files.
    */
   public void expireIdle(long maxColumnCount) {
-    boolean evicted = true;
-    while (evicted && getColumnCount() > maxColumnCount) {
-      evicted = evictOne();
+    long excessCount = getColumnCount() - maxColumnCount;
+    if (excessCount > 0) {
+      var _ = evictColumns(excessCount);
     }
     List<ColumnFile> files;
     synchronized (this) {

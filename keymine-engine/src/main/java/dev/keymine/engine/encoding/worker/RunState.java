@@ -73,6 +73,7 @@ final class RunState implements JobRegistry.Resource {
   private final DictionaryOwner owner;
   private final long stateId = ThreadLocalRandom.current().nextLong();
   private final AtomicLong receivedBytes = new AtomicLong();
+  private final Object activationLock = new Object();
   private final long maxSegmentBytes;
   private final Semaphore segmentPermits;
   private final Semaphore partitioningPermits;
@@ -170,8 +171,13 @@ final class RunState implements JobRegistry.Resource {
     if (request.stateId() != stateId) {
       throw createLostFailure();
     }
-    reusedVersions = request.reusedVersions();
-    retainColumns(true);
+    synchronized (activationLock) {
+      // Each shard's request repeats the activation, and retainColumns passes over all files.
+      if (!request.reusedVersions().equals(reusedVersions)) {
+        reusedVersions = request.reusedVersions();
+        retainColumns(true);
+      }
+    }
     return getStatus();
   }
 
@@ -310,15 +316,16 @@ final class RunState implements JobRegistry.Resource {
   /** Throws {@code LIMIT_EXCEEDED} if this run alone exceeds the {@link ColumnBudget}. */
   private synchronized void admitColumns(PrepareShard request) {
     int columnCount = request.columnIndexes().length;
-    Integer earlierCount = columnCountsByShard.put(request.shardIndex(), columnCount);
-    stagedColumnCount += columnCount - (earlierCount == null ? 0 : earlierCount);
+    int chargedCount = ColumnBudget.countChargedColumns(columnCount);
+    Integer earlierCount = columnCountsByShard.put(request.shardIndex(), chargedCount);
+    stagedColumnCount += chargedCount - (earlierCount == null ? 0 : earlierCount);
     if (stagedColumnCount > ColumnBudget.MAX_COLUMN_COUNT) {
       throw new KeymineException(
           ErrorCode.LIMIT_EXCEEDED,
           "Worker %s would encode more than the limit of %d shards of %d columns, which is one column of one shard for each %d KiB of its heap; use fewer and larger files, more workers or a larger heap"
               .formatted(
                   context.config().workerId(),
-                  ColumnBudget.MAX_COLUMN_COUNT / columnCount,
+                  ColumnBudget.MAX_COLUMN_COUNT / chargedCount,
                   columnCount,
                   ColumnBudget.HEAP_BYTES_PER_COLUMN >> 10));
     }

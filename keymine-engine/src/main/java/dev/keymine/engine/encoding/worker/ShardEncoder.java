@@ -84,6 +84,7 @@ final class ShardEncoder {
 
   /** Runs {@code plans}, and adds the columns that they finish to the cache as one file. */
   List<EncodedColumn> encodeColumns(List<ColumnPlan> plans, boolean persistent) {
+    caches.staging().enforceHeapLimit();
     BlockStore output =
         persistent
             ? caches

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.encoding.worker.TestCluster.Settings;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,9 @@ class StagingMemoryTest {
 
   /** The objects of a staged column without values take about this much heap. */
   private static final int MIN_COLUMN_BYTES = 1000;
+
+  private static final int MIN_ENCODED_COLUMN_BYTES = 200;
+  private static final int INDEXED_SHARD_COUNT = 800;
 
   @TempDir Path directory;
 
@@ -48,6 +53,43 @@ class StagingMemoryTest {
       pool.release(pool.getCapacityBytes());
       assertThat(pool.getReservedBytes()).isZero();
     }
+  }
+
+  @Test
+  void leavesRoomForTheIndexOfEncodedColumnsBesideBlocks() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS)) {
+      var _ =
+          cluster.encode(cluster.createSnapshot("indexed", generateTable(INDEXED_SHARD_COUNT), 1));
+      TestTable text =
+          TestTable.generateTable(
+              1, List.of((random, _) -> Long.toString(random.nextLong(), 36).repeat(10)), 100_000);
+
+      Snapshot snapshot = cluster.createSnapshot("text", text, 1);
+
+      assertIndexFitsThePool(cluster.getWorker("w0").context().memory());
+      cluster.assertExact(cluster.encode(snapshot), text);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H32", message = "reserved bytes and index")
+  void leavesRoomForTheIndexOfEncodedColumnsBesideReservations() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS)) {
+      var _ =
+          cluster.encode(cluster.createSnapshot("indexed", generateTable(INDEXED_SHARD_COUNT), 1));
+      MemoryPool pool = cluster.getWorker("w0").context().memory();
+
+      var _ = pool.tryReserve(pool.getCapacityBytes() - pool.getReservedBytes());
+
+      assertIndexFitsThePool(pool);
+    }
+  }
+
+  private static void assertIndexFitsThePool(MemoryPool pool) {
+    long indexBytes = (long) INDEXED_SHARD_COUNT * COLUMN_COUNT * MIN_ENCODED_COLUMN_BYTES;
+    assertThat(pool.getReservedBytes() + indexBytes)
+        .as("reserved bytes and index")
+        .isLessThanOrEqualTo(pool.getCapacityBytes());
   }
 
   /** Each shard is one batch, and the distinct values of all shards would exceed the pool. */
