@@ -14,6 +14,7 @@ import dev.keymine.engine.encoding.protocol.ColumnPlan.TemplatePlan;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.SavedDictionary;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
+import dev.keymine.engine.encoding.staging.ColumnBudget;
 import dev.keymine.engine.encoding.values.ColumnSummary;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.engine.job.ShardsUnreachableException;
@@ -210,7 +211,8 @@ final class EncodingRun {
     List<ShardLocation> locations = reuse.getSelection().locations();
     Map<String, Long> columnCounts = new HashMap<>();
     for (int shardIndex = 0; shardIndex < locations.size(); shardIndex++) {
-      long columnCount = listPendingColumns(reuse, shardIndex).length;
+      long columnCount =
+          ColumnBudget.countChargedColumns(listPendingColumns(reuse, shardIndex).length);
       columnCounts.merge(locations.get(shardIndex).workerId(), columnCount, Long::sum);
     }
     return columnCounts;
@@ -228,7 +230,9 @@ final class EncodingRun {
   private void requireAllCopies() {
     List<String> shardIds = inventory.listShardsWithUnavailableCopy();
     if (!shardIds.isEmpty()) {
-      throw new ShardsUnreachableException(shardIds);
+      List<String> causes = new ArrayList<>(inventory.describeUnavailableCopies());
+      causes.addFirst("The available copies exceed a worker's column limit");
+      throw new ShardsUnreachableException(shardIds, /* hasIsolatedWorker= */ false, causes);
     }
   }
 
