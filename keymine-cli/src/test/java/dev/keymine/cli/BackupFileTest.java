@@ -93,6 +93,21 @@ class BackupFileTest {
   }
 
   @Test
+  void keepsThePreviousBackupIfAResultWasLostSince() throws IOException {
+    byte[] incompleteBackup = createBackup(2, null, "job-1");
+    response = incompleteBackup;
+    runBackup(link).assertFailure(2, "job-1");
+    assertThat(file).hasBinaryContent(previousBackup);
+    Path otherFile = directory.resolve("other.zip");
+    runBackup(otherFile).assertSuccess();
+    runBackup(otherFile).assertSuccess();
+
+    response = createBackup(2, null, "job-1", "job-2");
+    runBackup(otherFile).assertFailure(2, "job-2");
+    assertThat(otherFile).hasBinaryContent(incompleteBackup);
+  }
+
+  @Test
   void replacesOrCreatesTheTargetOfALinkWithAPrivateFile() throws IOException {
     response = createBackup(2);
     for (int i = 0; i < 2; i++) {
@@ -158,8 +173,8 @@ class BackupFileTest {
     return createBackup(jobCount, null);
   }
 
-  private static byte[] createBackup(int jobCount, @Nullable String unfinishedRestoreId)
-      throws IOException {
+  private static byte[] createBackup(
+      int jobCount, @Nullable String unfinishedRestoreId, String... lostJobIds) throws IOException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (ZipOutputStream archive = new ZipOutputStream(content)) {
       archive.putNextEntry(new ZipEntry(BackupEntries.MANIFEST));
@@ -167,12 +182,13 @@ class BackupFileTest {
           """
           {"created_at": "2027-01-01T00:00:00Z", "version": "0.3.0", "job_count": %d, "result_bytes": 0,
            "omitted_unfinished_job_count": 0, "omitted_upload_count": 0,
-           "id": "backup-%d", "unfinished_restore_id": %s}
+           "id": "backup-%d", "unfinished_restore_id": %s, "omitted_lost_jobs": %s}
           """
               .formatted(
                   jobCount,
                   jobCount,
-                  unfinishedRestoreId == null ? "null" : '"' + unfinishedRestoreId + '"')
+                  unfinishedRestoreId == null ? "null" : '"' + unfinishedRestoreId + '"',
+                  Arrays.stream(lostJobIds).map(id -> '"' + id + '"').toList())
               .getBytes(StandardCharsets.UTF_8));
     }
     return content.toByteArray();

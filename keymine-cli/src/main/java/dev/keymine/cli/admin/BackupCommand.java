@@ -79,7 +79,7 @@ public final class BackupCommand {
       }
     }
 
-    /** A scheduled backup may reach coordinators that are empty because they await a restore. */
+    /** A scheduled backup may reach coordinators that await a restore or have lost a result. */
     private JsonObject verifyReplacement(Path newFile) throws IOException {
       JsonObject manifest = readManifest(newFile, "The response");
       if (!Files.exists(file) || Files.size(file) == 0) {
@@ -98,6 +98,15 @@ public final class BackupCommand {
             ErrorCode.CONFLICT,
             "The cluster has no users, snapshots or jobs, so its backup does not replace %s; restore that file, or use another name"
                 .formatted(file));
+      }
+      List<String> lostJobIds = manifest.getStrings("omitted_lost_jobs");
+      if (!lostJobIds.isEmpty()
+          && !hasBackup(
+              file, stored -> stored.getStrings("omitted_lost_jobs").containsAll(lostJobIds))) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT,
+            "The cluster has lost the results of jobs %s, so its backup does not replace %s, which may have their last copy; use another name, or delete those jobs"
+                .formatted(formatNames(lostJobIds), file));
       }
       return manifest;
     }
