@@ -19,6 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 public final class JobExpiry {
   private static final int MAX_CONCURRENT_COUNT = 8;
 
+  /** Any other error of a partial result fails the job, since each retry could repeat it. */
+  private static final Set<ErrorCode> TRANSIENT_ERROR_CODES =
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.STALE_EPOCH, ErrorCode.CANCELLED);
+
   private static final System.Logger LOGGER = System.getLogger(JobExpiry.class.getName());
 
   private final ClusterState state;
@@ -66,8 +70,9 @@ public final class JobExpiry {
     try {
       new PartialResults(state, log)
           .commitPartialResult(job, PartialReason.TIMEOUT, unreachableShards);
-    } catch (KeymineException e) {
-      if (e.getCode() != ErrorCode.DISK_FULL && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+    } catch (RuntimeException failure) {
+      KeymineException e = KeymineException.from(failure);
+      if (TRANSIENT_ERROR_CODES.contains(e.getCode())) {
         throw e;
       }
       log.submitCommand(

@@ -232,6 +232,22 @@ class SchedulerTest {
     assertThat(getJob().reason()).isEqualTo("disk_full");
   }
 
+  /** An earlier release may have accepted such options. */
+  @Test
+  void failsAnExpiredJobWhoseOptionsAreInvalid() {
+    JobOptions options =
+        new JobOptions(
+            -1, 1_000, List.of("c3"), List.of(), false, false, JobOptions.Priority.NORMAL, 0);
+    Snapshot widerSnapshot = Fixtures.createSnapshot("orders", 4);
+    log.submitCommand(
+        new Command.SubmitJob(
+            JobSubmission.create(JOB_ID, "ana", null, widerSnapshot, options, 0)));
+    scheduler.runRound(121_001);
+    assertThat(state.awaitFinalState(JOB_ID, TIMEOUT)).isTrue();
+    assertThat(getJob().reason()).isEqualTo("invalid_argument");
+    assertThat(getJob().message()).contains("Unknown column 'c3'");
+  }
+
   /** Restarts worker-0, and runs the rounds that withdraw its driver and start the next one. */
   private void restartHost(String incarnation) {
     WorkerRegistration first = Fixtures.createWorker(0);
