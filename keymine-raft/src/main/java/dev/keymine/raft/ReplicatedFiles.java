@@ -59,6 +59,12 @@ public final class ReplicatedFiles {
    */
   private static final int MAX_PENDING_COPIES_PER_PEER = 3;
 
+  /**
+   * Larger files leave one of a peer's permits to the others, since they may hold theirs for
+   * minutes.
+   */
+  private static final int MAX_SMALL_FILE_BYTES = 4 * LocalFiles.CHUNK_BYTES;
+
   private final StoreConfig config;
   private final RaftMember member;
   private final RatisStateMachine stateMachine;
@@ -67,6 +73,7 @@ public final class ReplicatedFiles {
   private final FileDownloader downloader;
   private final Map<String, FileReference> pinnedFiles = new ConcurrentHashMap<>();
   private final Map<String, Semaphore> copyPermitsByPeerId = new ConcurrentHashMap<>();
+  private final Map<String, Semaphore> largeCopyPermitsByPeerId = new ConcurrentHashMap<>();
 
   ReplicatedFiles(
       StoreConfig config,
@@ -197,19 +204,37 @@ public final class ReplicatedFiles {
     return new LiveFiles(List.copyOf(files), member.getCommitPosition());
   }
 
-  /**
-   * Sends the request once a thread of {@code executor} has a permit, unless that is interrupted.
-   */
   private CompletableFuture<Acknowledgement> requestCopy(
       String peerId, FileReference file, ExecutorService executor) {
     Semaphore permits =
         copyPermitsByPeerId.computeIfAbsent(
             peerId, _ -> new Semaphore(MAX_PENDING_COPIES_PER_PEER, /* fair= */ true));
+    Supplier<CompletableFuture<Acknowledgement>> request =
+        () ->
+            sendWithPermit(
+                permits,
+                executor,
+                () -> peers.send(peerId, new CopyFile(peers.getOrigin(), file, config.memberId())));
+    if (file.sizeBytes() <= MAX_SMALL_FILE_BYTES) {
+      return request.get();
+    }
+    Semaphore largePermits =
+        largeCopyPermitsByPeerId.computeIfAbsent(
+            peerId, _ -> new Semaphore(MAX_PENDING_COPIES_PER_PEER - 1, /* fair= */ true));
+    return sendWithPermit(largePermits, executor, request);
+  }
+
+  /**
+   * Sends the request once a thread of {@code executor} has a permit, unless that is interrupted.
+   */
+  private static CompletableFuture<Acknowledgement> sendWithPermit(
+      Semaphore permits,
+      ExecutorService executor,
+      Supplier<CompletableFuture<Acknowledgement>> request) {
     CompletableFuture<?> acquisition =
         CompletableFuture.runAsync(() -> Futures.acquirePermits(permits, 1), executor);
     return acquisition
-        .thenCompose(
-            _ -> peers.send(peerId, new CopyFile(peers.getOrigin(), file, config.memberId())))
+        .thenCompose(_ -> request.get())
         .whenComplete((_, _) -> {
           if (!acquisition.isCompletedExceptionally()) {
             permits.release();

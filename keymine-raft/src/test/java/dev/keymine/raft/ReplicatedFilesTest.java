@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
@@ -129,6 +130,38 @@ class ReplicatedFilesTest {
       assertThat(CompletableFuture.supplyAsync(() -> commitFile(cluster, leaderId, CONTENT)))
           .succeedsWithin(Duration.ofSeconds(30));
       resumption.complete(true);
+    } finally {
+      resumption.complete(true);
+    }
+  }
+
+  @Test
+  void commitsASmallFileWhileLargeCopiesArePending() {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      AtomicInteger requestCount = new AtomicInteger();
+      cluster.dropCalls(call -> {
+        if (call.request() instanceof CopyFile copy && copy.file().sizeBytes() == CONTENT.length) {
+          requestCount.incrementAndGet();
+          Futures.await(resumption);
+        }
+        return false;
+      });
+      Function<byte[], CompletableFuture<FileReference>> startCommit =
+          content ->
+              CompletableFuture.supplyAsync(
+                  () -> commitFile(cluster, leaderId, content), Thread::startVirtualThread);
+      List<CompletableFuture<FileReference>> largeCommits =
+          Stream.generate(() -> startCommit.apply(CONTENT)).limit(4).toList();
+      waitUntil(() -> requestCount.get() >= 4);
+      // Six requests would hold every permit of both followers.
+      var _ = pollCondition(() -> requestCount.get() >= 6, Duration.ofSeconds(2));
+
+      assertThat(startCommit.apply(new byte[1])).succeedsWithin(Conditions.TIMEOUT);
+
+      resumption.complete(true);
+      largeCommits.forEach(commit -> assertThat(commit).succeedsWithin(Conditions.TIMEOUT));
     } finally {
       resumption.complete(true);
     }
