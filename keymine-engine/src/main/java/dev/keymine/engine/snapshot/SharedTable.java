@@ -60,7 +60,7 @@ public final class SharedTable {
   /** Like the other overload, for workers that are all live and the whole cluster. */
   public static @Nullable SharedTable findTable(
       Transport transport, List<String> workerIds, SnapshotDefinition definition) {
-    return findTable(transport, workerIds, workerIds, 0, definition);
+    return findTable(transport, workerIds, workerIds, workerIds.size(), definition);
   }
 
   /**
@@ -106,8 +106,8 @@ public final class SharedTable {
               + patterns.getFirst()
               + " does not exist under the data root of a live worker");
     }
-    if (!tableStated && workerIds.size() < declaredWorkerCount) {
-      throw TableCoverage.createSizeRefusal(declaredWorkerCount, workerIds.size());
+    if (!tableStated) {
+      TableCoverage.checkClusterSize(declaredWorkerCount, workerIds.size());
     }
     if (!inCatalog) {
       holders.checkNoOtherFiles();

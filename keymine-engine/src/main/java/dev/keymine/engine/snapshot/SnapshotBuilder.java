@@ -46,13 +46,14 @@ public final class SnapshotBuilder {
       int declaredWorkerCount,
       JobTag tag,
       SnapshotDefinition definition) {
-    boolean tableStated = !definition.shards().isEmpty() || definition.expectedShardCount() > 0;
     return buildSnapshot(
         transport,
         workerIds,
         tag,
         definition,
-        tableStated ? null : new TableCoverage(declaredWorkerCount, definition.equalFiles()),
+        TableCoverage.isTableStated(definition)
+            ? null
+            : new TableCoverage(declaredWorkerCount, definition.equalFiles()),
         UnaryOperator.identity());
   }
 

@@ -1,5 +1,6 @@
 package dev.keymine.engine.snapshot;
 
+import dev.keymine.api.snapshot.SnapshotDefinition;
 import dev.keymine.api.snapshot.SnapshotDefinition.EqualFiles;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -22,15 +23,14 @@ import java.util.Set;
 record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
   private static final int MAX_LISTED_GAP_COUNT = 5;
 
+  /** Returns whether a definition of plain files has a manifest or a shard count. */
+  static boolean isTableStated(SnapshotDefinition definition) {
+    return !definition.shards().isEmpty() || definition.expectedShardCount() > 0;
+  }
+
   /** Requires every declared worker, and a file wherever a pattern could match one. */
   void checkListings(Map<String, ListFiles.Result> listings) {
-    if (declaredWorkerCount == 0) {
-      throw createRefusal(
-          "The cluster's size is not declared, or not since a restore, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
-    }
-    if (listings.size() != declaredWorkerCount) {
-      throw createSizeRefusal(declaredWorkerCount, listings.size());
-    }
+    checkClusterSize(declaredWorkerCount, listings.size());
     List<String> gaps = new ArrayList<>();
     listings.forEach((workerId, listing) -> {
       listing
@@ -49,10 +49,17 @@ record TableCoverage(int declaredWorkerCount, EqualFiles equalFiles) {
     }
   }
 
-  static KeymineException createSizeRefusal(int declaredWorkerCount, int registeredWorkerCount) {
-    return createRefusal(
-        "The cluster's declared size is %d workers, but %d are registered. Start the missing ones, or run 'keymine cluster set-size N'"
-            .formatted(declaredWorkerCount, registeredWorkerCount));
+  /** Throws unless the registered workers are known to be all workers of the cluster. */
+  static void checkClusterSize(int declaredWorkerCount, int registeredWorkerCount) {
+    if (declaredWorkerCount == 0) {
+      throw createRefusal(
+          "The cluster's size is not declared, or not since a restore, so a worker that never registered could hold shards. Run 'keymine cluster set-size N' once");
+    }
+    if (registeredWorkerCount != declaredWorkerCount) {
+      throw createRefusal(
+          "The cluster's declared size is %d workers, but %d are registered. Start the missing ones, or run 'keymine cluster set-size N'"
+              .formatted(declaredWorkerCount, registeredWorkerCount));
+    }
   }
 
   /** Refuses shards that may be diverged replicas of one shard. */

@@ -106,6 +106,20 @@ class SharedTableTest {
         .isEqualTo(expected.countRows());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"delta_history", "iceberg_vectors"})
+  void needsTheDeclaredSizeToEqualTheWorkerCount(String table) throws IOException {
+    copyTable(table, "w0", "w1");
+    SnapshotDefinition definition =
+        SnapshotDefinition.ofPatterns("a", List.of("t"), InputOptions.DEFAULT);
+    for (int declaredCount : List.of(0, 1, 3)) {
+      assertThatThrownBy(() ->
+              SharedTable.findTable(transport, WORKER_IDS, WORKER_IDS, declaredCount, definition))
+          .hasMessageContaining("cluster set-size");
+    }
+    assertThat(SharedTable.findTable(transport, WORKER_IDS, WORKER_IDS, 2, definition)).isNotNull();
+  }
+
   @Test
   void refusesACopyWhoseDataFilesDifferOnAWorkerThatOnlyScans() throws IOException {
     copyTable("delta_history", "w0", "w1");

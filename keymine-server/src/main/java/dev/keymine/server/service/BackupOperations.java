@@ -182,7 +182,9 @@ final class BackupOperations {
           log.submitCommand(new Command.AddSnapshot(backup.snapshots().remove()));
         }
         restoreJobs(backup.jobs(), archive);
-        log.submitCommand(new Command.FinishRestore(backup.settings(), /* distrustsSize= */ true));
+        Backup.Settings settings =
+            backup.settings().omitAuditEntries(Set.copyOf(state.listRowAccesses()));
+        log.submitCommand(new Command.FinishRestore(settings, /* distrustsSize= */ true));
       }
     } finally {
       restoreLock.unlock();

@@ -193,9 +193,10 @@ final class SnapshotOperations {
       table.verifySnapshot(view.snapshot());
       return view;
     }
-    SnapshotVerifier.verifyFiles(
+    SnapshotVerifier.verifyOnCluster(
         createTransport(caller, workers),
         workers.stream().map(WorkerRegistration::getWorkerId).toList(),
+        state.getConfirmedWorkerCount(),
         definition,
         view.snapshot());
     return view;
@@ -210,7 +211,7 @@ final class SnapshotOperations {
         workerIds.stream()
             .filter(workerId -> directory.getLiveness(workerId) != WorkerDirectory.Liveness.DEAD)
             .toList(),
-        state.getDeclaredWorkerCount(),
+        state.getConfirmedWorkerCount(),
         definition);
   }
 
@@ -246,7 +247,7 @@ final class SnapshotOperations {
         : SnapshotBuilder.buildOnCluster(
             createTransport(caller, workers),
             workers.stream().map(WorkerRegistration::getWorkerId).toList(),
-            state.isSizeUnconfirmed() ? 0 : state.getDeclaredWorkerCount(),
+            state.getConfirmedWorkerCount(),
             tag,
             definition);
   }

@@ -185,11 +185,9 @@ public final class ClusterState implements ReplicatedState {
     return declaredWorkerCount;
   }
 
-  /**
-   * Returns whether the declared size comes from a backup, after which workers may have been added.
-   */
-  public synchronized boolean isSizeUnconfirmed() {
-    return sizeUnconfirmed;
+  /** Returns the declared size, or 0 if it comes from a backup and so may be outdated. */
+  public synchronized int getConfirmedWorkerCount() {
+    return sizeUnconfirmed ? 0 : declaredWorkerCount;
   }
 
   public synchronized @Nullable WorkerRegistration findRegistration(String workerId) {
@@ -395,20 +393,24 @@ public final class ClusterState implements ReplicatedState {
   }
 
   /**
-   * Returns whether the restore of {@code backupId} is finished. Throws {@code CONFLICT} unless the
-   * state is empty or comes from that backup.
+   * Returns whether the restore of {@code backupId} is finished and the state is not empty. Throws
+   * {@code CONFLICT} unless the state is empty or comes from that backup.
    */
   public synchronized boolean checkRestore(String backupId) {
     if (restore != null && restore.backupId().equals(backupId)) {
-      return restore.finished();
+      return restore.finished() && !isEmpty();
     }
-    if (!listUsers().isEmpty() || !snapshots.isEmpty() || !jobs.listJobs().isEmpty()) {
+    if (!isEmpty()) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           "A backup restores only into an empty cluster; this one has %d users, %d snapshots and %d jobs"
               .formatted(listUsers().size(), snapshots.size(), jobs.listJobs().size()));
     }
     return false;
+  }
+
+  private synchronized boolean isEmpty() {
+    return listUsers().isEmpty() && snapshots.isEmpty() && jobs.listJobs().isEmpty();
   }
 
   private synchronized Command.Reply executeCommand(Command command) {
@@ -518,7 +520,7 @@ public final class ClusterState implements ReplicatedState {
   @GuardedBy("this")
   private void beginRestore(String backupId, @Nullable Boolean exclusive) {
     // A repetition must not block a cluster that has been used, where it may never finish.
-    if (restore == null || !restore.backupId().equals(backupId)) {
+    if (restore == null || restore.isReplacedBy(backupId, exclusive, isEmpty())) {
       restore = new Backup.Restore(backupId, checkRestore(backupId), exclusive);
     }
   }
@@ -535,7 +537,7 @@ public final class ClusterState implements ReplicatedState {
       }
       deletedSnapshots.putAll(settings.deletedSnapshots());
       seriesHistory.addImage(settings.seriesHistory());
-      sizeUnconfirmed = distrustsSize && declaredWorkerCount == 0;
+      sizeUnconfirmed = distrustsSize && getConfirmedWorkerCount() == 0;
       declaredWorkerCount = Math.max(declaredWorkerCount, settings.declaredWorkerCount());
       settings.auditLog().forEach(this::recordRowAccess);
       restore = new Backup.Restore(current.backupId(), true, current.exclusive());

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
+import dev.keymine.api.RowAccess;
 import dev.keymine.api.RuleTask;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.SnapshotDefinition;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores that overlap with other requests. */
 class BackupTest {
@@ -164,6 +167,60 @@ class BackupTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"orders.csv", "delta"})
+  void createsAndVerifiesNoSnapshotUntilTheSizeIsConfirmed(String path) throws IOException {
+    SnapshotDefinition stored =
+        SnapshotDefinition.ofPatterns("stored", List.of(path), InputOptions.DEFAULT);
+    SnapshotDefinition added =
+        SnapshotDefinition.ofPatterns("added", List.of(path), InputOptions.DEFAULT);
+    writeTables(source);
+    source.getLeader().setClusterSize(User.ADMIN, 1);
+    source.getLeader().createSnapshot(User.ADMIN, stored, List.of(), "request");
+    try (TestCluster restored = new TestCluster(directory.resolve("restored"), 1, 1)) {
+      writeTables(restored);
+      ClusterService service = restored.getLeader();
+      service.restoreBackup(User.ADMIN, new ByteArrayInputStream(createBackup(source)));
+
+      for (SnapshotDefinition definition : List.of(added, stored)) {
+        assertThatThrownBy(
+                () -> service.createSnapshot(User.ADMIN, definition, List.of(), "request"))
+            .hasMessageContaining("cluster set-size");
+      }
+
+      service.setClusterSize(User.ADMIN, 1);
+      service.createSnapshot(User.ADMIN, added, List.of(), "request");
+      service.createSnapshot(User.ADMIN, stored, List.of(), "request");
+    }
+  }
+
+  @Test
+  void restoresABackupAgainIntoAnEmptiedCluster() throws IOException {
+    target.close();
+    target = new TestCluster(directory.resolve("restored"), 1, 1);
+    source.getLeader().setClusterSize(User.ADMIN, 1);
+    byte[] backup = createBackup(source);
+    String backupId = readManifest(backup).getString("id");
+    restoreBackup(backup);
+    ClusterService service = target.getLeader();
+    List<RowAccess> auditLog = service.listRowAccesses(User.ADMIN);
+    jobIds.forEach(id -> service.deleteJob(User.ADMIN, id));
+    List.of("first", "second", "third")
+        .forEach(name -> service.deleteSnapshot(User.ADMIN, name, null));
+
+    assertThat(service.checkRestore(User.ADMIN, backupId)).isFalse();
+    restoreBackup(backup);
+
+    assertRestored();
+    assertThat(service.checkRestore(User.ADMIN, backupId)).isTrue();
+    assertThat(service.listRowAccesses(User.ADMIN)).isNotEmpty().isEqualTo(auditLog);
+    writeTables(target);
+    SnapshotDefinition definition =
+        SnapshotDefinition.ofPatterns("orders", List.of("orders.csv"), InputOptions.DEFAULT);
+    assertThatThrownBy(() -> service.createSnapshot(User.ADMIN, definition, List.of(), null))
+        .hasMessageContaining("not since a restore");
+  }
+
   @Test
   void includesTheResultOfAJobThatIsDeletedDuringTheBackup() throws IOException {
     ClusterService service = source.getLeader();
@@ -273,6 +330,18 @@ class BackupTest {
     String jobId = service.submitJob(User.ADMIN, name, JobOptions.DEFAULT, null).id();
     assertThat(service.waitForJob(User.ADMIN, jobId, TIMEOUT).state()).isEqualTo(JobState.COMPLETE);
     return jobId;
+  }
+
+  /** Writes {@code orders.csv} and the empty table {@code delta}. */
+  private static void writeTables(TestCluster cluster) throws IOException {
+    Path dataRoot = cluster.getDataRoot("worker-0");
+    Files.writeString(dataRoot.resolve("orders.csv"), "id\n1\n");
+    Files.writeString(
+        Files.createDirectories(dataRoot.resolve("delta/_delta_log"))
+            .resolve("00000000000000000000.json"),
+        "{'protocol':{'minReaderVersion':1,'minWriterVersion':2}}\n{'metaData':{'id':'t','format':{'provider':'parquet','options':{}},'schemaString':'{`type`:`struct`,`fields`:[{`name`:`v`,`type`:`string`,`nullable`:true,`metadata`:{}}]}','partitionColumns':[],'configuration':{}}}\n"
+            .replace('\'', '"')
+            .replace("`", "\\\""));
   }
 
   private void restoreBackup(byte[] backup) {
