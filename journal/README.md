@@ -5,7 +5,7 @@ describe the build that they name; [Performance](../docs/performance.md) has the
 *removed* was last present at commit c6bb435.
 
 Each file `bug-ID-*.md` records one bug: who found it, its cause, the fix with the attempts that failed, its test and its cost. The letter of an id is
-its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another broken promise, and K one that the project's own records named.
+its class: W a wrong answer, L lost data, H a crash or hang, S a leak, X another broken promise, C a contradiction between pages, and K one that the project's own records named.
 [cost-of-corrections](cost-of-corrections.md) times them together.
 [contradictions](contradictions.md) records each case in which the documents disagreed, and the small observations of testers.
 

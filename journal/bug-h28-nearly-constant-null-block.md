@@ -11,6 +11,7 @@ about log(rows) / log(1 / share) columns of the block. Every smaller subset cost
 - Treating a nearly constant column as constant skips the pairs of the exceptional rows, and so is not exact.
 - The heavy rows could be divided into those with the most frequent pattern and the exceptions. Pairs within the first group agree on the block. The pairs with an exception would need the exceptions copied to every reducer,
   as `trySpreadRows` copies new rows. That needs a new kind of scope, which must also combine with the next night's, and it helps only while the exceptions fit one reducer.
+- Splitting by the other columns first does not help: the left-hand sides with only columns of the block remain, and no route of theirs spreads the heavy rows.
 
 The second is a new path in the exact search, and the result is exact without it, so it was not started in a round of corrections.
 

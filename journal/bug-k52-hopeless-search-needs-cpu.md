@@ -1,26 +1,30 @@
-# K52: a test of the timeout depends on the load (open)
+# K52: a test of the timeout depended on the load
 
 **Found by** full test runs, in two of four of which `FaultScenarioTest.endsAHopelessSearchAtItsTimeoutWithWholeLevels` had level 1 after 6 s, where it requires level 2.
 
-**Cause.** The test asserts a speed. With a timeout of 6 s, the main pass gets a third of the time that remains after level 1, and single levels get the rest. In those runs, level 2 was
-too slow for that. 7c6e81b8 moved it before the main pass, and 96ab1db9 undid that once level 2 took a fraction of a second. Encoding, level 1, level 2 and the JIT compiler still
-have to fit 6 s of wall time.
+**Cause.** The test asserted a speed: the encoding, levels 1 and 2, the main pass's share and the JIT compiler had to fit 6 s of wall time. With three JVMs on one shared core, 9 of 9 runs
+kept the promise, by ending on time and stating level 1, and failed.
 
-**Tried**, on a 32-core machine with a load average of 70 to 80, each run in a new JVM limited to two processors:
+**Failed attempt.** Searching level 2 before the main pass only widens the margin: on a shared core it was finished after 2.3 to 3.8 s instead of 4.4 to 4.8 s, and three JVMs still ended with level 1.
+It also delays every job with a timeout.
 
-| Condition | Outcome |
-|---|---|
-| No pinning | 10 of 10 pass |
-| Three JVMs at once on one core, which other work also used | 9 of 9 end on time with level 1, and fail |
+**Fix.** The search reads its time from `SearchConfig.nanoClock`, which `Deadlines` polls every 100 ms and at the deadline. `SearchTimeoutTest` replaces the test, with the same table, resources and timeout.
+It sets that clock to 1 ms before the end of the main pass's share and of the job, where nothing may happen, and then to each deadline.
 
-At a load average of about 100, the test then passed 200 of 200 unpinned runs in one JVM, whose code was compiled after the first.
+The limits on speed remain, without the waits for a core: 4 s for all but the main pass up to level 2, and 3 s to stop. `UncontendedStopwatch` counts the CPU time of the busiest thread in each interval of 20 ms,
+or those 20 ms if the engine is blocked.
 
-**Failed attempt.** Searching level 2 before the main pass, in any job with a timeout, only widens the margin. It also delays every such job, and was not kept.
-
-| New JVMs | Unchanged | Level 2 first |
+| Mutant | Old test | New test |
 |---|---|---|
-| One on a shared core: when level 2 was finished, in 4 runs | 4.4 to 4.8 s | 2.3 to 3.8 s |
-| Three at once on that core | 3 of 3 end with level 1 | 3 of 3 end with level 1 |
+| The main pass gets all the time, or resumes after its share | Fails | Fails |
+| Level 2 computes for 5 s longer | Fails | Fails |
+| The job ends 4 s late, 1 s early, or with another reason | Fails | Fails |
+| Stopping computes for 3.5 s | Fails | Fails |
+| Stopping sleeps for 3.5 s | Fails | Fails at a load average of about 60; passed twice at 140 to 300 |
+| The main pass gets three quarters of the time, or none | Passes | Fails |
+| `RoundState` or `BranchPlanner` alone ignores the cancellation | Passes | Passes |
+| Level 2 is declared finished without its band | Not run; it read no item | Passes |
 
-**Why it stays.** The job keeps its promise in the failing runs: it ends at its timeout, and states its level. A longer timeout or a lower level would make the test less strict, so it is unchanged.
-A replacement that is as strict needs a clock that the test controls in `LatticeSearch` and `Deadlines`. There is no expected failure, because the outcome depends on the machine.
+A blocked interval counts only its nominal length, so an overloaded machine underestimates a sleep.
+
+**Checked.** 200 of 200 runs passed, in 20 JVMs of which four at a time shared one core, at load averages of 60 to 600 on 32 cores. They used at most 2.9 s of the 4 s, and 0.6 s of the 3 s.

@@ -15,7 +15,7 @@ worker processes on one machine, unless a row names a test or says that nothing 
 | C6 Who reads a status | `job status`, `cancel` and `delete` as a reader; `status` as another user | Only the reader's `status` is allowed | `operations.md` |
 | C7 Old result files | `ResultDiffTest`, on the stored version 1 file | It is compared | Nothing; see [K48](bug-k48-diff-refuses-old-results.md) |
 | C8 `--expect-shards` | `snapshot create` without it and without a declared size | Refused for workers' files; accepted for S3, whose listing does not depend on the workers | `cluster.md` |
-| C9 Interim levels | 20,000 x 30 random values, and the next night with 1,000 more rows | The first job had levels 0-6 after 24 s, and ended after 38 s. The second had only level 0, and ended after 7 s | `cli.md` and `nightly-job.md`. With a baseline, a band costs nearly as much as the whole search, so it would only delay the result |
+| C9 Interim levels | 20,000 x 30 random values, and the next night with 1,000 more rows | The first job had levels 0-6 after 24 s, and ended after 38 s. The second had only level 0, and ended after 7 s | The code: [C9](bug-c9-next-night-has-no-low-levels.md) |
 | C10 Exact counts | The summary as JSON | Each group has `exact`. By the code, text shows `?` where it is false | `results.md` names the flag |
 | C11 Shards | A CSV file of 250 MB | One shard on a worker's disk, and two in S3 | `cli.md` |
 | C12 Error codes | Refused requests and failed jobs; read `ErrorResponse` | Codes are in lower case, and the three omitted ones map to 503 | `api.md`, `guarantees.md` |

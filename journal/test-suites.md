@@ -21,4 +21,4 @@ The load exposed three failures that did not depend on the option:
 - The reference profiler alone exceeded the 60 s of a fault test. It now tests only the hitting sets that can be subsets of an extension; that
   class went from 189-221 s to 77 s.
 - The client's retry of `force-rejoin` was refused after the first request had taken effect. The request is now idempotent.
-- `endsAHopelessSearchAtItsTimeoutWithWholeLevels` needs two levels in 6 s, and missed that once. It needs a free core.
+- `endsAHopelessSearchAtItsTimeoutWithWholeLevels` needed two levels in 6 s, and missed that once: [K52](bug-k52-hopeless-search-needs-cpu.md).

@@ -10,17 +10,21 @@ import dev.keymine.api.PartialReason;
 import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
+import dev.keymine.engine.job.JobTag;
+import dev.keymine.lattice.PackedSets;
+import dev.keymine.rpc.Transport;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
-import dev.keymine.testing.FaultyNetwork.Message;
 import dev.keymine.testing.reference.Item;
 import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -34,6 +38,7 @@ class OversizedResumptionPropertyTest {
   private static final int RESUMPTION_COUNT = 3;
 
   @TempDir Path root;
+  private final Map<Long, PackedSets> runsById = new ConcurrentHashMap<>();
   private final AtomicInteger oversizedCount = new AtomicInteger();
 
   @ParameterizedTest
@@ -50,7 +55,7 @@ class OversizedResumptionPropertyTest {
     SearchConfig config =
         smallThresholds
             ? NearMissTable.createConfigBuilder(SearchConfig.ShuffleMode.CHEAPEST, 512)
-                .setMaxUnpackedSetCount(chooseElement(random, 128, 1 << 19))
+                .setMaxUnpackedSetCount(chooseElement(random, 64, 1 << 19))
                 .setShortJobWorkPerThread(chooseElement(random, 0, 20_000, 1 << 30))
                 .build()
             : SearchConfig.builder().setCheckpointInterval(Duration.ZERO).build();
@@ -68,7 +73,7 @@ class OversizedResumptionPropertyTest {
         ReferenceProfiler.profileTable(table.rows(), table.listColumns(), false).stream()
             .filter(item -> item.isKey() || !options.keysOnly())
             .toList();
-    Resources resources = new Resources(64 << 20, Long.MAX_VALUE, random.nextInt(6000, 16_000));
+    Resources resources = new Resources(64 << 20, Long.MAX_VALUE, random.nextInt(5000, 10_000));
     try (FaultyCluster cluster = new FaultyCluster(directory, 2, resources)) {
       cluster.writeShards(table, 1);
       Snapshot snapshot = cluster.createSnapshot("snapshot");
@@ -76,10 +81,7 @@ class OversizedResumptionPropertyTest {
       var _ = cluster.runJob(DRIVER_ID, createTag("first", 1), snapshot, options, config);
       for (int i = 0; i < RESUMPTION_COUNT && !checkpoints.isEmpty(); i++) {
         Checkpoint checkpoint = checkpoints.remove(random.nextInt(checkpoints.size()));
-        Checkpoint.Save save = new Checkpoint.Save(createTag("resumed-" + i, 1), checkpoint);
-        var _ =
-            cluster.network.deliverMessage(
-                new Message(DRIVER_ID, FaultyCluster.getWorkerId(1), save));
+        saveCheckpoint(cluster, createTag("resumed-" + i, 1), checkpoint);
 
         JobOutcome outcome =
             cluster.runJob(DRIVER_ID, createTag("resumed-" + i, 2), snapshot, options, config);
@@ -101,10 +103,25 @@ class OversizedResumptionPropertyTest {
     }
   }
 
-  private static List<Checkpoint> recordCheckpoints(FaultyNetwork network, String jobId) {
+  private void saveCheckpoint(FaultyCluster cluster, JobTag tag, Checkpoint checkpoint) {
+    Transport transport = cluster.getContext(DRIVER_ID).transport();
+    String workerId = FaultyCluster.getWorkerId(1);
+    for (int i = 0; i < checkpoint.runIds().size(); i++) {
+      var _ =
+          transport.call(
+              workerId,
+              new Checkpoint.SaveRun(
+                  tag, checkpoint.runIds().get(i), runsById.get(checkpoint.runIds().get(i))));
+    }
+    var _ = transport.call(workerId, new Checkpoint.Save(tag, checkpoint));
+  }
+
+  private List<Checkpoint> recordCheckpoints(FaultyNetwork network, String jobId) {
     List<Checkpoint> checkpoints = new CopyOnWriteArrayList<>();
     network.setInterceptor(message -> {
-      if (message.request() instanceof Checkpoint.Save save
+      if (message.request() instanceof Checkpoint.SaveRun run) {
+        runsById.put(run.runId(), run.sets());
+      } else if (message.request() instanceof Checkpoint.Save save
           && save.tag().jobId().equals(jobId)
           && save.checkpoint().finished() != null) {
         checkpoints.add(save.checkpoint());
@@ -116,7 +133,7 @@ class OversizedResumptionPropertyTest {
 
   /** Creates random columns, with dependencies of levels 1 and 2 that a few rows may violate. */
   private static RandomTable createTable(SplittableRandom random) {
-    int columnCount = random.nextInt(15, 19);
+    int columnCount = random.nextInt(14, 16);
     return new RandomTable(
         columnCount,
         Stream.generate(

@@ -256,8 +256,8 @@ final class LatticeSearch implements AutoCloseable {
         throw e;
       }
       // The agree sets and the items of deeper levels give way to the next whole level.
-      Checkpoint initial = Objects.requireNonNull(levelOneCheckpoint);
-      restoreCheckpoint(resumed ? initial.reduceToLevelOne(session.compute) : initial);
+      restoreCheckpoint(
+          Objects.requireNonNull(levelOneCheckpoint).reduceToLevelOne(session.compute));
 
       allLevelsTooLarge = true;
 

@@ -13,9 +13,15 @@ import dev.keymine.engine.driver.ClusterSession;
  * @param columnCount the columns that a composite LHS can have
  * @param largeTableWork a table whose shuffles take more work starts with a band
  * @param shortJobWork a main pass of at most this much work needs no band
+ * @param bandDelayWork the work of the main pass before the band of a large table, or 0
  */
 record SearchPlanner(
-    long rowCount, int columnCount, int targetLevel, double largeTableWork, double shortJobWork) {
+    long rowCount,
+    int columnCount,
+    int targetLevel,
+    double largeTableWork,
+    double shortJobWork,
+    double bandDelayWork) {
 
   /** On one worker, the band of a smaller table can cost as much as its main pass. */
   private static final int LARGE_TABLE_FACTOR = 3;
@@ -27,6 +33,9 @@ record SearchPlanner(
 
   private static final int MAX_LARGE_BAND_LEVEL = 4;
   private static final double MAX_LARGE_BAND_SET_COUNT = 1e6;
+
+  /** From a baseline, a large band follows the work of one shuffle for this many columns. */
+  private static final int COLUMNS_PER_BAND_SHUFFLE = 4;
 
   /** A band is expected to take this many times the work of the one before. */
   private static final int BAND_GROWTH = 3;
@@ -55,37 +64,52 @@ record SearchPlanner(
   }
 
   static SearchPlanner create(ClusterSession session, SearchState state, int targetLevel) {
-    // From a baseline, the main pass costs little more than the shuffles of a band.
-    boolean needsNoBand =
-        state.pairScope != null
-            && state.pairScope.keepsMostSets()
-            && !session.config.forcesNewRowChecks();
     double workerWork =
-        needsNoBand
-            ? Double.POSITIVE_INFINITY
-            : (double) session.config.shortJobWorkPerThread() * session.workers.getMaxThreadCount();
+        (double) session.config.shortJobWorkPerThread() * session.workers.getMaxThreadCount();
     double clusterFactor = (double) session.workers.listReducerIds().size() / CLUSTER_WORK_DIVISOR;
+    double shortJobWork = workerWork * Math.max(1, clusterFactor);
+    int columnCount = state.space.getRepeatingColumns().size();
+    boolean inheritsCover = state.pairScope != null && state.pairScope.keepsMostSets();
+    if (inheritsCover && !state.canUnpackCover()) {
+      // Enumerating this cover takes long whatever the counted work, and stores no interim levels.
+      return new SearchPlanner(
+          session.rowCount,
+          columnCount,
+          targetLevel,
+          /* largeTableWork= */ 0,
+          shortJobWork,
+          /* bandDelayWork= */ 0);
+    }
+    // From a baseline, the main pass can cost less than a band, which shuffles the old rows too.
+    double delayWork =
+        (double) RegionSearch.WORK_PER_SHUFFLED_ROW
+            * session.rowCount
+            * columnCount
+            / COLUMNS_PER_BAND_SHUFFLE;
     return new SearchPlanner(
         session.rowCount,
-        state.space.getRepeatingColumns().size(),
+        columnCount,
         targetLevel,
         workerWork * Math.max(LARGE_TABLE_FACTOR, clusterFactor),
-        workerWork * Math.max(1, clusterFactor));
+        shortJobWork,
+        inheritsCover ? Math.max(shortJobWork, delayWork) : 0);
   }
 
   /** Returns the pass that follows when the levels up to {@code checkedLevel} are whole. */
   Pass planPass(int checkedLevel, Work work) {
     double shuffleWork = (double) RegionSearch.WORK_PER_SHUFFLED_ROW * rowCount;
     return shuffleWork * columnCount > largeTableWork
-        ? planForLargeTable(checkedLevel)
+        ? planForLargeTable(checkedLevel, work)
         : planForSmallTable(checkedLevel, work);
   }
 
   /** Each band repeats many shuffles, so there is only one. */
-  private Pass planForLargeTable(int checkedLevel) {
+  private Pass planForLargeTable(int checkedLevel, Work work) {
     int level = chooseBandLevel();
     if (checkedLevel < level && level < targetLevel) {
-      return planBand(level, "the table is large, so the low levels go first");
+      return work.main < bandDelayWork
+          ? planMainPass(bandDelayWork - work.main)
+          : planBand(level, "the table is large, so the low levels go first");
     }
     return planMainPass(Double.POSITIVE_INFINITY);
   }

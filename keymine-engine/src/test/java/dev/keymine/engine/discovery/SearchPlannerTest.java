@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SearchPlannerTest {
   @Test
   void singleLevelsReachTheTargetAtTheColumnCount() {
-    SearchPlanner planner = new SearchPlanner(1000, 5, PairRegion.UNLIMITED, 0, 0);
+    SearchPlanner planner = new SearchPlanner(1000, 5, PairRegion.UNLIMITED, 0, 0, 0);
 
     assertThat(planner.planBand(4, "").level()).isEqualTo(4);
     assertThat(planner.planBand(5, "").level()).isEqualTo(PairRegion.UNLIMITED);
@@ -16,7 +16,7 @@ class SearchPlannerTest {
 
   @Test
   void mainPassResumesAfterTheLowLevelsEvenIfBandsCountNoWork() {
-    SearchPlanner planner = new SearchPlanner(1000, 50, PairRegion.UNLIMITED, 1e10, 1e10);
+    SearchPlanner planner = new SearchPlanner(1000, 50, PairRegion.UNLIMITED, 1e10, 1e10, 0);
     SearchPlanner.Work work = SearchPlanner.Work.NONE.addMain(1e11).addBand(0);
 
     assertThat(planner.planPass(3, work).level()).isEqualTo(4);
