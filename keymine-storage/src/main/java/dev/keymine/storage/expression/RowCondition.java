@@ -140,7 +140,8 @@ public final class RowCondition {
   private static ToIntFunction<byte[]> createTextComparator(
       Condition.LiteralTest test, boolean untyped) {
     String literal = test.literal();
-    boolean ordersUntypedText = untyped && test.operator().test(-1) != test.operator().test(1);
+    boolean isOrdering = test.operator().test(-1) != test.operator().test(1);
+    boolean ordersUntypedText = untyped && isOrdering;
     if (test.literalType().equals("boolean")) {
       int bound = parseBoolean(literal);
       return value -> parseBoolean(decodeText(value)) - bound;
@@ -152,7 +153,16 @@ public final class RowCondition {
     byte[] text = literal.getBytes(StandardCharsets.UTF_8);
     BigDecimal time = untyped ? ValueOrder.parseEpochSeconds(literal) : null;
     if (time == null) {
-      return value -> Arrays.compareUnsigned(value, text);
+      Predicate<String> conflictTest =
+          untyped || isOrdering ? DateNotations.createConflictTest(literal, isOrdering) : null;
+      return value -> {
+        if (conflictTest != null && conflictTest.test(decodeText(value))) {
+          throw createError(
+              "cannot compare a value of '%s' with '%s': %s"
+                  .formatted(test.columnName(), literal, DateNotations.CONFLICT_MESSAGE));
+        }
+        return Arrays.compareUnsigned(value, text);
+      };
     }
     return value -> parseTime(decodeText(value)).compareTo(time);
   }

@@ -4,7 +4,7 @@ import java.util.regex.Pattern;
 
 /** Tells names and identifiers, which are ordered as bytes, from times and quantities. */
 final class TextNotations {
-  private static final String MONTH =
+  static final String MONTH =
       "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
           + "|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)";
 
@@ -73,7 +73,7 @@ final class TextNotations {
                 && TIME.matcher(CODE.matcher(text).replaceAll("x$1")).find()));
   }
 
-  private static Pattern compilePattern(String... alternatives) {
+  static Pattern compilePattern(String... alternatives) {
     return Pattern.compile(
         String.join("|", alternatives), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
   }

@@ -1,11 +1,13 @@
 package dev.keymine.storage.lake;
 
 import dev.keymine.common.KeymineException;
+import dev.keymine.storage.expression.DateNotations;
 import dev.keymine.storage.expression.TimeRange;
 import dev.keymine.storage.lake.PartitionFilter.Value;
 import dev.keymine.storage.parquet.ColumnConstant;
 import java.time.DateTimeException;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -28,7 +30,8 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
         case Value.PERIOD -> acceptsPeriod(text);
         case Value.UNTYPED ->
             literalType.equals("text") ? acceptsUntyped(text) : acceptsTyped(literalType, text);
-        case "text" -> acceptsTyped(literalType, text);
+        case "text" ->
+            literalType.equals("text") ? acceptsAsText(text) : acceptsTyped(literalType, text);
         default -> acceptsTyped(value.type(), text);
       };
     } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
@@ -42,8 +45,8 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
 
   /** Spark and DuckDB infer numbers and dates from directory names. */
   private boolean acceptsUntyped(String text) {
-    boolean acceptsText = acceptsTyped("text", text);
     if (NUMBER.matcher(text).matches() && NUMBER.matcher(literal).matches()) {
+      boolean acceptsText = acceptsTyped("text", text);
       if (acceptsText != acceptsTyped("int64", text)) {
         throw createError(
             text, "they compare differently as text and as numbers; remove the quotes for numbers");
@@ -51,10 +54,21 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
       return acceptsText;
     }
     TimeRange range = TimeRange.parseText(text);
-    boolean isOrdering = operator.test(-1) != operator.test(1);
     boolean isTime =
-        range != null && (TimeRange.parseText(literal) != null || (isOrdering && range.hasDay()));
-    return isTime ? acceptsPeriod(text) : acceptsText;
+        range != null && (TimeRange.parseText(literal) != null || (isOrdering() && range.hasDay()));
+    return isTime ? acceptsPeriod(text) : acceptsAsText(text);
+  }
+
+  private boolean acceptsAsText(String text) {
+    Predicate<String> conflictTest = DateNotations.createConflictTest(literal, isOrdering());
+    if (conflictTest != null && conflictTest.test(text)) {
+      throw createError(text, DateNotations.CONFLICT_MESSAGE);
+    }
+    return acceptsTyped("text", text);
+  }
+
+  private boolean isOrdering() {
+    return operator.test(-1) != operator.test(1);
   }
 
   private boolean acceptsPeriod(String text) {

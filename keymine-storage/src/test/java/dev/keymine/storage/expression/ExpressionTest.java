@@ -239,6 +239,45 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "2027-01-11|>= '2027/01/10'",
+        "2027-01-10|= '20270110'",
+        "2027-01-10|<> '10.01.2027'",
+        "2027-01-10|in ('1/10/27')",
+        "2027-01-10 09:00:00|>= 'Jan 9, 2027'",
+        "2027-01-10|= '10-JAN-27'",
+        "20270110|>= '2027-02'",
+        "2027/1/5|>= '2027/1/10'",
+        "1/7/2027|= '01/07/2027'",
+        "31.12.2026|>= '10.01.2027'"
+      })
+  void refusesToCompareDateNotationsAsText(String value, String comparison) throws IOException {
+    Path file = writeColumn(value);
+    assertThatThrownBy(() -> selectRows(file, "value " + comparison))
+        .hasMessageContaining("notation")
+        .hasMessageNotContaining(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "2027/01/09;2027/01/10 09:00|>= '2027/01/10'",
+        "2027-01-31;2027-02-01|>= '2027-02'",
+        "12/10/2026;1/7/2027;n/a;0|= '1/7/2027'",
+        "May 10, 2027;January 9, 2027|= 'January 9, 2027'",
+        "00/00/0000;2027-01-10|<> '00/00/0000'",
+        "5;20270110;2027.5|= '20270110'"
+      })
+  void comparesOneNotationAsText(String values, String comparison) throws IOException {
+    assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "id,", "id descending", "last change", "absent"})
   void refusesAMalformedOrdering(String ordering) {
     assertThatThrownBy(() -> sortRows(directory.resolve("table.csv"), ordering))

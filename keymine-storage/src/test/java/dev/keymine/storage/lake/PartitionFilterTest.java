@@ -3,6 +3,7 @@ package dev.keymine.storage.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,54 @@ class PartitionFilterTest {
     PartitionFilter.Partition partition = _ -> new PartitionFilter.Value(type, text);
     assertThat(new PartitionFilter("rate = 0.1").acceptsFile("f", partition)).isEqualTo(expected);
     assertThat(new PartitionFilter("rate <= 0.1").acceptsFile("f", partition)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "20270105|dt >= 2027-01-07",
+        "20270107|dt != '2027-01-07'",
+        "20270105T1000|dt >= '2027-01-07 10:00'",
+        "202701|dt >= '2027-02'",
+        "270105|dt >= '2027-01-07'",
+        "1799107200|dt != '2027-01-05'",
+        "2027_01_05|dt >= '2027-01-07'",
+        "05Jan2027|dt < '2027-01-01'",
+        "2027-W01|dt >= '2027-02-01'",
+        "2027-01-07|dt != '20270107'",
+        "2027-01-07|dt NOT IN ('2027/01/07')",
+        "2027-03|dt < '2027/02'",
+        "20270105|dt >= '2027/01/07'",
+        "31-12-2026|dt >= '07-01-2027'"
+      })
+  void refusesToCompareDateNotationsAsText(String text, String where) {
+    for (String type : List.of(PartitionFilter.Value.UNTYPED, "text")) {
+      PartitionFilter.Partition partition = _ -> new PartitionFilter.Value(type, text);
+      assertThatThrownBy(() -> new PartitionFilter(where).acceptsFile("f", partition))
+          .hasMessageContaining("with the value '" + text + "' of 'dt'");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "20270108|dt >= 20270107 AND dt >= '20270107'",
+        "2027_01_08|dt >= '2027_01_07' AND dt > '2027_01'",
+        "2027-01-08_9f3c|dt >= '2027-01-07' AND dt != '2027-01-08_ab12'",
+        "31-12-2026|dt = '31-12-2026' AND dt != '7-1-2027'",
+        "unknown|dt != '2027-01-07'",
+        "0000-00-00|dt < '2027-01-07'",
+        "1234-567|dt != '1234-05'",
+        "1.10.12|dt != '1.2.10'"
+      })
+  void comparesOneNotationAsText(String text, String where) {
+    PartitionFilter.Partition partition =
+        _ -> new PartitionFilter.Value(PartitionFilter.Value.UNTYPED, text);
+    assertThat(new PartitionFilter(where).acceptsFile("f", partition)).isTrue();
   }
 
   @Test

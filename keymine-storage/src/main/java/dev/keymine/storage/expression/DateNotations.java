@@ -1,0 +1,115 @@
+package dev.keymine.storage.expression;
+
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Detects the comparisons of dates that give a wrong result on their text. */
+public final class DateNotations {
+  public static final String CONFLICT_MESSAGE =
+      "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day";
+
+  private static final String YEAR = "(?:19|20)\\d\\d";
+  private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
+  private static final Pattern MONTH_NAME = TextNotations.compilePattern(TextNotations.MONTH);
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern LEADING_ZERO = Pattern.compile("(?<!\\d)0(?=\\d)");
+
+  /** Each alternative matches a date at the start of a value, without its time of day. */
+  private static final Pattern DATE =
+      TextNotations.compilePattern(
+          // 2027-01-07, 2027/1/7, 2027_01, 2027-W01
+          "\\d{4}-\\d\\d-\\d\\d(?!\\d)",
+          YEAR + "[-/._ 年]" + MONTH_NUMBER + "(?:[-/._ 月]\\d\\d?(?!\\d)|\\z)",
+          YEAR + "-?(?:Q[1-4]|W\\d\\d)\\z",
+          // 202701, 20270107, 2027010710, 20270107T1000
+          YEAR + "(?:0[1-9]|1[0-2])(?:\\z|[0-3]\\d(?=(?:\\d\\d){0,3}\\z|[-T_ ]\\d))",
+          // 07.01.2027, 01/2027, 1/7/27
+          "\\d\\d?[-/._]\\d\\d?[-/._]" + YEAR + "(?!\\d)",
+          MONTH_NUMBER + "[-/._]" + YEAR + "\\z",
+          "(?!00)\\d\\d?/\\d\\d?/\\d\\d(?![\\d/])",
+          // 7 Jan 2027, 07-JAN-27, Jan 7, 2027, 2027-Jan-07
+          "\\d\\d?\\W{0,2}" + TextNotations.MONTH + "\\W{0,2}(?:" + YEAR + "|\\d\\d)(?![\\da-f])",
+          TextNotations.MONTH + "\\W{0,2}(?:\\d\\d?\\W{1,2})?" + YEAR + "(?!\\d)",
+          YEAR + "\\W?" + TextNotations.MONTH + "(?:\\W?\\d\\d?)?(?!\\w)");
+
+  private DateNotations() {}
+
+  /**
+   * Returns the test for a value that must not be compared with {@code literal} as text, or null if
+   * {@code literal} is not a date.
+   *
+   * @param isOrdering whether the operator is neither equality nor inequality
+   */
+  public static @Nullable Predicate<String> createConflictTest(String literal, boolean isOrdering) {
+    String literalNotation = findNotation(literal, isOrdering);
+    if (literalNotation == null) {
+      return null;
+    }
+    boolean isNumber = ValueOrder.isNumber(literal);
+    boolean rejectsQuantities =
+        !isNumber && (isOrdering || ValueOrder.parseEpochSeconds(literal) != null);
+    String unpaddedLiteral = removePadding(literal);
+    return value -> {
+      if (isNumber && ValueOrder.isNumber(value)) {
+        return false;
+      }
+      String notation =
+          startsWithFormatOf(value, literal) ? literalNotation : findNotation(value, isOrdering);
+      if (notation == null) {
+        // 270107 and 1799280000 may be dates too, but "unknown" is not.
+        return rejectsQuantities
+            && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
+      }
+      if (!notation.startsWith(literalNotation) && !literalNotation.startsWith(notation)) {
+        return true;
+      }
+      return isOrdering
+          ? !isByteOrdered(notation)
+          : !value.equals(literal) && removePadding(value).equalsIgnoreCase(unpaddedLiteral);
+    };
+  }
+
+  /** Avoids the regular expressions if {@code value} has its digits where {@code literal} does. */
+  private static boolean startsWithFormatOf(String value, String literal) {
+    int length = literal.length();
+    if (value.length() < length
+        || (value.length() > length && Character.isDigit(value.charAt(length)))) {
+      return false;
+    }
+    for (int index = 0; index < length; index++) {
+      char actual = value.charAt(index);
+      char expected = literal.charAt(index);
+      if (actual != expected && !(Character.isDigit(actual) && Character.isDigit(expected))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the date that starts {@code text} with a placeholder for each field, or null. */
+  private static @Nullable String findNotation(String text, boolean includesPadding) {
+    Matcher date = DATE.matcher(text);
+    if (!date.lookingAt()) {
+      return null;
+    }
+    return DIGITS
+        .matcher(MONTH_NAME.matcher(date.group()).replaceAll("<month>"))
+        .replaceAll(digits ->
+            switch (digits.group().length()) {
+              case 1 -> includesPadding ? "<n>" : "<nn>";
+              case 2 -> "<nn>";
+              case 4 -> "<year>";
+              default -> "<year><nn>";
+            });
+  }
+
+  private static boolean isByteOrdered(String notation) {
+    return notation.startsWith("<year>") && !notation.contains("<month>");
+  }
+
+  private static String removePadding(String text) {
+    return LEADING_ZERO.matcher(text).replaceAll("");
+  }
+}
