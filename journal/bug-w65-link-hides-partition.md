@@ -36,3 +36,27 @@ With `day=1/next -> ../day=2`, the first path gave every row `day=1`, also witho
 The last two replace `selectsALinkedFileByAnyOfItsPaths` and the two ambiguous cases of `selectsAPartitionThatALinkAlsoReaches`. The tester's chain is read, and both filters are refused.
 
 **Cost.** An ambiguous filter needs a pattern that omits the link. A chain adds up to four paths for each file, which count towards the limit of 1,000,000.
+
+## A link above a second partition level, and one rule for all links
+
+**Found by** an independent tester of the connectors.
+
+**How it showed.** With `day=1/next -> ../day=2` above `hour=` directories, every row had `day=1`, and the result was `FD ->1` for `UCC 0,1,2`.
+One level sufficed if the file itself was a link to another disk.
+
+**Cause.** `isInsidePartition` compared the file's real path with the last `name=value` directory only. More generally, `selectPath` fell back to the first path, so the order of names chose the values.
+[W84](bug-w84-alias-without-partition.md) and [W85](bug-w85-partitions-share-link-target.md) have that cause too.
+
+**Fix.** `PathAliasResolver` replaces `selectPath`, and never chooses between values by order or by the filter. It ignores aliases: a path through a link to a listed partition directory under another name,
+one with two values for a column, and one with only some of another's values. Each remaining partition is a shard if all have the same columns and their own link to the file. Otherwise the table is refused with both paths.
+The filter only decides refusals: an ambiguous file that it excludes under both paths does no harm.
+
+**Rejected.** Testing every `name=value` directory against the real path. No path passes if the file lies on another disk.
+Taking every link between sibling partitions for an alias. `day=2 -> day=1` may be an unchanged day, so a link whose value has a digit is no alias.
+
+**Test.** `TableLayoutTest.ignoresTheAliasesOfAPartition` compares the rows of 12 layouts, in both orders of names, with and without filters; 11 failed before the fix.
+All 7 cases of `refusesAFileWithAmbiguousPartitionValues` failed. The tester's script passes.
+
+**Cost.** Ambiguous layouts that were read under one of their paths are refused, also with `--no-partition-columns`. The links of a file are resolved once more if its paths differ in their values; not timed.
+
+**What remains.** `region=west -> region=eu` cannot be told from `region=default -> region=eu`, and is an alias.

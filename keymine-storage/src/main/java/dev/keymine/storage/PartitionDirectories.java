@@ -2,7 +2,6 @@ package dev.keymine.storage;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.lake.PartitionFilter;
 import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableColumn;
@@ -10,7 +9,6 @@ import dev.keymine.storage.spi.TableColumn.Origin;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -106,54 +104,13 @@ public final class PartitionDirectories {
         .toList();
   }
 
-  /**
-   * Returns the path under which a file with several {@code paths} under {@code root} is listed.
-   * Throws {@code INVALID_INPUT} if the filter of {@code options} accepts one and rejects another.
-   */
-  public static String selectPath(DataRoot root, List<String> paths, TableOptions options) {
-    if (paths.size() == 1) {
-      return paths.getFirst();
+  /** Returns a new map of the {@code name=value} directories of {@code path}, by column name. */
+  static Map<String, Set<String>> parsePartition(String path) {
+    Map<String, Set<String>> partition = new LinkedHashMap<>();
+    for (String directory : listDirectories(path)) {
+      partition.computeIfAbsent(parseName(directory), _ -> new LinkedHashSet<>()).add(directory);
     }
-    List<String> acceptedPaths = new ArrayList<>();
-    List<String> rejectedPaths = new ArrayList<>();
-    for (String path : paths) {
-      try {
-        (filterPaths(List.of(path), options).isEmpty() ? rejectedPaths : acceptedPaths).add(path);
-      } catch (KeymineException _) {
-        // A link such as "latest" has no partition value. If no path has one, filtering the
-        // returned path throws this exception again.
-      }
-    }
-    if (acceptedPaths.isEmpty()) {
-      return (rejectedPaths.isEmpty() ? paths : rejectedPaths).getFirst();
-    }
-    String firstPath = acceptedPaths.getFirst();
-    if (!rejectedPaths.isEmpty()) {
-      throw InputErrors.createInvalidInput(
-          firstPath,
-          "--where selects this path but not %s, which is the same file; remove the symbolic link, or pass a pattern that matches only one of the paths"
-              .formatted(rejectedPaths.getFirst()));
-    }
-    // "day=1/next/a.csv" precedes "day=2/a.csv", but its link leaves the partition "day=1".
-    List<String> columnNames = listColumnNames(firstPath);
-    return acceptedPaths.stream()
-        .filter(path -> listColumnNames(path).equals(columnNames) && isInsidePartition(root, path))
-        .findFirst()
-        .orElse(firstPath);
-  }
-
-  private static List<String> listColumnNames(String path) {
-    return listDirectories(path).stream().map(PartitionDirectories::parseName).toList();
-  }
-
-  /** Returns false if a link below the last partition directory of {@code path} leads out of it. */
-  private static boolean isInsidePartition(DataRoot root, String path) {
-    for (Path parent = Path.of(path).getParent(); parent != null; parent = parent.getParent()) {
-      if (String.valueOf(parent.getFileName()).indexOf('=') > 0) {
-        return root.resolvePath(path).startsWith(root.resolvePath(parent.toString()));
-      }
-    }
-    return true;
+    return partition;
   }
 
   /** Returns whether {@code target} has all the {@code name=value} directories of {@code link}. */

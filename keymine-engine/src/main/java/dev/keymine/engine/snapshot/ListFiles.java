@@ -2,7 +2,7 @@ package dev.keymine.engine.snapshot;
 
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.NamedFiles;
-import dev.keymine.storage.PartitionDirectories;
+import dev.keymine.storage.PathAliasResolver;
 import dev.keymine.storage.ReadScope;
 import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
@@ -10,18 +10,21 @@ import dev.keymine.storage.spi.InputErrors;
 import dev.keymine.storage.spi.TableOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the files that {@code patterns} match under a worker's data root, each file once.
+ * Lists the files that {@code patterns} match under a worker's data root, each file once for each
+ * of its partitions.
  *
- * @param table selects the partitions of a streaming sink that must be whole, and one of the paths
- *     of a linked file; omits no file
+ * @param table selects the partitions of a streaming sink that must be whole, and the linked files
+ *     whose partition must be unambiguous; omits no file
  * @param scope the files that links may lead to; null for all
  */
 public record ListFiles(List<String> patterns, TableOptions table, @Nullable ReadScope scope)
@@ -40,7 +43,15 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
   /** Lists the files, and refuses those that must not be read as plain files. */
   public Result listUnder(DataRoot dataRoot) {
     Map<String, List<String>> aliasesByPath = new LinkedHashMap<>();
-    Result result = expandPatterns(dataRoot, aliasesByPath);
+    PathAliasResolver resolver = new PathAliasResolver(dataRoot, table);
+    Result result =
+        expandPatterns(
+            dataRoot,
+            paths -> {
+              Map<String, List<String>> pathsByShard = resolver.groupPaths(paths);
+              aliasesByPath.putAll(pathsByShard);
+              return pathsByShard.keySet();
+            });
     if (TableDirectories.namesOneFile(patterns, result.paths())) {
       NamedFiles.checkLocalFiles(dataRoot, result.paths());
     } else {
@@ -51,11 +62,12 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
 
   /** Lists the files for a caller that takes no rows from them. */
   public Result listUnchecked(DataRoot dataRoot) {
-    return expandPatterns(dataRoot, new LinkedHashMap<>());
+    return expandPatterns(dataRoot, paths -> List.of(paths.getFirst()));
   }
 
-  /** Also maps the listed path of each file to all of its paths, in {@code aliasesByPath}. */
-  private Result expandPatterns(DataRoot dataRoot, Map<String, List<String>> aliasesByPath) {
+  /** {@code pathSelector} maps all paths of one file to those that are listed. */
+  private Result expandPatterns(
+      DataRoot dataRoot, Function<List<String>, Collection<String>> pathSelector) {
     Map<Path, Set<String>> paths = new LinkedHashMap<>();
     List<String> unmatchedPatterns = new ArrayList<>();
     List<String> unmatchedDirectories = new ArrayList<>();
@@ -77,10 +89,11 @@ public record ListFiles(List<String> patterns, TableOptions table, @Nullable Rea
       }
       InputErrors.checkFileCount(paths.size());
     }
+    List<String> listedPaths = new ArrayList<>();
     for (Set<String> filePaths : paths.values()) {
-      List<String> aliases = List.copyOf(filePaths);
-      aliasesByPath.put(PartitionDirectories.selectPath(dataRoot, aliases, table), aliases);
+      listedPaths.addAll(pathSelector.apply(List.copyOf(filePaths)));
     }
-    return new Result(List.copyOf(aliasesByPath.keySet()), unmatchedPatterns, unmatchedDirectories);
+    InputErrors.checkFileCount(listedPaths.size());
+    return new Result(listedPaths, unmatchedPatterns, unmatchedDirectories);
   }
 }

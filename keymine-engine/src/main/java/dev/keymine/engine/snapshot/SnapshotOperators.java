@@ -7,6 +7,7 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.storage.NamedFiles;
+import dev.keymine.storage.PathAliasResolver;
 import dev.keymine.storage.SchemaUnion;
 import dev.keymine.storage.ShardChecksums;
 import dev.keymine.storage.ShardReaders;
@@ -15,6 +16,7 @@ import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.iceberg.IcebergCatalogs;
 import dev.keymine.storage.spi.ShardFile;
+import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,16 +59,24 @@ public final class SnapshotOperators {
 
   private Acknowledgement checkFiles(VerifyFiles request) {
     DataRoot dataRoot = context.getStorage().withScope(request.scope()).dataRoot();
-    Map<Path, String> paths = new LinkedHashMap<>();
+    Map<Path, List<String>> pathsByFile = new LinkedHashMap<>();
     for (String path : request.paths()) {
-      String previousPath = paths.put(dataRoot.resolveFile(path), path);
-      if (previousPath != null) {
-        throw new KeymineException(
-            ErrorCode.INVALID_ARGUMENT,
-            "The manifest lists one file twice, as " + previousPath + " and as " + path);
+      pathsByFile.computeIfAbsent(dataRoot.resolveFile(path), _ -> new ArrayList<>(1)).add(path);
+    }
+    PathAliasResolver resolver = new PathAliasResolver(dataRoot, TableOptions.DEFAULT);
+    for (List<String> filePaths : pathsByFile.values()) {
+      for (List<String> paths : resolver.groupPaths(filePaths).values()) {
+        if (paths.size() > 1) {
+          throw new KeymineException(
+              ErrorCode.INVALID_ARGUMENT,
+              "The manifest lists one file twice, as "
+                  + paths.getFirst()
+                  + " and as "
+                  + paths.get(1));
+        }
       }
     }
-    NamedFiles.checkLocalFiles(dataRoot, paths.values());
+    NamedFiles.checkLocalFiles(dataRoot, request.paths());
     return Acknowledgement.INSTANCE;
   }
 

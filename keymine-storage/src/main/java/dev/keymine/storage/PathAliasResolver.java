@@ -1,0 +1,194 @@
+package dev.keymine.storage;
+
+import dev.keymine.common.KeymineException;
+import dev.keymine.storage.file.DataRoot;
+import dev.keymine.storage.spi.InputErrors;
+import dev.keymine.storage.spi.TableOptions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Determines the partitions of a file that has several paths. Neither the order of the paths nor
+ * the filter affects a partition value. Not thread-safe.
+ */
+public final class PathAliasResolver {
+  /** Unlike {@code day=latest}, a link {@code day=2} may be a partition with unchanged rows. */
+  private static final Pattern NON_ALIAS_NAME = Pattern.compile("[^=]+=.*\\d.*|\\.\\.?");
+
+  private final DataRoot root;
+  private final TableOptions options;
+  private final Map<Path, List<Path>> aliasTargetsByDirectory = new HashMap<>();
+  private final Map<Path, Path> realPathsByDirectory = new HashMap<>();
+
+  public PathAliasResolver(DataRoot root, TableOptions options) {
+    this.root = root;
+    this.options = options;
+  }
+
+  /**
+   * Groups the {@code paths} of one file by the path of their shard. There are several shards only
+   * if several partitions each have their own link to the file, as in a content-addressed store.
+   * Throws {@code INVALID_INPUT} if the partition of a selected file is ambiguous, or if the filter
+   * selects only some paths of a shard.
+   */
+  public Map<String, List<String>> groupPaths(List<String> paths) {
+    if (paths.size() == 1
+        || paths.stream().map(PartitionDirectories::parsePartition).distinct().count() == 1) {
+      return Map.of(paths.getFirst(), paths);
+    }
+    List<String> candidates = removePartialPaths(removeAliases(paths));
+    Map<Map<String, Set<String>>, String> shardsByPartition = new HashMap<>();
+    Map<String, String> shardsByPath = new LinkedHashMap<>();
+    Map<Path, String> shardsByEntry = new HashMap<>();
+    for (String path : candidates) {
+      String shard =
+          shardsByPartition.computeIfAbsent(PartitionDirectories.parsePartition(path), _ -> path);
+      shardsByPath.put(path, shard);
+      shardsByEntry.putIfAbsent(resolveEntry(Path.of(path)), shard);
+    }
+    Map<String, List<String>> pathsByShard = new LinkedHashMap<>();
+    for (String path : paths) {
+      // The shards whose directory entries the path resolves through, nearest first.
+      List<String> targets =
+          root.listLocations(path).reversed().stream()
+              .map(location -> shardsByEntry.get(Path.of(location.entryPath())))
+              .filter(Objects::nonNull)
+              .toList();
+      String shard = shardsByPath.get(path);
+      if (shard == null) {
+        shard = targets.isEmpty() ? candidates.getFirst() : targets.getFirst();
+      } else {
+        for (String target : targets) {
+          if (!target.equals(shard)) {
+            checkBothExcluded(path, target);
+          }
+        }
+        if (!listColumnNames(path).equals(listColumnNames(candidates.getFirst()))) {
+          checkBothExcluded(path, candidates.getFirst());
+        }
+      }
+      pathsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(path);
+    }
+    pathsByShard.values().forEach(this::checkFilter);
+    return pathsByShard;
+  }
+
+  /**
+   * Removes the paths that reach a listed partition directory under another name, as {@code
+   * day=1/next/a.csv} does, or through another partition, as {@code day=1/table/day=2/a.csv} does.
+   */
+  private List<String> removeAliases(List<String> paths) {
+    Set<Path> partitionEntries = new HashSet<>();
+    for (String path : paths) {
+      listAncestors(path).stream()
+          .filter(directory -> directory.getFileName().toString().indexOf('=') > 0)
+          .forEach(directory -> partitionEntries.add(resolveEntry(directory)));
+    }
+    Predicate<String> isAlias =
+        path ->
+            PartitionDirectories.parsePartition(path).values().stream()
+                    .anyMatch(values -> values.size() > 1)
+                || listAncestors(path).stream()
+                    .flatMap(directory ->
+                        aliasTargetsByDirectory
+                            .computeIfAbsent(directory, this::listAliasTargets)
+                            .stream())
+                    .anyMatch(partitionEntries::contains);
+    List<String> remainingPaths = paths.stream().filter(isAlias.negate()).toList();
+    return remainingPaths.isEmpty() ? paths : remainingPaths;
+  }
+
+  /** Returns the direct and indirect link targets of {@code directory} that have another name. */
+  private List<Path> listAliasTargets(Path directory) {
+    Path name = directory.getFileName();
+    return NON_ALIAS_NAME.matcher(name.toString()).matches()
+        ? List.of()
+        : root.listLocations(directory.toString()).stream()
+            .map(location -> Path.of(location.path()))
+            .filter(target -> !target.endsWith(name))
+            .toList();
+  }
+
+  /** Removes the paths whose partition values are a proper subset of those of another path. */
+  private static List<String> removePartialPaths(List<String> paths) {
+    List<Set<String>> columnSets =
+        paths.stream().map(PathAliasResolver::listColumnNames).distinct().toList();
+    Set<Map<String, Set<String>>> subsets = new HashSet<>();
+    for (String path : paths) {
+      for (Set<String> columnNames : columnSets) {
+        Map<String, Set<String>> partition = PartitionDirectories.parsePartition(path);
+        if (partition.keySet().retainAll(columnNames)) {
+          subsets.add(partition);
+        }
+      }
+    }
+    return paths.stream()
+        .filter(path -> !subsets.contains(PartitionDirectories.parsePartition(path)))
+        .toList();
+  }
+
+  /** Refuses two paths with conflicting partition values, unless the filter excludes both. */
+  private void checkBothExcluded(String path, String otherPath) {
+    if (!hasFilterResult(path, false) || !hasFilterResult(otherPath, false)) {
+      throw InputErrors.createInvalidInput(
+          path,
+          "its partition values differ from those of %s, which is the same file; pass a pattern that matches only one of the paths, or replace the symbolic link with a copy if both partitions have these rows"
+              .formatted(otherPath));
+    }
+  }
+
+  private void checkFilter(List<String> paths) {
+    List<String> acceptedPaths =
+        paths.stream().filter(path -> hasFilterResult(path, true)).toList();
+    List<String> rejectedPaths =
+        paths.stream().filter(path -> hasFilterResult(path, false)).toList();
+    if (!acceptedPaths.isEmpty() && !rejectedPaths.isEmpty()) {
+      throw InputErrors.createInvalidInput(
+          acceptedPaths.getFirst(),
+          "--where selects this path but not %s, which is the same file; remove the symbolic link, or pass a pattern that matches only one of the paths"
+              .formatted(rejectedPaths.getFirst()));
+    }
+  }
+
+  private boolean hasFilterResult(String path, boolean isAccepted) {
+    try {
+      return PartitionDirectories.filterPaths(List.of(path), options).contains(path) == isAccepted;
+    } catch (KeymineException _) {
+      // A link such as "latest" has no partition value. For the path of a shard, the caller's
+      // filter throws this exception again.
+      return false;
+    }
+  }
+
+  /** Resolves the links in all but the last segment of {@code path}. */
+  private Path resolveEntry(Path path) {
+    return realPathsByDirectory
+        .computeIfAbsent(
+            Objects.requireNonNullElse(path.getParent(), Path.of(".")),
+            parent -> root.resolvePath(parent.toString()))
+        .resolve(path.getFileName());
+  }
+
+  private static List<Path> listAncestors(String path) {
+    List<Path> ancestors = new ArrayList<>();
+    for (Path parent = Path.of(path).getParent();
+        parent != null && parent.getFileName() != null;
+        parent = parent.getParent()) {
+      ancestors.add(parent);
+    }
+    return ancestors;
+  }
+
+  private static Set<String> listColumnNames(String path) {
+    return PartitionDirectories.parsePartition(path).keySet();
+  }
+}
