@@ -10,6 +10,9 @@
 
 **Rejected.** `select("*")`, which the tester proposed, renames columns whose names are equal or differ only in case. The columns are therefore selected by position, under their own names.
 
+**Regression.** The first fix took those positions from the user's relation. On a join they also count the hidden join column, so every later column got its predecessor's values. The next tester found that.
+The positions now refer to `select("*")`; `test_keeps_the_columns_of_a_joined_duckdb_relation` failed before.
+
 **Elsewhere.** A partly read Arrow reader has only its remaining rows, and cannot be rewound; see [W80](bug-w80-stream-with-two-names.md).
 
 **Test.** `test_reads_all_rows_of_a_duckdb_relation_after_a_fetch` failed before the fix. The tester's script passes.

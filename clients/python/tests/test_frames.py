@@ -86,6 +86,16 @@ def test_reads_all_rows_of_a_duckdb_relation_after_a_fetch() -> None:
     assert relation.fetchone() == (1, -1)
 
 
+def test_keeps_the_columns_of_a_joined_duckdb_relation() -> None:
+    users = duckdb.sql("SELECT 1 AS id, 'ana' AS name").set_alias("users")
+    emails = duckdb.sql("SELECT 2 AS id, 'b@example.com' AS email").set_alias("emails")
+    assert read_columns(users.join(emails, "id", how="outer").order("id")) == {
+        "id": [1, 2],
+        "name": ["ana", None],
+        "email": [None, "b@example.com"],
+    }
+
+
 @pytest.mark.parametrize("type_name", ["UHUGEINT", "BIGNUM"])
 def test_stores_wide_duckdb_integers_as_text(type_name: str) -> None:
     text = str(2**128 - 1)

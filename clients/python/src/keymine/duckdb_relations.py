@@ -17,7 +17,8 @@ def create_stream(relation: Any) -> Any:
     for index, (name, column_type) in enumerate(zip(relation.columns, relation.types, strict=True)):
         cast = f"::{_format_stream_type(column_type)}" if _has_wide_integer(column_type) else ""
         expressions.append(f"#{index + 1}{cast} AS {_quote_name(name)}")
-    return relation.select(", ".join(expressions))
+    # On a join, a position would also count the hidden copy of each join column.
+    return relation.select("*").select(", ".join(expressions))
 
 
 def _has_wide_integer(column_type: Any) -> bool:
@@ -29,8 +30,8 @@ def _format_stream_type(field_type: Any) -> str:
     """Returns the SQL of ``field_type``, with text in place of each wide integer."""
     if field_type.id == "struct":
         fields = (
-            f"{_quote_name(name)} {_format_stream_type(child)}"
-            for name, child in field_type.children
+            f"{_quote_name(name or f'v{number}')} {_format_stream_type(child)}"
+            for number, (name, child) in enumerate(field_type.children, 1)
         )
         return f"STRUCT({', '.join(fields)})"
     return "VARCHAR" if field_type.id in _WIDE_INTEGER_TYPE_IDS else str(field_type)
