@@ -108,3 +108,11 @@ A first version only gave blocks a share of what the objects left. Tables and di
 The objects are bounded, but reservations can still fill the whole pool beside them. On 128 MB, one table of 500 files of 60 columns and 900 rows of words has a file for each column.
 With its dictionaries it caused one `OutOfMemoryError`; the worker stayed up, and the job completed in 184 s (one run).
 `StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideReservations` is the expected failure. By the estimates, reserving all objects would refuse tables that complete, so it was not tried.
+
+## A regression of that bound
+
+The next tester kept a snapshot of 3,000 files each night, on a worker of 64 MB. The twelfth job ended `out_of_memory`; before the bound, the worker exited at the nineteenth.
+The links of the older snapshots filled the bound, and only whole idle files could be evicted, which the newest snapshot had all adopted.
+
+The cache now also records when each snapshot was used, and drops the oldest idle ones. `IdleExpiryTest.dropsTheLinksOfIdleSnapshotsToAFileInUse` fails without that, and the tester's script completes all nights.
+A job on a dropped snapshot encodes it again.

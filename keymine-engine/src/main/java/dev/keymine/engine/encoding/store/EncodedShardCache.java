@@ -50,6 +50,20 @@ public final class EncodedShardCache implements AutoCloseable {
   @GuardedBy("this")
   private boolean closed;
 
+  /** A file's own time of use cannot tell which of the snapshots that share it are idle. */
+  @GuardedBy("this")
+  private final Map<String, Long> useNanosBySnapshot = new HashMap<>();
+
+  private final LongSupplier nanoClock;
+
+  public EncodedShardCache() {
+    this(System::nanoTime);
+  }
+
+  EncodedShardCache(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
   /** Loads a file of an earlier process, or deletes it if it is invalid. */
   public void recoverFile(BlockStore store, long modifiedMillis) {
     retrier.recoverFile(
@@ -125,6 +139,11 @@ public final class EncodedShardCache implements AutoCloseable {
     }
     unreadableIndex.listFiles(key).forEach(other -> unreadableIndex.removeUser(key, other));
     index.addUser(key, file);
+    markSnapshotUsed(key.snapshotId());
+  }
+
+  private synchronized void markSnapshotUsed(String snapshotId) {
+    useNanosBySnapshot.put(snapshotId, nanoClock.getAsLong());
   }
 
   /** Returns the sum of the column counts of all files. */
@@ -186,6 +205,7 @@ public final class EncodedShardCache implements AutoCloseable {
         for (ColumnFile file : files) {
           if (file.store().getFile().tryAddLink(key.formatLabel())) {
             file.store().markUsed();
+            markSnapshotUsed(key.snapshotId());
             index.addUser(key, file);
           }
         }
@@ -224,6 +244,7 @@ public final class EncodedShardCache implements AutoCloseable {
       return null;
     }
     files.forEach(file -> file.store().markUsed());
+    markSnapshotUsed(snapshotId);
     List<StoredColumn> columns =
         versions.stream()
             .map(version -> Objects.requireNonNull(found.get(version.columnIndex())))
@@ -307,6 +328,7 @@ public final class EncodedShardCache implements AutoCloseable {
   public synchronized void dropSnapshot(String snapshotId) {
     index.forEachFile(snapshotId, index::removeUser);
     unreadableIndex.forEachFile(snapshotId, unreadableIndex::removeUser);
+    useNanosBySnapshot.remove(snapshotId);
   }
 
   /** Gives up the files of earlier snapshots that are no part of {@code encoding}. */
@@ -333,6 +355,7 @@ public final class EncodedShardCache implements AutoCloseable {
         (_, file) -> {
           if (file.columns().keySet().stream().anyMatch(needed)) {
             file.store().markUsed();
+            markSnapshotUsed(snapshotId);
           } else if (supersedesOthers && index.listUsers(file).size() == 1) {
             file.store().markIdle(Duration.ofDays(365).toNanos());
           }
@@ -362,9 +385,20 @@ public final class EncodedShardCache implements AutoCloseable {
     return unreadable.isPresent() || retrier.evictUnrecovered();
   }
 
-  /** Evicts idle files until the index is {@code bytes} smaller. */
+  /**
+   * Evicts idle files until the index is {@code bytes} smaller. If that is not enough, drops the
+   * oldest idle snapshots, which still have links to the files that a later one uses.
+   */
   public synchronized void reclaimHeap(long bytes) {
+    long targetBytes = index.estimateHeapBytes() - bytes;
     var _ = evictIdleFiles(index::estimateHeapBytes, bytes);
+    long nowNanos = nanoClock.getAsLong();
+    useNanosBySnapshot.values().removeIf(useNanos -> nowNanos - useNanos >= ACTIVE_NANOS);
+    for (String snapshotId : index.listSnapshotIds()) {
+      if (index.estimateHeapBytes() > targetBytes && !useNanosBySnapshot.containsKey(snapshotId)) {
+        index.forEachFile(snapshotId, index::removeUser);
+      }
+    }
   }
 
   /** Evicts idle files with {@code columnCount} columns, and returns whether there was one. */

@@ -6,6 +6,7 @@ import dev.keymine.engine.encoding.ColumnHeader;
 import dev.keymine.engine.encoding.ColumnVersion;
 import dev.keymine.engine.encoding.EncodedColumn;
 import dev.keymine.engine.encoding.Encoding;
+import dev.keymine.engine.encoding.protocol.DonorFilter;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.protocol.ShardContent;
 import dev.keymine.engine.runtime.EngineConfig;
@@ -14,13 +15,19 @@ import dev.keymine.storage.spi.TextEvidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdleExpiryTest {
   private static final ShardContent CONTENT =
       new ShardContent("key", new ScanShard.Result(1, "sum", 1, new TextEvidence(false, false)));
+  private static final ColumnVersion VERSION = new ColumnVersion(0, "run");
+  private static final EncodedColumn COLUMN =
+      new EncodedColumn(
+          new ColumnHeader(VERSION, "snapshot", new long[0]), new Encoding.Column(1, 0, 0, 0));
 
   @TempDir Path path;
 
@@ -30,17 +37,13 @@ class IdleExpiryTest {
         new BlockCache(
             new MemoryPool(1 << 20),
             new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
-    ColumnVersion version = new ColumnVersion(0, "run");
-    EncodedColumn column =
-        new EncodedColumn(
-            new ColumnHeader(version, "snapshot", new long[0]), new Encoding.Column(1, 0, 0, 0));
     try (EncodedShardCache cache = new EncodedShardCache()) {
       for (int age = 0; age < 4; age++) {
         BlockStore store = blocks.createScratchStore();
-        StoredColumn stored = new StoredColumn(column, store, new BlockStore.Block[0]);
+        StoredColumn stored = new StoredColumn(COLUMN, store, new BlockStore.Block[0]);
         cache.addFile(
             new ShardKey("age-" + age, 0),
-            new ColumnFile(CONTENT, new int[] {1}, Map.of(version, stored), store));
+            new ColumnFile(CONTENT, new int[] {1}, Map.of(VERSION, stored), store));
         store.markIdle(2 * age * EncodedShardCache.ACTIVE_NANOS);
       }
 
@@ -48,6 +51,35 @@ class IdleExpiryTest {
       assertThat(cache.listSnapshotIds()).containsExactlyInAnyOrder("age-0", "age-1");
       cache.expireIdle(0);
       assertThat(cache.listSnapshotIds()).containsExactly("age-0");
+    }
+  }
+
+  @Test
+  void dropsTheLinksOfIdleSnapshotsToAFileInUse() {
+    BlockCache blocks =
+        new BlockCache(
+            new MemoryPool(1 << 20),
+            new CacheDirectory(new EngineConfig("w", 1, 1 << 20, path, 1L << 30, true, 64)));
+    BlockStore store = blocks.createPersistentStore(Long.MAX_VALUE);
+    StoredColumn stored =
+        new StoredColumn(COLUMN, store, new BlockStore.Block[] {store.append(new byte[8])});
+    AtomicLong nanoClock = new AtomicLong();
+    try (EncodedShardCache cache = new EncodedShardCache(nanoClock::get)) {
+      cache.addFile(
+          new ShardKey("night-0", 0),
+          new ColumnFile(CONTENT, new int[] {1}, Map.of(VERSION, stored), store));
+      for (int night = 1; night < 5; night++) {
+        nanoClock.addAndGet(EncodedShardCache.ACTIVE_NANOS);
+        var _ =
+            cache.adoptFiles(new ShardKey("night-" + night, 0), "key", "sum", 1, DonorFilter.ALL);
+      }
+      var _ = cache.getShard("night-1", 0, List.of(VERSION));
+
+      cache.reclaimHeap(1);
+      assertThat(cache.listSnapshotIds())
+          .containsExactly("night-1", "night-2", "night-3", "night-4");
+      cache.reclaimHeap(1 << 20);
+      assertThat(cache.listSnapshotIds()).containsExactly("night-1", "night-4");
     }
   }
 
