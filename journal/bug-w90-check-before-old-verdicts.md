@@ -12,4 +12,6 @@
 
 **Test.** Both cases of `StoredChecksTest.leavesOutAFailureOfTheSecondReleaseWhoseVerdictIsNotStoredYet` fail without the fix.
 
+**Regression.** The next tester showed that a lost report blocked the series even if it was another user's, whose verdict never counts, and that the message named no job. Both are corrected.
+
 **Cost.** One commit for each such check, once. If its report is lost, checks of the series are refused until it is deleted, or they name their baseline.

@@ -8,6 +8,8 @@
 
 **Fix.** It reads every profile that no other includes, by columns, levels and the treatment of NULL.
 
+**Failed attempt.** Comparing the lists in the options missed that `--columns` and `--exclude-columns` can select the same columns, as the next tester showed.
+
 **Test.** `ProfiledKeysTest.keepsTheKeysOfADeepProfileAfterAShallowOneOfMoreColumns` failed before the fix.
 
 **Cost.** A submission reads several results for a snapshot that has no complete profile of all columns.

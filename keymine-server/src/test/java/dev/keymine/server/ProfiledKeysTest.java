@@ -2,9 +2,11 @@ package dev.keymine.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,7 +55,9 @@ class ProfiledKeysTest {
 
       assertThat(refusal.statusCode()).isEqualTo(409);
       assertThat(refusal.body()).contains("snapshot 'orders'", "--no-profile-keys");
-      runJob(api, "orders", "{}");
+      // The same columns as the old profile's, by other options.
+      List<JsonNode> names = api.getJson("/snapshots/orders").get("columns").findValues("name");
+      runJob(api, "orders", "{'columns': %s}".formatted(names));
       api.awaitCompletion(api.submitJob(body.formatted(true), token));
     }
   }

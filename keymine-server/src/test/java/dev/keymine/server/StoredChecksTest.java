@@ -69,6 +69,9 @@ class StoredChecksTest {
         String body = "{'name': 'dirty', 'path': 'next.csv', 'expect_shards': 1}";
         TestApi.requireBody(api.sendJson("POST", "/snapshots", body, token));
       }
+      String check = "{'snapshot': 'dirty', 'options': {'contract': {'row_count_change': '10%'}}}";
+      assertThat(api.sendJson("POST", "/jobs", check, token).body())
+          .containsAnyOf("delete job " + FAILED_CHECK_ID, "delete job " + PASSED_CHECK_ID);
       try (Stream<Path> reports = Files.list(files)) {
         for (Path report : reports.toList()) {
           Files.move(
@@ -81,8 +84,7 @@ class StoredChecksTest {
         TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + FAILED_CHECK_ID, "", token));
       }
 
-      String body = "{'snapshot': 'dirty', 'options': {'contract': {'row_count_change': '10%'}}}";
-      assertThat(api.awaitCompletion(api.submitJob(body, token)).get("verdict").asText())
+      assertThat(api.awaitCompletion(api.submitJob(check, token)).get("verdict").asText())
           .isEqualTo("passed");
     }
   }

@@ -46,13 +46,28 @@ record OlderChecks(ClusterState state, TermLog log) {
 
   /** Stores the verdicts from which the baseline of {@code submission} is selected. */
   void addSeriesVerdicts(JobSubmission submission) {
-    if (submission.options().findUnresolvedChange() != null) {
-      SeriesName name = SeriesName.parseName(submission.snapshotName());
-      state.readJobs(JobTable::listJobs).stream()
-          .filter(job ->
-              job.submission().options().getType() == JobType.CHECK && job.listVerdicts().isEmpty())
-          .filter(job -> SeriesName.parseName(job.submission().snapshotName()).hasSameSeries(name))
-          .forEach(this::addMissingVerdicts);
+    if (submission.options().findUnresolvedChange() == null) {
+      return;
+    }
+    SeriesName name = SeriesName.parseName(submission.snapshotName());
+    List<String> userNames = List.of(submission.owner(), state.getAccess(submission).owner());
+    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
+      if (lacksVerdicts(job)
+          && userNames.contains(job.submission().owner())
+          && SeriesName.parseName(job.submission().snapshotName()).hasSameSeries(name)) {
+        try {
+          addMissingVerdicts(job);
+        } catch (KeymineException e) {
+          if (e.getCode() != ErrorCode.STATE_LOST) {
+            throw e;
+          }
+          throw new KeymineException(
+              ErrorCode.CONFLICT,
+              "row_count_change: the report of an earlier check is lost. Pass --previous-snapshot or --previous-rows, or delete job "
+                  + job.getId(),
+              e);
+        }
+      }
     }
   }
 
@@ -114,10 +129,14 @@ record OlderChecks(ClusterState state, TermLog log) {
     return isDone;
   }
 
-  private void addMissingVerdicts(JobRecord job) {
-    if (job.submission().options().getType() == JobType.CHECK
+  private static boolean lacksVerdicts(JobRecord job) {
+    return job.submission().options().getType() == JobType.CHECK
         && job.state() == JobState.COMPLETE
-        && job.listVerdicts().isEmpty()) {
+        && job.listVerdicts().isEmpty();
+  }
+
+  private void addMissingVerdicts(JobRecord job) {
+    if (lacksVerdicts(job)) {
       List<RuleVerdict> verdicts = CheckText.listVerdicts(log.readReport(job));
       log.submitCommand(new Command.AddVerdicts(job.getId(), verdicts));
     }

@@ -16,10 +16,14 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.storage.spi.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads the real keys of snapshots from their finished profiles, for a search for foreign keys. */
 record ProfiledKeys(ClusterState state, ReplicatedStore store) {
@@ -51,7 +55,8 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
     List<JobRecord> selected = new ArrayList<>();
     for (JobRecord profile : profiles) {
       if (getCheckedLevel(profile) >= MIN_COMPOSITE_LEVEL
-          && selected.stream().noneMatch(other -> coversProfile(other, profile))) {
+          && selected.stream()
+              .noneMatch(other -> coversProfile(other, profile, snapshot.schema()))) {
         selected.add(profile);
       }
     }
@@ -59,15 +64,22 @@ record ProfiledKeys(ClusterState state, ReplicatedStore store) {
   }
 
   /** Returns whether {@code job} has searched all candidates of {@code other}. */
-  private static boolean coversProfile(JobRecord job, JobRecord other) {
-    JobOptions options = job.submission().options();
-    JobOptions otherOptions = other.submission().options();
+  private static boolean coversProfile(JobRecord job, JobRecord other, TableSchema schema) {
     return getCheckedLevel(job) >= getCheckedLevel(other)
-        && options.nullsDistinct() == otherOptions.nullsDistinct()
-        && otherOptions.excludedColumns().containsAll(options.excludedColumns())
-        && (options.columns().isEmpty()
-            || (!otherOptions.columns().isEmpty()
-                && options.columns().containsAll(otherOptions.columns())));
+        && job.submission().options().nullsDistinct()
+            == other.submission().options().nullsDistinct()
+        && listColumns(job, schema).containsAll(listColumns(other, schema));
+  }
+
+  private static Set<Integer> listColumns(JobRecord job, TableSchema schema) {
+    IntStream indexes;
+    try {
+      indexes = IntStream.of(job.submission().options().selectColumns(schema));
+    } catch (KeymineException e) {
+      // An earlier release accepted these options, so they may have selected any column.
+      indexes = IntStream.range(0, schema.columns().size());
+    }
+    return indexes.boxed().collect(Collectors.toSet());
   }
 
   private static int getCheckedLevel(JobRecord job) {
