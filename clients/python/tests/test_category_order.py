@@ -74,6 +74,15 @@ def test_refuses_to_order_a_duckdb_enum(client: keymine.Client) -> None:
     assert len(client.violations(relation, ["id"]).fetch_rows(9)) == 3
 
 
+def test_refuses_to_order_a_wide_duckdb_integer(client: keymine.Client) -> None:
+    relation = duckdb.sql("SELECT 1 AS id, unnest([9, 10])::UHUGEINT AS version")
+    with pytest.raises(ValueError, match="cast it to HUGEINT"):
+        client.violations(relation, ["id"], keep_by="version desc")
+    relation = relation.select("id, version::HUGEINT AS version")
+    rows = client.violations(relation, ["id"], keep_by="version desc").fetch_rows(9)
+    assert [row.values["version"] for row in rows if row.keep] == ["10"]
+
+
 def test_refuses_to_order_categories_whose_name_has_a_quote(client: keymine.Client) -> None:
     frame = FRAME.rename(columns={"status": 'a "b" c'})
     with pytest.raises(ValueError, match="has ordered categories"):

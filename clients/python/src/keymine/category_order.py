@@ -16,16 +16,28 @@ def check_category_order(table: object, options: Mapping[str, object]) -> None:
 
     ``table`` is a result of ``open_stream``.
     """
-    for name in _list_reordered_columns(table):
+    _check_unordered(
+        _list_reordered_columns(table),
+        options,
+        "has ordered categories, which {option} would compare by their text;"
+        " use a column of their codes, or list the categories with IN",
+    )
+    if isinstance(table, DuckDbRelation):
+        _check_unordered(
+            duckdb_relations.list_wide_integers(table),
+            options,
+            "is stored as text, which {option} would compare by its bytes; cast it to HUGEINT",
+        )
+
+
+def _check_unordered(names: list[str], options: Mapping[str, object], reason: str) -> None:
+    for name in names:
         # A quoted name doubles its quotes.
         name_pattern = re.escape(name).replace('"', '"+')
         for option, text in _list_texts("", options):
             pattern = _PATTERNS_BY_OPTION.get(option)
             if pattern and re.search(pattern.format(name_pattern), text, re.IGNORECASE):
-                raise ValueError(
-                    f"Column {name!r} has ordered categories, which {option} would compare by"
-                    " their text; use a column of their codes, or list the categories with IN"
-                )
+                raise ValueError(f"Column {name!r} {reason.format(option=option)}")
 
 
 def _list_reordered_columns(table: object) -> list[str]:

@@ -60,6 +60,15 @@ def list_reordered_columns(relation: Any) -> list[str]:
     ]
 
 
+def list_wide_integers(relation: Any) -> list[str]:
+    """Returns the fields that ``create_stream`` converts to text."""
+    return [
+        name
+        for name, field_type in _list_fields(relation)
+        if field_type.id in _WIDE_INTEGER_TYPE_IDS
+    ]
+
+
 def _list_fields(relation: Any) -> Iterator[tuple[str, Any]]:
     return _flatten_structs(zip(relation.columns, relation.types, strict=True))
 
