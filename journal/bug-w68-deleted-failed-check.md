@@ -17,8 +17,10 @@
 **Second find.** A tester of this fix pruned right after the upgrade, which lost the passes and acceptances of 0.3.0 in the same way. The deletion now records those too
 (`StoredChecksTest.keepsAPassOfTheThirdReleaseThatIsDeletedBeforeTheNextCheck`).
 
-**Third find.** The next tester deleted a failed check of 0.3.0 before the first new one. Only its report had the row count of a pruned baseline, so the loss passed. The deletion of any check of 0.3.0 now records
-the baseline that a new check would have taken from the reports (the second case of `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot`). Recording only the deleted job's own baseline was rejected,
-since an old one would then take precedence over the latest failure's. Each such deletion scans the stored checks, as the submission of a check does.
+**Third find.** The next tester deleted a failed check of 0.3.0 before the first new one. Only its report had the row count of a pruned baseline, so the loss passed.
+Our first fix recorded the baseline of the series' latest failure at any deletion, as a pass of the deleted job's user and limits. A fourth tester showed that this, like a first check by another user, hid it from all other users and limits.
+
+Now each failed report gives its own baseline, as a pass of its own user and limits, and its deletion records exactly that. `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot` failed before each fix.
+A check reads those reports until the series has passed their limits again.
 
 **Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.

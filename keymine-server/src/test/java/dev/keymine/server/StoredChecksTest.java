@@ -134,9 +134,18 @@ class StoredChecksTest {
       }
       Path dataRoot = Files.createDirectories(api.getCluster().getDataRoot("worker-0"));
       Files.writeString(dataRoot.resolve("table.csv"), "id,note\n" + "1,x\n".repeat(70));
+      String body = "{'name': '%s', 'path': 'table.csv', 'expect_shards': 1}";
+      // Without an approval of the deleted snapshot, the series would start from this one.
+      TestApi.requireBody(
+          api.sendJson("POST", "/snapshots", body.formatted("shipments-2026-12-31"), token));
+      String otherUser =
+          TestApi.requireBody(
+              api.sendJson("POST", "/users", "{'name': 'ben', 'admin': true}", token));
+      String otherToken = TestApi.MAPPER.readTree(otherUser).get("token").asText();
       for (String name : List.of("shipments-2027-01-03", "shipments-2027-01-04")) {
-        String body = "{'name': '%s', 'path': 'table.csv', 'expect_shards': 1}".formatted(name);
-        TestApi.requireBody(api.sendJson("POST", "/snapshots", body, token));
+        TestApi.requireBody(api.sendJson("POST", "/snapshots", body.formatted(name), token));
+        assertThat(findPreviousSnapshot(api, name, "10%", otherToken))
+            .isEqualTo("shipments-2027-01-01");
         assertThat(findPreviousSnapshot(api, name, "10%", token)).isEqualTo("shipments-2027-01-01");
         deleteFailedChecks(api, token);
       }

@@ -36,6 +36,9 @@ public final class BaselineSelector {
   /** What the Python client names the snapshot that it creates for a single job. */
   private static final Pattern TEMPORARY_NAME = Pattern.compile("python-[0-9a-f]{12}");
 
+  /** Starts the id of a snapshot that is known only from a report. */
+  private static final String LOST_ID_PREFIX = "previous-";
+
   private final ClusterState state;
   private final TermLog log;
   private final User user;
@@ -68,9 +71,7 @@ public final class BaselineSelector {
   }
 
   /**
-   * If {@code job} is a check of release 0.3.0, returns the baseline of its series that only a
-   * report of that release names. Deleting the job would otherwise lose it, or put an older pass
-   * before it.
+   * If {@code job} is a failure of release 0.3.0, returns the baseline that only its report names.
    */
   public static @Nullable Member findUnrecordedBaseline(
       ClusterState state, TermLog log, JobRecord job) {
@@ -84,7 +85,9 @@ public final class BaselineSelector {
         new Member(check.snapshotId(), check.snapshotName(), 0, 0, state.getAccess(check));
     User owner = new User(check.owner(), false, false, List.of(), false);
     BaselineSelector selector = new BaselineSelector(state, log, owner, rule, snapshot);
-    return selector.findBaselineOfOlderFailure(selector.readSeries());
+    return selector.isOlderFailureOfSeries(job)
+        ? selector.findLostBaseline(job, selector.readSeries())
+        : null;
   }
 
   private RowCountBaseline createBaseline() {
@@ -129,15 +132,16 @@ public final class BaselineSelector {
         .anyMatch(current.id()::equals)) {
       return current;
     }
-    Member lost = findBaselineOfOlderFailure(series);
-    if (lost != null) {
-      approvals.add(Approval.ofPass(lost.id(), user.name(), rule));
+    List<Member> members = new ArrayList<>();
+    for (JobRecord failure : listOlderFailures(series)) {
+      Member lost = findLostBaseline(failure, series);
+      if (lost != null) {
+        members.add(lost);
+        approvals.add(Approval.ofBaseline(lost.id(), failure));
+      }
     }
-    List<Member> earlier =
-        listEarlierSnapshots(
-            Stream.concat(Stream.ofNullable(lost), series.members.stream()).toList(),
-            approvals,
-            series.rejectedIds);
+    members.addAll(series.members);
+    List<Member> earlier = listEarlierSnapshots(members, approvals, series.rejectedIds);
     checkUnambiguous(series.members, earlier.isEmpty());
     return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series.failedIds);
   }
@@ -291,30 +295,48 @@ public final class BaselineSelector {
   }
 
   /**
-   * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one against which the series last
-   * broke the rule under that release, from the check's report, unless {@code series} has it, or an
-   * earlier snapshot with a recorded approval.
+   * Returns the checks in which the series broke the rule under release 0.3.0, the user's own last.
+   * Omits those whose limits the series has passed since, so that their reports are not needed.
    */
-  private @Nullable Member findBaselineOfOlderFailure(Series series) {
+  private List<JobRecord> listOlderFailures(Series series) {
     List<Member> earlier =
         listEarlierSnapshots(series.members, series.approvals, series.rejectedIds);
-    if (findLastIndex(earlier, series.recorded, _ -> true) >= 0) {
-      return null;
-    }
-    JobRecord failure =
-        series.checks.stream()
-            .filter(this::isOlderFailureOfSeries)
-            .max(Comparator.comparingLong(JobRecord::finishTimeMillis))
-            .orElse(null);
-    if (failure == null) {
-      return null;
-    }
+    Predicate<JobRecord> isUnresolved =
+        failure -> {
+          int index =
+              findLastIndex(
+                  earlier,
+                  series.approvals,
+                  each ->
+                      isAcceptance(each)
+                          || each.equals(Approval.ofBaseline(each.snapshotId(), failure)));
+          SeriesName failedName = SeriesName.parseName(failure.submission().snapshotName());
+          return index < 0
+              || SeriesName.parseName(earlier.get(index).name()).compareVersions(failedName) < 0;
+        };
+    return series.checks.stream()
+        .filter(this::isOlderFailureOfSeries)
+        .filter(isUnresolved)
+        .sorted(
+            Comparator.comparing((JobRecord job) -> job.submission().owner().equals(user.name()))
+                .thenComparingLong(JobRecord::finishTimeMillis))
+        .toList();
+  }
+
+  /**
+   * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one that {@code failure} compared
+   * with, from its report, unless {@code series} has that snapshot.
+   */
+  private @Nullable Member findLostBaseline(JobRecord failure, Series series) {
     for (JsonObject check : log.readReport(failure).getObjects("checks")) {
       String previousName = check.findString("previous_snapshot");
       if (previousName != null
-          && series.members.stream().map(Member::name).noneMatch(previousName::equals)) {
+          && series.members.stream()
+              .filter(member -> !member.id().startsWith(LOST_ID_PREFIX))
+              .map(Member::name)
+              .noneMatch(previousName::equals)) {
         return Member.ofUnrecorded(
-            new SnapshotBinding(previousName, "previous-" + failure.getId()),
+            new SnapshotBinding(previousName, LOST_ID_PREFIX + failure.getId()),
             check.getLong("previous_row_count"),
             current.access().owner(),
             failure.submission().owner());

@@ -65,6 +65,15 @@ public final class SeriesHistory {
       return new Approval(snapshotId, userName, rule.maxDecrease(), rule.maxIncrease());
     }
 
+    /** The baseline of {@code check} counts as a pass of that check's user and limits. */
+    static Approval ofBaseline(String snapshotId, JobRecord check) {
+      JobSubmission submission = check.submission();
+      return ofPass(
+          snapshotId,
+          submission.owner(),
+          Objects.requireNonNull(submission.options().findRowCountChange()));
+    }
+
     static Approval ofAcceptance(String snapshotId, String userName) {
       return new Approval(snapshotId, userName, null, null);
     }
@@ -204,8 +213,7 @@ public final class SeriesHistory {
       return;
     }
     if (baseline != null) {
-      RowCountChange rule = Objects.requireNonNull(job.submission().options().findRowCountChange());
-      addApproval(Approval.ofPass(baseline.id, job.submission().owner(), rule));
+      addApproval(Approval.ofBaseline(baseline.id, job));
       addDeletedSnapshot(baseline);
     }
     Rejection rejection = Rejection.findRejection(job);
