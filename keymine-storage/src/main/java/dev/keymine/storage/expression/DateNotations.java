@@ -1,5 +1,6 @@
 package dev.keymine.storage.expression;
 
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class DateNotations {
   public static final String CONFLICT_MESSAGE =
       "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day";
+  public static final String NUMERIC_CONFLICT_MESSAGE =
+      "dates are compared as numbers only in one notation; write the literal with as many digits as the values";
 
   private static final String YEAR = "(?:19|20)\\d\\d";
   private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
@@ -34,7 +37,47 @@ public final class DateNotations {
           TextNotations.MONTH + "\\W{0,2}(?:\\d\\d?\\W{1,2})?" + YEAR + "(?!\\d)",
           YEAR + "\\W?" + TextNotations.MONTH + "(?:\\W?\\d\\d?)?(?!\\w)");
 
+  private static final Pattern NUMERIC_DATE =
+      Pattern.compile(YEAR + "(?:0[1-9]|1[0-2])(?:[0-3]\\d(?:\\d\\d){0,3})?");
+
+  /** Matches a word of a name in snake case or camel case. */
+  private static final Pattern DATE_COLUMN_NAME =
+      Pattern.compile(
+          "(?:(?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))"
+              + "(?i:d[st]|ts|date(?:time|hour)?|time(?:stamp)?|(?:year)?month|day|hour|period|y+m+d*h*)"
+              + "(?:(?![A-Za-z])|(?<=[a-z])(?=[A-Z]))");
+
+  /** The time of day after a date: T10-00-00, _9, _0930 or 1:00 PM. */
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile(
+          "[-T_ /.]?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?(?:(?:[-:_.m]|(?=\\d\\d))(\\d\\d?))?"
+              + "(?: ?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
+          Pattern.CASE_INSENSITIVE);
+
+  /** Numbers that stand for a missing date, and sort before or after all dates as text too. */
+  private static final Pattern SENTINEL = Pattern.compile("0+|-\\d{1,4}|9{4,}");
+
   private DateNotations() {}
+
+  /**
+   * Returns the test for a value on which {@code operator} has different results as a number and as
+   * a date, such as 20261231 with the {@code literal} 202701. Returns null unless {@code literal}
+   * is a date and {@code columnName} names one, since ids may have the same digits.
+   */
+  public static @Nullable Predicate<String> createNumericConflictTest(
+      String columnName, String literal, IntPredicate operator) {
+    if (!NUMERIC_DATE.matcher(literal).matches() || !DATE_COLUMN_NAME.matcher(columnName).find()) {
+      return null;
+    }
+    return value -> {
+      if (value.length() == literal.length() || !NUMERIC_DATE.matcher(value).matches()) {
+        return false;
+      }
+      boolean overlaps = value.startsWith(literal) || literal.startsWith(value);
+      return operator.test(overlaps ? 0 : value.compareTo(literal))
+          != operator.test(value.length() - literal.length());
+    };
+  }
 
   /**
    * Returns the test for a value that must not be compared with {@code literal} as text, or null if
@@ -51,6 +94,7 @@ public final class DateNotations {
     boolean rejectsQuantities =
         !isNumber && (isOrdering || ValueOrder.parseEpochSeconds(literal) != null);
     String unpaddedLiteral = removePadding(literal);
+    Predicate<String> timeConflictTest = createTimeConflictTest(literal, isOrdering);
     return value -> {
       if (isNumber && ValueOrder.isNumber(value)) {
         return false;
@@ -60,15 +104,70 @@ public final class DateNotations {
       if (notation == null) {
         // 270107 and 1799280000 may be dates too, but "unknown" is not.
         return rejectsQuantities
+            && (isOrdering || value.length() >= 4)
+            && !SENTINEL.matcher(value).matches()
             && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
       }
       if (!notation.startsWith(literalNotation) && !literalNotation.startsWith(notation)) {
+        // A quarter or a week equals no period of another length, in any notation.
+        return isOrdering
+            || getPeriodDesignator(notation).equalsIgnoreCase(getPeriodDesignator(literalNotation));
+      }
+      if (timeConflictTest.test(value)) {
         return true;
       }
       return isOrdering
           ? !isByteOrdered(notation)
           : !value.equals(literal) && removePadding(value).equalsIgnoreCase(unpaddedLiteral);
     };
+  }
+
+  /** Tests for a time on the day of {@code literal} that compares differently as text. */
+  private static Predicate<String> createTimeConflictTest(String literal, boolean isOrdering) {
+    Timestamp bound = parseTimestamp(literal);
+    if (bound == null) {
+      return _ -> false;
+    }
+    return value -> {
+      Timestamp timestamp = value.startsWith(bound.date()) ? parseTimestamp(value) : null;
+      if (timestamp == null || !timestamp.date().equals(bound.date())) {
+        return false;
+      }
+      int sign = Integer.signum(timestamp.packedTime() - bound.packedTime());
+      return sign == 0
+          ? !timestamp.time().startsWith(bound.time()) && !bound.time().startsWith(timestamp.time())
+          : isOrdering && sign != Integer.signum(value.compareTo(literal));
+    };
+  }
+
+  /** {@code packedTime} has the decimal digits HHMMSS. */
+  private record Timestamp(String date, String time, int packedTime) {}
+
+  /** Returns null unless {@code text} starts with a date and a time of day. */
+  private static @Nullable Timestamp parseTimestamp(String text) {
+    Matcher date = DATE.matcher(text);
+    Matcher time = TIME_OF_DAY.matcher(text);
+    if (!date.lookingAt() || !time.region(date.end(), text.length()).lookingAt()) {
+      return null;
+    }
+    int hour = parseField(time, 1);
+    if (time.group(4) != null) {
+      hour = hour % 12 + (time.group(4).equalsIgnoreCase("p") ? 12 : 0);
+    }
+    return new Timestamp(
+        date.group(),
+        time.group(),
+        hour * 10_000 + parseField(time, 2) * 100 + parseField(time, 3));
+  }
+
+  private static int parseField(Matcher time, int groupIndex) {
+    String digits = time.group(groupIndex);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  /** Returns Q for the {@code notation} of a quarter, W for a week, and otherwise no character. */
+  private static String getPeriodDesignator(String notation) {
+    return notation.replaceAll("[^QqWw]", "");
   }
 
   /** Avoids the regular expressions if {@code value} has its digits where {@code literal} does. */

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Condition} on the rows of a table. Thread-safe. */
 public final class RowCondition {
@@ -148,7 +149,12 @@ public final class RowCondition {
     }
     if (test.literalType().equals("int64") || (ordersUntypedText && ValueOrder.isNumber(literal))) {
       BigDecimal bound = new BigDecimal(literal);
-      return value -> new BigDecimal(decodeText(value)).compareTo(bound);
+      Predicate<String> conflictTest =
+          DateNotations.createNumericConflictTest(test.columnName(), literal, test.operator());
+      return value -> {
+        checkNotation(test, value, conflictTest, DateNotations.NUMERIC_CONFLICT_MESSAGE);
+        return new BigDecimal(decodeText(value)).compareTo(bound);
+      };
     }
     byte[] text = literal.getBytes(StandardCharsets.UTF_8);
     BigDecimal time = untyped ? ValueOrder.parseEpochSeconds(literal) : null;
@@ -156,15 +162,23 @@ public final class RowCondition {
       Predicate<String> conflictTest =
           untyped || isOrdering ? DateNotations.createConflictTest(literal, isOrdering) : null;
       return value -> {
-        if (conflictTest != null && conflictTest.test(decodeText(value))) {
-          throw createError(
-              "cannot compare a value of '%s' with '%s': %s"
-                  .formatted(test.columnName(), literal, DateNotations.CONFLICT_MESSAGE));
-        }
+        checkNotation(test, value, conflictTest, DateNotations.CONFLICT_MESSAGE);
         return Arrays.compareUnsigned(value, text);
       };
     }
     return value -> parseTime(decodeText(value)).compareTo(time);
+  }
+
+  private static void checkNotation(
+      Condition.LiteralTest test,
+      byte[] value,
+      @Nullable Predicate<String> conflictTest,
+      String cause) {
+    if (conflictTest != null && conflictTest.test(decodeText(value))) {
+      throw createError(
+          "cannot compare a value of '%s' with '%s': %s"
+              .formatted(test.columnName(), test.literal(), cause));
+    }
   }
 
   private static Function<RowBatch, BitSet> createSelector(

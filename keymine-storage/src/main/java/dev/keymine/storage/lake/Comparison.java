@@ -40,6 +40,13 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
   }
 
   private boolean acceptsTyped(String type, String text) {
+    Predicate<String> conflictTest =
+        type.equals("int64")
+            ? DateNotations.createNumericConflictTest(columnName, literal, operator)
+            : null;
+    if (conflictTest != null && conflictTest.test(text)) {
+      throw createError(text, DateNotations.NUMERIC_CONFLICT_MESSAGE);
+    }
     return operator.test(ColumnConstant.compareTexts(type, text, literal));
   }
 

@@ -277,6 +277,15 @@ class ExpressionTest {
     assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
   }
 
+  @Test
+  void refusesToCompareCompactDatesOfDifferentLengthsAsNumbers() throws IOException {
+    Path file = Files.writeString(directory.resolve("compact.csv"), "id,day\n20261231,20261231\n");
+    assertThat(selectRows(file, "id >= 202701")).containsExactly(0);
+    assertThatThrownBy(() -> selectRows(file, "day >= 202701"))
+        .hasMessageContaining("notation")
+        .hasMessageNotContaining("20261231");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "id,", "id descending", "last change", "absent"})
   void refusesAMalformedOrdering(String ordering) {

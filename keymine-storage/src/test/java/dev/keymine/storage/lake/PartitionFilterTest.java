@@ -3,6 +3,7 @@ package dev.keymine.storage.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keymine.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,17 @@ class PartitionFilterTest {
         "2027-01-07|dt != '20270107'",
         "2027-01-07|dt NOT IN ('2027/01/07')",
         "2027-03|dt < '2027/02'",
+        "2027Q1|dt != '2027-Q1'",
+        "2027-01|dt >= '2027-Q1'",
+        "2027010510|dt >= 20270107",
+        "2027010710|dt != 20270107",
+        "20261231|dt >= 202701",
+        "202702|dt >= 20270107",
+        "2027-01-05T10-00-00|dt >= '2027-01-05 11:00'",
+        "2027-01-05T10-00-00|dt != '2027-01-05 10:00'",
+        "2027-01-05 01:00 PM|dt >= '2027-01-05 11:00 AM'",
+        "20270107_9|dt >= '20270107_10'",
+        "20270107_930|dt >= '20270107_1000'",
         "20270105|dt >= '2027/01/07'",
         "31-12-2026|dt >= '07-01-2027'"
       })
@@ -151,6 +163,16 @@ class PartitionFilterTest {
         "2027-01-08_9f3c|dt >= '2027-01-07' AND dt != '2027-01-08_ab12'",
         "31-12-2026|dt = '31-12-2026' AND dt != '7-1-2027'",
         "unknown|dt != '2027-01-07'",
+        "0|dt != '2027-01-07' AND dt < '2027-01-07'",
+        "-1|dt != '2027-01-07' AND dt < '2027-01-07'",
+        "99999999|dt != '2027-01-07' AND dt > '2027-01-07'",
+        "1|dt != '2027-01-07'",
+        "2027-01|dt != '2027-Q1' AND dt != '2027-W01'",
+        "2027-Q1|dt = '2027-Q1' AND dt != '2027-01' AND dt != '2027-W01'",
+        "2027010810|dt >= 20270107 AND dt != 20270107 AND dt > 5",
+        "20270108_9|dt >= '20270107_10' AND dt != '20270108_10' AND dt > '20270108_8'",
+        "2027-01-05T10-00-00|dt >= '2027-01-05T10' AND dt < '2027-01-05T11-00-00'",
+        "26.12.31|dt < '27.01.07'",
         "0000-00-00|dt < '2027-01-07'",
         "1234-567|dt != '1234-05'",
         "1.10.12|dt != '1.2.10'"
@@ -159,6 +181,40 @@ class PartitionFilterTest {
     PartitionFilter.Partition partition =
         _ -> new PartitionFilter.Value(PartitionFilter.Value.UNTYPED, text);
     assertThat(new PartitionFilter(where).acceptsFile("f", partition)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id", "candidate", "update_id"})
+  void comparesIdsThatResembleDatesAsNumbers(String columnName) {
+    assertThat(acceptsDirectory("20100101", columnName + " >= 202701")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATE", "event_date", "eventDate", "date_key", "yyyymmdd"})
+  void detectsADateColumnByItsName(String columnName) {
+    assertThatThrownBy(() -> acceptsDirectory("20100101", columnName + " >= 202701"))
+        .hasMessageContaining("notation");
+  }
+
+  /** The values may also be ids. */
+  @Test
+  @ExpectedFailure(bug = "W87", message = "to raise a throwable")
+  void refusesCompactDatesOfDifferentLengthsInAnyColumn() {
+    assertThatThrownBy(() -> acceptsDirectory("20261231", "batch >= 202701"))
+        .hasMessageContaining("notation");
+  }
+
+  /** The values may also be versions, or dates that start with the year. */
+  @Test
+  @ExpectedFailure(bug = "W87", message = "to raise a throwable")
+  void refusesToOrderDottedDatesWithTwoDigitYears() {
+    assertThatThrownBy(() -> acceptsDirectory("31.12.26", "dt >= '07.01.27'"))
+        .hasMessageContaining("notation");
+  }
+
+  private static boolean acceptsDirectory(String text, String where) {
+    return new PartitionFilter(where)
+        .acceptsFile("f", _ -> new PartitionFilter.Value(PartitionFilter.Value.UNTYPED, text));
   }
 
   @Test
