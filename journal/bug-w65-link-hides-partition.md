@@ -54,9 +54,26 @@ The filter only decides refusals: an ambiguous file that it excludes under both 
 **Rejected.** Testing every `name=value` directory against the real path. No path passes if the file lies on another disk.
 Taking every link between sibling partitions for an alias. `day=2 -> day=1` may be an unchanged day, so a link whose value has a digit is no alias.
 
-**Test.** `TableLayoutTest.ignoresTheAliasesOfAPartition` compares the rows of 12 layouts, in both orders of names, with and without filters; 11 failed before the fix.
+**Test.** `PartitionAliasTest.ignoresTheAliasesOfAPartition` compares the rows of 12 layouts, in both orders of names, with and without filters; 11 failed before the fix.
 All 7 cases of `refusesAFileWithAmbiguousPartitionValues` failed. The tester's script passes.
 
 **Cost.** Ambiguous layouts that were read under one of their paths are refused, also with `--no-partition-columns`. The links of a file are resolved once more if its paths differ in their values; not timed.
 
 **What remains.** `region=west -> region=eu` cannot be told from `region=default -> region=eu`, and is an alias.
+
+## Two layouts that this rule refused
+
+**Found by** an independent tester of the fix.
+
+**How they showed.** `day=2 -> ../disk/day=2` beside `day=latest -> ../disk/day=2`, which `ln -sr` writes, was refused. So was `day=3 -> day=2` with `--no-partition-columns`.
+
+**Cause.** `removeAliases` compared link targets only with a partition's own directory entry. `PathAliasResolver` never read the `partitionColumns` option.
+
+**Fix.** A link target that has the partition's name is that partition too. A path that resolves through another joins its shard if their values are equal in the columns that the option names.
+
+**Rejected.** Accepting a target of any name: `day=1 -> disk` and `day=latest -> disk` do not show which is the alias.
+One shard for each file without partition columns: it would drop the rows of [W85](bug-w85-partitions-share-link-target.md) again.
+
+**Test.** `PartitionAliasTest.ignoresAnAliasToTheTargetOfALinkedPartition` and `readsALinkedPartitionOnceWithoutPartitionColumns` failed in all five cases before the fix. The tester's cases pass.
+
+**Cost.** The links of each partition directory above a file with differing paths are listed once; not timed.

@@ -8,6 +8,6 @@
 
 **Fix.** A path with only some of another's partition values is an alias, by [the rule for all links](bug-w65-link-hides-partition.md).
 
-**Test.** The three `current` layouts of `TableLayoutTest.ignoresTheAliasesOfAPartition` failed before the fix. The tester's case passes.
+**Test.** The three `current` layouts of `PartitionAliasTest.ignoresTheAliasesOfAPartition` failed before the fix. The tester's case passes.
 
 **Cost.** None beyond that of the rule.

@@ -11,6 +11,24 @@ The check that a manifest lists no file twice uses the same rule, since `profile
 
 **Rejected.** Refusing the layout: any two equal files would make such a store unreadable. A first version accepted a file in a manifest once for each set of partition values, which would have counted `day=2` and its alias twice.
 
-**Test.** `TableLayoutTest.readsASharedLinkTargetInEachPartition` failed before the fix. `acceptsOneFileInAManifestOnlyThroughTheLinksOfDifferentPartitions` covers a cluster. The tester's case passes.
+**Test.** `PartitionAliasTest.readsASharedLinkTargetInEachPartition` failed before the fix. `acceptsOneFileInAManifestOnlyThroughTheLinksOfDifferentPartitions` covers a cluster. The tester's case passes.
 
 **Cost.** Such a table has more shards than before, so its `--expect-shards` changes.
+
+## A regression: `day=latest` as a directory of file links
+
+**Found by** an independent tester of the fix.
+
+**How it showed.** `day=2/a.csv` and `day=latest/a.csv` linked to one file. Its rows counted twice, and the key `id` was lost.
+
+**Cause.** A value without a digit marked an alias only on a link to a directory.
+
+**Fix.** The table is refused if the selected shards of one file have, in one column, a value that starts like `2` or `v2` and one without a digit that is not NULL.
+
+**Rejected.** Ignoring the second path: `day=unknown` may be a partition with the same rows.
+
+**Test.** Both cases of `PartitionAliasTest.refusesADirectoryOfFileLinksThatMayBeAnAlias` failed before the fix. The tester's case is refused.
+
+**Cost.** A content-addressed store in which `day=unknown` and `day=2` share a file is refused.
+
+**What remains.** `build=latest/a.csv` beside `build=abc1/a.csv` cannot be told from `region=eu` beside `region=us1`, and is a second shard.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns that Hive-style {@code name=value} directories hold. */
 public final class PartitionDirectories {
-  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern ESCAPED_BYTE = Pattern.compile("%(\\p{XDigit}{2})");
 
   private PartitionDirectories() {}

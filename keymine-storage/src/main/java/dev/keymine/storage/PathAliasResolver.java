@@ -24,9 +24,11 @@ public final class PathAliasResolver {
   /** Unlike {@code day=latest}, a link {@code day=2} may be a partition with unchanged rows. */
   private static final Pattern NON_ALIAS_NAME = Pattern.compile("[^=]+=.*\\d.*|\\.\\.?");
 
+  private static final Pattern NUMBERED_NAME = Pattern.compile("[^=]+=[vV]?\\d.*");
+
   private final DataRoot root;
   private final TableOptions options;
-  private final Map<Path, List<Path>> aliasTargetsByDirectory = new HashMap<>();
+  private final Map<Path, List<Path>> locationsByDirectory = new HashMap<>();
   private final Map<Path, Path> realPathsByDirectory = new HashMap<>();
 
   public PathAliasResolver(DataRoot root, TableOptions options) {
@@ -68,17 +70,21 @@ public final class PathAliasResolver {
         shard = targets.isEmpty() ? candidates.getFirst() : targets.getFirst();
       } else {
         for (String target : targets) {
-          if (!target.equals(shard)) {
-            checkBothExcluded(path, target);
-          }
+          checkBothExcluded(path, target);
         }
         if (!listColumnNames(path).equals(listColumnNames(candidates.getFirst()))) {
           checkBothExcluded(path, candidates.getFirst());
         }
       }
+      for (String target : targets) {
+        if (hasEqualColumnValues(shard, target)) {
+          shard = target;
+        }
+      }
       pathsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(path);
     }
     pathsByShard.values().forEach(this::checkFilter);
+    checkNoAliasShard(pathsByShard.keySet());
     return pathsByShard;
   }
 
@@ -91,17 +97,18 @@ public final class PathAliasResolver {
     for (String path : paths) {
       listAncestors(path).stream()
           .filter(directory -> directory.getFileName().toString().indexOf('=') > 0)
-          .forEach(directory -> partitionEntries.add(resolveEntry(directory)));
+          // A partition that was moved to another disk keeps its name there.
+          .flatMap(directory ->
+              listLocations(directory).stream()
+                  .filter(location -> location.endsWith(directory.getFileName())))
+          .forEach(partitionEntries::add);
     }
     Predicate<String> isAlias =
         path ->
             PartitionDirectories.parsePartition(path).values().stream()
                     .anyMatch(values -> values.size() > 1)
                 || listAncestors(path).stream()
-                    .flatMap(directory ->
-                        aliasTargetsByDirectory
-                            .computeIfAbsent(directory, this::listAliasTargets)
-                            .stream())
+                    .flatMap(directory -> listAliasTargets(directory).stream())
                     .anyMatch(partitionEntries::contains);
     List<String> remainingPaths = paths.stream().filter(isAlias.negate()).toList();
     return remainingPaths.isEmpty() ? paths : remainingPaths;
@@ -112,10 +119,16 @@ public final class PathAliasResolver {
     Path name = directory.getFileName();
     return NON_ALIAS_NAME.matcher(name.toString()).matches()
         ? List.of()
-        : root.listLocations(directory.toString()).stream()
-            .map(location -> Path.of(location.path()))
-            .filter(target -> !target.endsWith(name))
-            .toList();
+        : listLocations(directory).stream().filter(target -> !target.endsWith(name)).toList();
+  }
+
+  private List<Path> listLocations(Path directory) {
+    return locationsByDirectory.computeIfAbsent(
+        directory,
+        _ ->
+            root.listLocations(directory.toString()).stream()
+                .map(location -> Path.of(location.path()))
+                .toList());
   }
 
   /** Removes the paths whose partition values are a proper subset of those of another path. */
@@ -138,12 +151,56 @@ public final class PathAliasResolver {
 
   /** Refuses two paths with conflicting partition values, unless the filter excludes both. */
   private void checkBothExcluded(String path, String otherPath) {
-    if (!hasFilterResult(path, false) || !hasFilterResult(otherPath, false)) {
-      throw InputErrors.createInvalidInput(
-          path,
-          "its partition values differ from those of %s, which is the same file; pass a pattern that matches only one of the paths, or replace the symbolic link with a copy if both partitions have these rows"
-              .formatted(otherPath));
+    if (!hasEqualColumnValues(path, otherPath)
+        && (!hasFilterResult(path, false) || !hasFilterResult(otherPath, false))) {
+      throw createAmbiguityError(path, otherPath);
     }
+  }
+
+  /** Refuses to read one file both as {@code day=2} and as {@code day=latest}. */
+  private void checkNoAliasShard(Set<String> shards) {
+    Map<String, String> numberedPathsByColumn = new HashMap<>();
+    Map<String, String> aliasPathsByColumn = new LinkedHashMap<>();
+    for (String path : shards) {
+      if (hasFilterResult(path, false)) {
+        continue;
+      }
+      PartitionDirectories.parsePartition(path)
+          .forEach((columnName, directories) -> {
+            for (String directory : directories) {
+              if (NUMBERED_NAME.matcher(directory).matches()) {
+                numberedPathsByColumn.putIfAbsent(columnName, path);
+              } else if (!NON_ALIAS_NAME.matcher(directory).matches()
+                  && !directory.endsWith("=" + PartitionDirectories.NULL_VALUE)) {
+                aliasPathsByColumn.putIfAbsent(columnName, path);
+              }
+            }
+          });
+    }
+    aliasPathsByColumn.forEach((columnName, path) -> {
+      String numberedPath = numberedPathsByColumn.get(columnName);
+      if (numberedPath != null && !numberedPath.equals(path)) {
+        throw createAmbiguityError(path, numberedPath);
+      }
+    });
+  }
+
+  private static KeymineException createAmbiguityError(String path, String otherPath) {
+    return InputErrors.createInvalidInput(
+        path,
+        "its partition values differ from those of %s, which is the same file; pass a pattern that matches only one of the paths, or replace the symbolic link with a copy if both partitions have these rows"
+            .formatted(otherPath));
+  }
+
+  /** Compares the directories that {@code options.partitionColumns()} makes columns. */
+  private boolean hasEqualColumnValues(String path, String otherPath) {
+    Map<String, Set<String>> partition = PartitionDirectories.parsePartition(path);
+    Map<String, Set<String>> otherPartition = PartitionDirectories.parsePartition(otherPath);
+    List<String> columnNames = options.partitionColumns();
+    return columnNames == null
+        ? partition.equals(otherPartition)
+        : columnNames.stream()
+            .allMatch(name -> Objects.equals(partition.get(name), otherPartition.get(name)));
   }
 
   private void checkFilter(List<String> paths) {
