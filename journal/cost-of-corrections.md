@@ -9,10 +9,12 @@ current figures.
 | 62b87135 | Yes | 7.61 (7.50-8.26), 8.19 (7.88-8.21) | 8.77 (8.56-9.06), 9.61 (9.39-9.85) |
 | 307ee3cc | Yes | 9.67 (9.31-9.86), 9.59 (9.50-9.64) | 10.44 (10.33-10.45), 10.96 (10.70-11.27) |
 | caeceda5 | Yes | 8.63 (8.47-8.71), 9.92 (9.68-10.04) | 9.50 (9.40-9.66), 11.12 (10.97-11.56) |
+| 0e561284 | Yes | 9.30 (9.00-9.45), 8.48 (8.30-8.87) | 10.38 (9.97-10.66), 9.75 (9.43-9.95) |
 
 Times are seconds, and each row ran on another machine of the same type. The first row's tables were written by a separate copy of the generator, with the same seeds.
 
 The fixes of the search add no time that this comparison can show. The rest was not divided among the fixes; the likeliest cause is [W30](bug-w30-shapes-of-changed-file.md), for which a snapshot reads its largest local shard twice.
-Why the ratio varies between the rows was not examined. The last build adds the fixes of H32, H36 and W64, which are on a job's path.
+Why the ratio varies between the rows was not examined. Build caeceda5 adds the fixes of H32, H36 and W64, which are on a job's path.
+No fix after it was meant to save time, so the last row more likely shows the variation between machines than a gain.
 
 Not timed: next-night jobs, S3, and the additional sync of each Raft commit.
