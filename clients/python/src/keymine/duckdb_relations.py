@@ -30,11 +30,17 @@ def _format_stream_type(field_type: Any) -> str:
     """Returns the SQL of ``field_type``, with text in place of each wide integer."""
     if field_type.id == "struct":
         fields = (
-            f"{_quote_name(name or f'v{number}')} {_format_stream_type(child)}"
-            for number, (name, child) in enumerate(field_type.children, 1)
+            f"{_quote_name(name)} {_format_stream_type(child)}"
+            for name, child in _list_children(field_type)
         )
         return f"STRUCT({', '.join(fields)})"
     return "VARCHAR" if field_type.id in _WIDE_INTEGER_TYPE_IDS else str(field_type)
+
+
+def _list_children(struct_type: Any) -> Iterator[tuple[str, Any]]:
+    """Names the fields of an unnamed struct ``v1``, ``v2`` and so on."""
+    for number, (name, child) in enumerate(struct_type.children, 1):
+        yield name or f"v{number}", child
 
 
 def _quote_name(name: str) -> str:
@@ -76,6 +82,6 @@ def _list_fields(relation: Any) -> Iterator[tuple[str, Any]]:
 def _flatten_structs(fields: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
     for name, field_type in fields:
         if field_type.id == "struct":
-            yield from _flatten_structs(field_type.children)
+            yield from _flatten_structs(_list_children(field_type))
         else:
             yield name, field_type

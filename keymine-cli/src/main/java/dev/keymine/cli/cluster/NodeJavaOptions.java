@@ -41,10 +41,7 @@ final class NodeJavaOptions {
     return options;
   }
 
-  /**
-   * Returns by how much a small worker's heap may grow while it leads a job or an encoding. The
-   * serial collector enlarges a heap only for live objects, so the other workers do not use it.
-   */
+  /** Returns by how much a small worker's heap may grow, so that it can lead a job. */
   static long computePeerHeapBytes(ClusterSettings settings) {
     long maxBytes = Math.max(0, SMALL_HEAP_BYTES - settings.computeWorkerHeapBytes());
     return Math.min(maxBytes, HEAP_BYTES_PER_PEER * settings.workerCount()) >> 20 << 20;
