@@ -35,3 +35,6 @@ A time on the literal's day is refused if it compares differently as text. So ar
 **Cost.** Values on the literal's day are parsed if the literal has a time; not timed.
 
 **What remains.** `batch >= 202701` selects `20261231`, which may be an id. `dt >= '07.01.27'` selects `31.12.26`, which may be a version or 26 December 2031. `PartitionFilterTest` has an expected failure for each.
+
+**Equal times.** A further tester showed that `>= '20270107_1000'` omitted `20270107_10`, that a fraction hid `PM`, and that equal times were refused where text gave the right result.
+An ordering of equal times is now refused exactly if text changes its outcome. Five new cases of `PartitionFilterTest` failed before. A bare year, as in `dt >= 2027`, and Unix times are still compared as numbers.

@@ -1,5 +1,7 @@
 package dev.keymine.storage.expression;
 
+import java.math.BigDecimal;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -50,8 +52,8 @@ public final class DateNotations {
   /** The time of day after a date: T10-00-00, _9, _0930 or 1:00 PM. */
   private static final Pattern TIME_OF_DAY =
       Pattern.compile(
-          "[-T_ /.]?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?(?:(?:[-:_.m]|(?=\\d\\d))(\\d\\d?))?"
-              + "(?: ?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
+          "[-T_ /.]?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?(?:(?:[-:_.m]|(?=\\d\\d))(\\d\\d?)"
+              + "(?:[.,](\\d+))?)?(?: ?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
           Pattern.CASE_INSENSITIVE);
 
   /** Numbers that stand for a missing date, and sort before or after all dates as text too. */
@@ -85,7 +87,8 @@ public final class DateNotations {
    *
    * @param isOrdering whether the operator is neither equality nor inequality
    */
-  public static @Nullable Predicate<String> createConflictTest(String literal, boolean isOrdering) {
+  public static @Nullable Predicate<String> createConflictTest(
+      String literal, IntPredicate operator, boolean isOrdering) {
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
       return null;
@@ -94,7 +97,7 @@ public final class DateNotations {
     boolean rejectsQuantities =
         !isNumber && (isOrdering || ValueOrder.parseEpochSeconds(literal) != null);
     String unpaddedLiteral = removePadding(literal);
-    Predicate<String> timeConflictTest = createTimeConflictTest(literal, isOrdering);
+    Predicate<String> timeConflictTest = createTimeConflictTest(literal, operator, isOrdering);
     return value -> {
       if (isNumber && ValueOrder.isNumber(value)) {
         return false;
@@ -123,25 +126,36 @@ public final class DateNotations {
   }
 
   /** Tests for a time on the day of {@code literal} that compares differently as text. */
-  private static Predicate<String> createTimeConflictTest(String literal, boolean isOrdering) {
+  private static Predicate<String> createTimeConflictTest(
+      String literal, IntPredicate operator, boolean isOrdering) {
     Timestamp bound = parseTimestamp(literal);
     if (bound == null) {
       return _ -> false;
     }
+    boolean hasSuffix = literal.length() > bound.date().length() + bound.time().length();
     return value -> {
+      if (value.equals(bound.date())) {
+        // A bare date is midnight, but precedes every time of its day as text.
+        return isOrdering
+            && bound.packedTime().signum() == 0
+            && operator.test(0) != operator.test(-1);
+      }
       Timestamp timestamp = value.startsWith(bound.date()) ? parseTimestamp(value) : null;
       if (timestamp == null || !timestamp.date().equals(bound.date())) {
         return false;
       }
-      int sign = Integer.signum(timestamp.packedTime() - bound.packedTime());
+      int sign = timestamp.packedTime().compareTo(bound.packedTime());
+      if (sign == 0 && isOrdering && !hasSuffix) {
+        return operator.test(0) != operator.test(value.compareTo(literal));
+      }
       return sign == 0
           ? !timestamp.time().startsWith(bound.time()) && !bound.time().startsWith(timestamp.time())
           : isOrdering && sign != Integer.signum(value.compareTo(literal));
     };
   }
 
-  /** {@code packedTime} has the decimal digits HHMMSS. */
-  private record Timestamp(String date, String time, int packedTime) {}
+  /** {@code packedTime} has the decimal digits HHMMSS, and the fraction of the second. */
+  private record Timestamp(String date, String time, BigDecimal packedTime) {}
 
   /** Returns null unless {@code text} starts with a date and a time of day. */
   private static @Nullable Timestamp parseTimestamp(String text) {
@@ -151,13 +165,16 @@ public final class DateNotations {
       return null;
     }
     int hour = parseField(time, 1);
-    if (time.group(4) != null) {
-      hour = hour % 12 + (time.group(4).equalsIgnoreCase("p") ? 12 : 0);
+    if (time.group(5) != null) {
+      hour = hour % 12 + (time.group(5).equalsIgnoreCase("p") ? 12 : 0);
     }
     return new Timestamp(
         date.group(),
         time.group(),
-        hour * 10_000 + parseField(time, 2) * 100 + parseField(time, 3));
+        new BigDecimal(
+            (hour * 10_000 + parseField(time, 2) * 100 + parseField(time, 3))
+                + "."
+                + Objects.requireNonNullElse(time.group(4), "0")));
   }
 
   private static int parseField(Matcher time, int groupIndex) {

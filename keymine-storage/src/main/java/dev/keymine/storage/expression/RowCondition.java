@@ -160,7 +160,9 @@ public final class RowCondition {
     BigDecimal time = untyped ? ValueOrder.parseEpochSeconds(literal) : null;
     if (time == null) {
       Predicate<String> conflictTest =
-          untyped || isOrdering ? DateNotations.createConflictTest(literal, isOrdering) : null;
+          untyped || isOrdering
+              ? DateNotations.createConflictTest(literal, test.operator(), isOrdering)
+              : null;
       return value -> {
         checkNotation(test, value, conflictTest, DateNotations.CONFLICT_MESSAGE);
         return Arrays.compareUnsigned(value, text);

@@ -67,7 +67,8 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
   }
 
   private boolean acceptsAsText(String text) {
-    Predicate<String> conflictTest = DateNotations.createConflictTest(literal, isOrdering());
+    Predicate<String> conflictTest =
+        DateNotations.createConflictTest(literal, operator, isOrdering());
     if (conflictTest != null && conflictTest.test(text)) {
       throw createError(text, DateNotations.CONFLICT_MESSAGE);
     }
