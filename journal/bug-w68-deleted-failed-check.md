@@ -23,4 +23,14 @@ Our first fix recorded the baseline of the series' latest failure at any deletio
 Now each failed report gives its own baseline, as a pass of its own user and limits, and its deletion records exactly that. `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot` failed before each fix.
 A check reads those reports until the series has passed their limits again.
 
+**Fifth find.** That let a much older failure's baseline hide the latest one's, if the latter still existed. Only the latest failure of each user and limits counts now
+(`ignoresTheBaselineOfAnEarlierFailureOfTheThirdRelease`).
+
+**Still open.**
+
+- `prune` deletes the latest failure first, and then records the older baseline (`ignoresTheBaselineOfAnEarlierFailureAfterBothAreDeleted`, an expected failure). The third fix introduced this.
+  Approving an existing baseline too would correct it, but would also approve a truncated load that 0.3.0 compared with.
+- By the same tester, without tests: a prune can turn a pass into a failure if 0.3.0 had accepted a failed night and then passed other limits; it can leave one of two users without access to the baseline;
+  and a lost report of limits that are no longer used blocks the series until its job is deleted.
+
 **Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.

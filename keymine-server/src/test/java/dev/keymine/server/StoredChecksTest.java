@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -149,6 +150,37 @@ class StoredChecksTest {
         assertThat(findPreviousSnapshot(api, name, "10%", token)).isEqualTo("shipments-2027-01-01");
         deleteFailedChecks(api, token);
       }
+    }
+  }
+
+  @Test
+  void ignoresTheBaselineOfAnEarlierFailureOfTheThirdRelease() throws Exception {
+    assertBaselineOfLatestFailure(/* deletesFailures= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W68", message = "but was: \"shipments-2027-01-01\"")
+  void ignoresTheBaselineOfAnEarlierFailureAfterBothAreDeleted() throws Exception {
+    assertBaselineOfLatestFailure(/* deletesFailures= */ true);
+  }
+
+  private void assertBaselineOfLatestFailure(boolean deletesFailures) throws Exception {
+    try (TestApi api = new TestApi(new TestCluster(directory, 1, 1))) {
+      String token = api.getCluster().getAdminToken();
+      byte[] backup =
+          Files.readAllBytes(Path.of("src/test/fixtures/two-failed-row-count-changes/backup.zip"));
+      TestApi.requireBody(api.sendBytes("POST", "/restore", backup, token));
+      Path dataRoot = Files.createDirectories(api.getCluster().getDataRoot("worker-0"));
+      Files.writeString(dataRoot.resolve("t4.csv"), "id,note\n" + "1,x\n".repeat(70));
+      // The newest first, as prune does.
+      for (JsonNode job : api.getJson("/jobs").get("jobs")) {
+        if (deletesFailures && job.get("verdict").asText().equals("failed")) {
+          TestApi.requireBody(api.sendJson("DELETE", "/jobs/" + job.get("id").asText(), "", token));
+        }
+      }
+
+      assertThat(findPreviousSnapshot(api, "shipments-2027-01-04", "10%", token))
+          .isEqualTo("shipments-2027-01-03");
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -85,8 +86,14 @@ public final class BaselineSelector {
         new Member(check.snapshotId(), check.snapshotName(), 0, 0, state.getAccess(check));
     User owner = new User(check.owner(), false, false, List.of(), false);
     BaselineSelector selector = new BaselineSelector(state, log, owner, rule, snapshot);
-    return selector.isOlderFailureOfSeries(job)
-        ? selector.findLostBaseline(job, selector.readSeries())
+    if (!selector.isOlderFailureOfSeries(job)) {
+      return null;
+    }
+    Series series = selector.readSeries();
+    return selector.listOlderFailures(series).stream()
+            .map(JobRecord::getId)
+            .anyMatch(job.getId()::equals)
+        ? selector.findLostBaseline(job, series)
         : null;
   }
 
@@ -295,8 +302,9 @@ public final class BaselineSelector {
   }
 
   /**
-   * Returns the checks in which the series broke the rule under release 0.3.0, the user's own last.
-   * Omits those whose limits the series has passed since, so that their reports are not needed.
+   * Returns, for each user and limits, the latest check in which the series broke the rule under
+   * release 0.3.0, the user's own last. Omits those whose limits the series has passed since, so
+   * that their reports are not needed.
    */
   private List<JobRecord> listOlderFailures(Series series) {
     List<Member> earlier =
@@ -316,6 +324,13 @@ public final class BaselineSelector {
         };
     return series.checks.stream()
         .filter(this::isOlderFailureOfSeries)
+        .collect(
+            Collectors.toMap(
+                failure -> Approval.ofBaseline("", failure),
+                failure -> failure,
+                BinaryOperator.maxBy(Comparator.comparingLong(JobRecord::finishTimeMillis))))
+        .values()
+        .stream()
         .filter(isUnresolved)
         .sorted(
             Comparator.comparing((JobRecord job) -> job.submission().owner().equals(user.name()))
