@@ -174,6 +174,9 @@ class ReplicatedFilesTest {
       ReplicatedFiles files = cluster.getStore(leaderId).getFiles();
       FileReference file = commitFile(cluster, leaderId, CONTENT);
       waitForCopies(cluster, file);
+      // A follower's background repair could otherwise end after all copies are corrupted.
+      cluster.dropCalls(
+          call -> call.request() instanceof ReadFileChunk && !call.sourceId().equals(leaderId));
       corruptCopy(cluster, leaderId, file);
       corruptCopy(cluster, cluster.getOtherIds(leaderId).getFirst(), file);
       assertThat(files.getVerifiedPath(file)).hasBinaryContent(CONTENT);
