@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -159,7 +158,6 @@ class StoredChecksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W68", message = "but was: \"shipments-2027-01-01\"")
   void ignoresTheBaselineOfAnEarlierFailureAfterBothAreDeleted() throws Exception {
     assertBaselineOfLatestFailure(/* deletesFailures= */ true);
   }

@@ -35,7 +35,7 @@ final class PreviousSnapshots {
       User owner =
           Objects.requireNonNullElse(
               findOwner(state, job), new User(job.owner(), false, false, List.of()));
-      baseline = BaselineSelector.selectBaseline(state, log, owner, job);
+      baseline = BaselineSelector.selectBaseline(state, log::readReport, owner, job);
     }
     return baseline == null ? job.options() : baseline.resolveOptions(job.options());
   }

@@ -11,12 +11,12 @@ import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.server.auth.SnapshotAccess;
-import dev.keymine.server.state.BaselineSelector;
 import dev.keymine.server.state.ClusterState;
 import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.OlderFailure;
 import dev.keymine.server.state.TermLog;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -58,14 +58,7 @@ record OlderChecks(ClusterState state, TermLog log) {
         try {
           addMissingVerdicts(job);
         } catch (KeymineException e) {
-          if (e.getCode() != ErrorCode.STATE_LOST) {
-            throw e;
-          }
-          throw new KeymineException(
-              ErrorCode.CONFLICT,
-              "row_count_change: the report of an earlier check is lost. Pass --previous-snapshot or --previous-rows, or delete job "
-                  + job.getId(),
-              e);
+          throw OlderFailure.translateReportError(job.getId(), e);
         }
       }
     }
@@ -77,7 +70,7 @@ record OlderChecks(ClusterState state, TermLog log) {
       JobRecord job = state.readJobs(jobs -> jobs.getJob(jobId));
       addMissingVerdicts(job);
       return new Command.DeleteJob(
-          caller, jobId, BaselineSelector.findUnrecordedBaseline(state, log, job));
+          caller, jobId, OlderFailure.readFailure(state, log::readReport, job));
     } catch (KeymineException e) {
       if (e.getCode() != ErrorCode.STATE_LOST) {
         throw e;

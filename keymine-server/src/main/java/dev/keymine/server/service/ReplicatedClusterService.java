@@ -262,7 +262,7 @@ public final class ReplicatedClusterService implements ClusterService {
     new OlderChecks(state, term.log()).addSeriesVerdicts(submission);
     submission =
         submission.withBaseline(
-            BaselineSelector.selectBaseline(state, term.log(), caller, submission));
+            BaselineSelector.selectBaseline(state, term.log()::readReport, caller, submission));
     Command command = new Command.SubmitJob(submission, findUnreadableResults(submission));
     String jobId = term.log().quota().admitJob(submission, () -> term.log().submitCommand(command));
     LOGGER.log(

@@ -1,7 +1,6 @@
 package dev.keymine.server.state;
 
 import dev.keymine.api.RowCountChange;
-import dev.keymine.api.RuleVerdict;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SeriesName;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,20 +37,21 @@ public final class BaselineSelector {
   /** What the Python client names the snapshot that it creates for a single job. */
   private static final Pattern TEMPORARY_NAME = Pattern.compile("python-[0-9a-f]{12}");
 
-  /** Starts the id of a snapshot that is known only from a report. */
-  private static final String LOST_ID_PREFIX = "previous-";
-
   private final ClusterState state;
-  private final TermLog log;
+  private final Function<JobRecord, JsonObject> readReport;
   private final User user;
   private final RowCountChange rule;
   private final Member current;
   private final SeriesName name;
 
   private BaselineSelector(
-      ClusterState state, TermLog log, User user, RowCountChange rule, Member current) {
+      ClusterState state,
+      Function<JobRecord, JsonObject> readReport,
+      User user,
+      RowCountChange rule,
+      Member current) {
     this.state = state;
-    this.log = log;
+    this.readReport = readReport;
     this.user = user;
     this.rule = rule;
     this.current = current;
@@ -62,39 +63,16 @@ public final class BaselineSelector {
    * user} may not read the previous snapshot.
    */
   public static @Nullable RowCountBaseline selectBaseline(
-      ClusterState state, TermLog log, User user, JobSubmission job) {
+      ClusterState state,
+      Function<JobRecord, JsonObject> readReport,
+      User user,
+      JobSubmission job) {
     RowCountChange rule = job.options().findRowCountChange();
     if (rule == null) {
       return null;
     }
     Member current = Member.of(state.getSnapshot(job.snapshotName(), job.snapshotId()));
-    return new BaselineSelector(state, log, user, rule, current).createBaseline();
-  }
-
-  /**
-   * If {@code job} is a failure of release 0.3.0, returns the baseline that only its report names.
-   */
-  public static @Nullable Member findUnrecordedBaseline(
-      ClusterState state, TermLog log, JobRecord job) {
-    JobSubmission check = job.submission();
-    RowCountChange rule = check.options().findRowCountChange();
-    if (rule == null || check.baseline() != null) {
-      return null;
-    }
-    // Neither the row count of this snapshot nor the rights of this user are used.
-    Member snapshot =
-        new Member(check.snapshotId(), check.snapshotName(), 0, 0, state.getAccess(check));
-    User owner = new User(check.owner(), false, false, List.of(), false);
-    BaselineSelector selector = new BaselineSelector(state, log, owner, rule, snapshot);
-    if (!selector.isOlderFailureOfSeries(job)) {
-      return null;
-    }
-    Series series = selector.readSeries();
-    return selector.listOlderFailures(series).stream()
-            .map(JobRecord::getId)
-            .anyMatch(job.getId()::equals)
-        ? selector.findLostBaseline(job, series)
-        : null;
+    return new BaselineSelector(state, readReport, user, rule, current).createBaseline();
   }
 
   private RowCountBaseline createBaseline() {
@@ -139,33 +117,33 @@ public final class BaselineSelector {
         .anyMatch(current.id()::equals)) {
       return current;
     }
-    List<Member> members = new ArrayList<>();
-    for (JobRecord failure : listOlderFailures(series)) {
+    List<Member> members = new ArrayList<>(series.members);
+    for (OlderFailure failure : listOlderFailures(series)) {
       Member lost = findLostBaseline(failure, series);
       if (lost != null) {
         members.add(lost);
-        approvals.add(Approval.ofBaseline(lost.id(), failure));
+        approvals.add(failure.createApproval(lost.id()));
       }
     }
-    members.addAll(series.members);
     List<Member> earlier = listEarlierSnapshots(members, approvals, series.rejectedIds);
     checkUnambiguous(series.members, earlier.isEmpty());
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series.failedIds);
+    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series);
   }
 
   /**
    * The snapshots of the series' creator, and the checks that count.
    *
-   * @param approvals those that are {@code recorded}, and those of {@code checks}
+   * @param approvals those that are recorded, and those of {@code checks}
    * @param failedIds the snapshots of which a user's latest check has failed
+   * @param olderFailures those of {@code checks}, and those of deleted checks
    */
   private record Series(
       List<Member> members,
       List<JobRecord> checks,
-      List<Approval> recorded,
       List<Approval> approvals,
       Set<String> rejectedIds,
-      Set<String> failedIds) {}
+      Set<String> failedIds,
+      List<OlderFailure> olderFailures) {}
 
   private Series readSeries() {
     // Before the history, so that a concurrent deletion leaves a snapshot or a pass in one of them.
@@ -202,25 +180,53 @@ public final class BaselineSelector {
             .filter(Outcome::failed)
             .map(Outcome::snapshotId)
             .collect(Collectors.toSet());
-    return new Series(members, checks, recorded, approvals, rejectedIds, failedIds);
+    // Release 0.3.0 never compared a snapshot with an earlier one of the same name.
+    List<OlderFailure> olderFailures =
+        name.version().isEmpty()
+            ? List.of()
+            : Stream.concat(
+                    history.olderFailures().stream().filter(each -> isApprover(each.userName())),
+                    checks.stream()
+                        .flatMap(job -> Stream.ofNullable(OlderFailure.findFailure(state, job))))
+                .filter(each -> each.snapshotOwner().equals(current.access().owner()))
+                .filter(each -> SeriesName.parseName(each.snapshotName()).hasSameSeries(name))
+                .toList();
+    return new Series(members, checks, approvals, rejectedIds, failedIds, olderFailures);
   }
 
-  private Member selectSnapshot(
-      List<Member> earlier, List<Approval> approvals, Set<String> failedIds) {
-    int start =
-        findLastIndex(earlier, approvals, this::hasSameLimits) < 0
-            ? findLastIndex(earlier, approvals, _ -> true)
-            : findLastIndex(earlier, approvals, each -> hasSameLimits(each) || isAcceptance(each));
+  /** Returns the index of the approved snapshot from which the limits are applied, or -1. */
+  private int findStartIndex(List<Member> earlier, List<Approval> approvals, Series series) {
+    int start = findLastIndex(earlier, approvals, this::hasSameLimits);
+    if (start < 0) {
+      // New limits start from the latest pass. Release 0.3.0 did not record that start, so limits
+      // that failed under it start from the latest pass before their first failure.
+      int end =
+          series.olderFailures.stream()
+              .filter(failure -> hasSameLimits(failure.createApproval("")))
+              .map(failure -> SeriesName.parseName(failure.snapshotName()))
+              .min(SeriesName::compareVersions)
+              .map(failedName -> countEarlierVersions(earlier, failedName))
+              .orElse(earlier.size());
+      start = findLastIndex(earlier.subList(0, end), approvals, _ -> true);
+    }
+    return Math.max(start, findLastIndex(earlier, approvals, BaselineSelector::isAcceptance));
+  }
+
+  private Member selectSnapshot(List<Member> earlier, List<Approval> approvals, Series series) {
+    int start = findStartIndex(earlier, approvals, series);
+    Set<String> failedIds = series.failedIds;
+    Set<String> approvedIds =
+        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
+    Predicate<Member> isApproved = member -> approvedIds.contains(member.id());
     Stream<Member> candidates;
     if (start >= 0) {
-      Set<String> approvedIds =
-          approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
-      candidates = earlier.stream().skip(start).filter(member -> approvedIds.contains(member.id()));
+      candidates = earlier.stream().skip(start).filter(isApproved);
     } else {
-      // The rule is new to the series, so no snapshot can have passed it yet.
+      // No snapshot had passed the rule when these limits were first used.
       boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
       candidates =
-          earlier.stream().filter(member -> hasOnlyFailures || !failedIds.contains(member.id()));
+          earlier.stream()
+              .filter(isApproved.or(member -> hasOnlyFailures || !failedIds.contains(member.id())));
     }
     // A loss that only more lenient limits have passed must not become the baseline of these.
     return candidates
@@ -257,7 +263,7 @@ public final class BaselineSelector {
     Map<String, Member> membersById = new LinkedHashMap<>();
     Map<String, Member> latestByName = new HashMap<>();
     for (Member member : members) {
-      membersById.put(member.id(), member);
+      membersById.merge(member.id(), member, Member::mergeReaders);
       latestByName.put(member.name(), member);
     }
     Predicate<Member> isRetained =
@@ -303,71 +309,73 @@ public final class BaselineSelector {
 
   /**
    * Returns, for each user and limits, the latest check in which the series broke the rule under
-   * release 0.3.0, the user's own last. Omits those whose limits the series has passed since, so
-   * that their reports are not needed.
+   * release 0.3.0, the user's own last. Omits those that precede the start of this check's limits
+   * or a pass of their own, so that their reports are not needed.
    */
-  private List<JobRecord> listOlderFailures(Series series) {
+  private List<OlderFailure> listOlderFailures(Series series) {
     List<Member> earlier =
         listEarlierSnapshots(series.members, series.approvals, series.rejectedIds);
-    Predicate<JobRecord> isUnresolved =
+    int start = findStartIndex(earlier, series.approvals, series);
+    Predicate<OlderFailure> isUnresolved =
         failure -> {
           int index =
               findLastIndex(
                   earlier,
                   series.approvals,
-                  each ->
-                      isAcceptance(each)
-                          || each.equals(Approval.ofBaseline(each.snapshotId(), failure)));
-          SeriesName failedName = SeriesName.parseName(failure.submission().snapshotName());
-          return index < 0
-              || SeriesName.parseName(earlier.get(index).name()).compareVersions(failedName) < 0;
+                  each -> each.equals(failure.createApproval(each.snapshotId())));
+          return Math.max(start, index)
+              < countEarlierVersions(earlier, SeriesName.parseName(failure.snapshotName()));
         };
-    return series.checks.stream()
-        .filter(this::isOlderFailureOfSeries)
+    Comparator<OlderFailure> finishOrder =
+        Comparator.comparingLong(OlderFailure::finishTimeMillis).thenComparing(OlderFailure::jobId);
+    return series.olderFailures.stream()
         .collect(
             Collectors.toMap(
-                failure -> Approval.ofBaseline("", failure),
+                failure -> failure.createApproval(""),
                 failure -> failure,
-                BinaryOperator.maxBy(Comparator.comparingLong(JobRecord::finishTimeMillis))))
+                BinaryOperator.maxBy(finishOrder)))
         .values()
         .stream()
         .filter(isUnresolved)
         .sorted(
-            Comparator.comparing((JobRecord job) -> job.submission().owner().equals(user.name()))
-                .thenComparingLong(JobRecord::finishTimeMillis))
+            Comparator.comparing((OlderFailure failure) -> failure.userName().equals(user.name()))
+                .thenComparing(finishOrder))
         .toList();
   }
 
   /**
    * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one that {@code failure} compared
-   * with, from its report, unless {@code series} has that snapshot.
+   * with, unless {@code series} has that snapshot.
    */
-  private @Nullable Member findLostBaseline(JobRecord failure, Series series) {
-    for (JsonObject check : log.readReport(failure).getObjects("checks")) {
-      String previousName = check.findString("previous_snapshot");
-      if (previousName != null
-          && series.members.stream()
-              .filter(member -> !member.id().startsWith(LOST_ID_PREFIX))
-              .map(Member::name)
-              .noneMatch(previousName::equals)) {
-        return Member.ofUnrecorded(
-            new SnapshotBinding(previousName, LOST_ID_PREFIX + failure.getId()),
-            check.getLong("previous_row_count"),
-            current.access().owner(),
-            failure.submission().owner());
-      }
-    }
-    return null;
+  private @Nullable Member findLostBaseline(OlderFailure failure, Series series) {
+    Member baseline = readBaseline(failure, series);
+    return baseline != null
+            && series.members.stream()
+                .filter(member -> !member.isFromReport())
+                .map(Member::name)
+                .noneMatch(baseline.name()::equals)
+        ? baseline
+        : null;
   }
 
-  private boolean isOlderFailureOfSeries(JobRecord job) {
-    JobSubmission check = job.submission();
-    RuleVerdict.Status status = SeriesHistory.findChangeStatus(job);
-    return check.baseline() == null
-        && (status == RuleVerdict.Status.FAILED || status == RuleVerdict.Status.WARNED)
-        && check.options().findUnresolvedChange() != null
-        && state.getAccess(check).owner().equals(current.access().owner())
-        && SeriesName.parseName(check.snapshotName()).hasSameSeries(name);
+  private @Nullable Member readBaseline(OlderFailure failure, Series series) {
+    try {
+      return series.checks.stream()
+          .filter(job -> job.getId().equals(failure.jobId()))
+          .findFirst()
+          .map(job -> failure.withBaseline(readReport.apply(job)))
+          .orElse(failure)
+          .baseline();
+    } catch (KeymineException e) {
+      throw OlderFailure.translateReportError(failure.jobId(), e);
+    }
+  }
+
+  private static int countEarlierVersions(List<Member> members, SeriesName bound) {
+    return (int)
+        members.stream()
+            .filter(member -> SeriesName.parseName(member.name()).compareVersions(bound) < 0)
+            .count();
   }
 
   /** Returns the index of the last member that has a matching approval, or -1. */

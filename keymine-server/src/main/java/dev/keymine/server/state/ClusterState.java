@@ -484,8 +484,8 @@ public final class ClusterState implements ReplicatedState {
           jobs.putJob(jobs.getCurrentJob(driver).failJob(reason, message, timeMillis));
       case Command.CancelJob(var caller, var jobId, var timeMillis) ->
           jobs.cancelJob(caller, jobId, timeMillis);
-      case Command.DeleteJob(var caller, var jobId, var keepsVerdict, var baseline) ->
-          seriesHistory.addDeletedJob(jobs.deleteJob(caller, jobId), keepsVerdict, baseline);
+      case Command.DeleteJob(var caller, var jobId, var keepsVerdict, var olderFailure) ->
+          seriesHistory.addDeletedJob(jobs.deleteJob(caller, jobId), keepsVerdict, olderFailure);
     }
     return "";
   }

@@ -108,16 +108,16 @@ public sealed interface Command {
    *
    * @param keepsVerdict whether a check's verdict enters the {@link SeriesHistory}; null in older
    *     log entries
-   * @param baseline see {@link BaselineSelector#findUnrecordedBaseline}
+   * @param olderFailure see {@link OlderFailure#readFailure}
    */
   record DeleteJob(
       User caller,
       String jobId,
       @Nullable Boolean keepsVerdict,
-      SeriesHistory.@Nullable Member baseline)
+      @Nullable OlderFailure olderFailure)
       implements Command {
-    public DeleteJob(User caller, String jobId, SeriesHistory.@Nullable Member baseline) {
-      this(caller, jobId, true, baseline);
+    public DeleteJob(User caller, String jobId, @Nullable OlderFailure olderFailure) {
+      this(caller, jobId, true, olderFailure);
     }
   }
 

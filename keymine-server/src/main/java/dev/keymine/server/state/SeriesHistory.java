@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,16 @@ public final class SeriesHistory {
   private static final int MAX_APPROVAL_COUNT = 20_000;
   private static final int MAX_REJECTION_COUNT = 20_000;
   private static final int MAX_OUTCOME_COUNT = 20_000;
+  private static final int MAX_OLDER_FAILURE_COUNT = 20_000;
 
   /** Above {@link #MAX_APPROVAL_COUNT}, so that no approved snapshot is evicted. */
   private static final int MAX_DELETED_SNAPSHOT_COUNT = 30_000;
 
   /** Of all deleted snapshots together. No user can delete these, so no quota can limit them. */
   private static final int MAX_READER_COUNT = 100_000;
+
+  /** Starts the id of a snapshot that is known only from a report. */
+  private static final String LOST_ID_PREFIX = "previous-";
 
   /** A snapshot, which may have been deleted. */
   public record Member(
@@ -45,10 +50,25 @@ public final class SeriesHistory {
     }
 
     /** A snapshot that release 0.3.0 deleted, of which {@code reader} has seen the row count. */
-    static Member ofUnrecorded(
-        SnapshotBinding snapshot, long rowCount, String owner, String reader) {
+    static Member ofUnrecorded(String name, long rowCount, String owner, String reader) {
+      String id = LOST_ID_PREFIX + owner + "/" + name + "/" + rowCount;
+      return new Member(id, name, rowCount, 0, new SnapshotAccess(owner, List.of(reader)));
+    }
+
+    boolean isFromReport() {
+      return id.startsWith(LOST_ID_PREFIX);
+    }
+
+    Member mergeReaders(Member other) {
+      return withReaders(
+          Stream.concat(access.readers().stream(), other.access.readers().stream())
+              .distinct()
+              .toList());
+    }
+
+    private Member withReaders(List<String> readers) {
       return new Member(
-          snapshot.id(), snapshot.name(), rowCount, 0, new SnapshotAccess(owner, List.of(reader)));
+          id, name, rowCount, createTimeMillis, new SnapshotAccess(access.owner(), readers));
     }
   }
 
@@ -63,15 +83,6 @@ public final class SeriesHistory {
       @Nullable ErrorLimit maxIncrease) {
     static Approval ofPass(String snapshotId, String userName, RowCountChange rule) {
       return new Approval(snapshotId, userName, rule.maxDecrease(), rule.maxIncrease());
-    }
-
-    /** The baseline of {@code check} counts as a pass of that check's user and limits. */
-    static Approval ofBaseline(String snapshotId, JobRecord check) {
-      JobSubmission submission = check.submission();
-      return ofPass(
-          snapshotId,
-          submission.owner(),
-          Objects.requireNonNull(submission.options().findRowCountChange()));
     }
 
     static Approval ofAcceptance(String snapshotId, String userName) {
@@ -121,8 +132,12 @@ public final class SeriesHistory {
       return List.of(snapshotId, userName);
     }
 
+    /** Of equal times, selects a failure, so that the order of the arguments has no effect. */
     Outcome selectLater(Outcome other) {
-      return other.finishTimeMillis >= finishTimeMillis ? other : this;
+      if (other.finishTimeMillis == finishTimeMillis) {
+        return other.failed ? other : this;
+      }
+      return other.finishTimeMillis > finishTimeMillis ? other : this;
     }
   }
 
@@ -131,17 +146,20 @@ public final class SeriesHistory {
    *
    * @param rejections those of deleted checks
    * @param outcomes of each user's latest deleted check of each snapshot
+   * @param olderFailures those of deleted checks
    */
   public record Image(
       List<Member> deletedSnapshots,
       List<Approval> approvals,
       List<Rejection> rejections,
-      List<Outcome> outcomes) {}
+      List<Outcome> outcomes,
+      List<OlderFailure> olderFailures) {}
 
   private final Map<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
   private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
   private final SequencedSet<Rejection> rejections = new LinkedHashSet<>();
   private final SequencedMap<List<String>, Outcome> outcomesByKey = new LinkedHashMap<>();
+  private final SequencedSet<OlderFailure> olderFailures = new LinkedHashSet<>();
 
   private long readerCount;
 
@@ -150,7 +168,8 @@ public final class SeriesHistory {
         List.copyOf(deletedSnapshotsById.values()),
         List.copyOf(approvals),
         List.copyOf(rejections),
-        List.copyOf(outcomesByKey.values()));
+        List.copyOf(outcomesByKey.values()),
+        List.copyOf(olderFailures));
   }
 
   /** {@code image} is null in what releases before 0.4.0 stored. */
@@ -159,6 +178,7 @@ public final class SeriesHistory {
       image.approvals.forEach(this::addApproval);
       image.rejections.forEach(this::addRejection);
       image.outcomes.forEach(this::addOutcome);
+      image.olderFailures.forEach(this::addOlderFailure);
       image.deletedSnapshots.forEach(this::addDeletedSnapshot);
     }
   }
@@ -181,12 +201,12 @@ public final class SeriesHistory {
     }
     baseline.approvals().forEach(this::addApproval);
     SnapshotBinding previous = baseline.snapshot();
-    if (previous != null
-        && state.findSnapshot(previous) == null
-        && findDeletedSnapshot(previous.id()) == null) {
+    if (previous != null && previous.id().startsWith(LOST_ID_PREFIX)) {
       long rowCount = Objects.requireNonNull(baseline.rowCount());
-      addDeletedSnapshot(
-          Member.ofUnrecorded(previous, rowCount, state.getAccess(check).owner(), check.owner()));
+      Member lost =
+          Member.ofUnrecorded(
+              previous.name(), rowCount, state.getAccess(check).owner(), check.owner());
+      addDeletedSnapshot(deletedSnapshotsById.getOrDefault(lost.id, lost).mergeReaders(lost));
     }
     // A stored result completes the job at once.
     addPass(job);
@@ -208,13 +228,13 @@ public final class SeriesHistory {
     }
   }
 
-  void addDeletedJob(JobRecord job, @Nullable Boolean keepsVerdict, @Nullable Member baseline) {
+  void addDeletedJob(
+      JobRecord job, @Nullable Boolean keepsVerdict, @Nullable OlderFailure olderFailure) {
     if (!Objects.requireNonNullElse(keepsVerdict, false)) {
       return;
     }
-    if (baseline != null) {
-      addApproval(Approval.ofBaseline(baseline.id, job));
-      addDeletedSnapshot(baseline);
+    if (olderFailure != null) {
+      addOlderFailure(olderFailure);
     }
     Rejection rejection = Rejection.findRejection(job);
     if (rejection != null) {
@@ -223,10 +243,20 @@ public final class SeriesHistory {
     if (job.findVerdict() != null) {
       addOutcome(Outcome.of(job));
     }
-    // Only the job itself has recorded a pass under release 0.3.0.
+    // addPass omits the jobs of release 0.3.0, and is not called for a queued job that an equal
+    // one completes, which is possible only with previous_rows.
+    JobSubmission check = job.submission();
     Approval approval = Approval.findApproval(job);
-    if (approval != null && job.submission().baseline() == null) {
+    if (approval != null
+        && (check.baseline() == null || check.options().findUnresolvedChange() == null)) {
       addApproval(approval);
+    }
+  }
+
+  private void addOlderFailure(OlderFailure failure) {
+    olderFailures.addLast(failure);
+    if (olderFailures.size() > MAX_OLDER_FAILURE_COUNT) {
+      olderFailures.removeFirst();
     }
   }
 
@@ -273,13 +303,7 @@ public final class SeriesHistory {
       }
       if (countReaders(member) > 0) {
         readerCount -= countReaders(member);
-        entry.setValue(
-            new Member(
-                member.id,
-                member.name,
-                member.rowCount,
-                member.createTimeMillis,
-                new SnapshotAccess(member.access.owner(), List.of())));
+        entry.setValue(member.withReaders(List.of()));
       }
     }
   }
