@@ -13,6 +13,7 @@ import dev.keymine.server.state.SeriesHistory.Member;
 import dev.keymine.server.state.SeriesHistory.Outcome;
 import dev.keymine.server.state.SeriesHistory.Rejection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -134,7 +135,7 @@ public final class BaselineSelector {
    * The snapshots of the series' creator, and the checks that count.
    *
    * @param approvals those that are recorded, and those of {@code checks}
-   * @param failedIds the snapshots of which a user's latest check has failed
+   * @param outcomes of each user's latest check of each snapshot
    * @param olderFailures those of {@code checks}, and those of deleted checks
    */
   private record Series(
@@ -142,10 +143,13 @@ public final class BaselineSelector {
       List<JobRecord> checks,
       List<Approval> approvals,
       Set<String> rejectedIds,
-      Set<String> failedIds,
-      List<OlderFailure> olderFailures) {}
+      Collection<Outcome> outcomes,
+      List<OlderFailure> olderFailures,
+      @Nullable String unfinishedRestoreId) {}
 
   private Series readSeries() {
+    // Before the jobs, since the restore may finish concurrently.
+    String unfinishedRestoreId = state.findUnfinishedRestoreId();
     // Before the history, so that a concurrent deletion leaves a snapshot or a pass in one of them.
     List<Member> existing = state.listSnapshots().stream().map(Member::of).toList();
     List<JobRecord> checks =
@@ -170,16 +174,12 @@ public final class BaselineSelector {
                 history.rejections().stream().filter(each -> isApprover(each.userName())))
             .map(Rejection::snapshotId)
             .collect(Collectors.toSet());
-    Set<String> failedIds =
+    Collection<Outcome> outcomes =
         Stream.concat(
                 history.outcomes().stream().filter(each -> isApprover(each.userName())),
                 checks.stream().map(Outcome::of))
             .collect(Collectors.toMap(Outcome::createKey, each -> each, Outcome::selectLater))
-            .values()
-            .stream()
-            .filter(Outcome::failed)
-            .map(Outcome::snapshotId)
-            .collect(Collectors.toSet());
+            .values();
     // Release 0.3.0 never compared a snapshot with an earlier one of the same name.
     List<OlderFailure> olderFailures =
         name.version().isEmpty()
@@ -191,7 +191,8 @@ public final class BaselineSelector {
                 .filter(each -> each.snapshotOwner().equals(current.access().owner()))
                 .filter(each -> SeriesName.parseName(each.snapshotName()).hasSameSeries(name))
                 .toList();
-    return new Series(members, checks, approvals, rejectedIds, failedIds, olderFailures);
+    return new Series(
+        members, checks, approvals, rejectedIds, outcomes, olderFailures, unfinishedRestoreId);
   }
 
   /** Returns the index of the approved snapshot from which the limits are applied, or -1. */
@@ -214,10 +215,15 @@ public final class BaselineSelector {
 
   private Member selectSnapshot(List<Member> earlier, List<Approval> approvals, Series series) {
     int start = findStartIndex(earlier, approvals, series);
-    Set<String> failedIds = series.failedIds;
+    Set<String> failedIds =
+        series.outcomes.stream()
+            .filter(Outcome::failed)
+            .map(Outcome::snapshotId)
+            .collect(Collectors.toSet());
     Set<String> approvedIds =
         approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
     Predicate<Member> isApproved = member -> approvedIds.contains(member.id());
+    checkRestored(earlier.stream().skip(Math.max(start, 0)).filter(isApproved.negate()), series);
     Stream<Member> candidates;
     if (start >= 0) {
       candidates = earlier.stream().skip(start).filter(isApproved);
@@ -233,6 +239,27 @@ public final class BaselineSelector {
         .reduce((baseline, next) ->
             rule.allowsChange(baseline.rowCount(), next.rowCount()) ? next : baseline)
         .orElseThrow();
+  }
+
+  /**
+   * Throws {@code CONFLICT} if the checks of one of {@code members} may be in an unfinished
+   * restore. One that release 0.3.0 began does not block the submit.
+   */
+  private void checkRestored(Stream<Member> members, Series series) {
+    String backupId = series.unfinishedRestoreId;
+    if (backupId == null) {
+      return;
+    }
+    Set<String> checkedIds =
+        series.outcomes.stream().map(Outcome::snapshotId).collect(Collectors.toSet());
+    if (members.anyMatch(
+        member -> member.mayPrecedeUpgrade() && !checkedIds.contains(member.id()))) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          ("row_count_change: the restore of backup %s is unfinished, so checks before '%s' may be"
+                  + " missing. Repeat 'backup restore', or pass --previous-snapshot or --previous-rows")
+              .formatted(backupId, current.name()));
+    }
   }
 
   private boolean isApprover(String userName) {

@@ -350,10 +350,11 @@ public final class ClusterState implements ReplicatedState {
     checkRestoreFinished("a backup would be incomplete");
     Backup backup = createBackup(backupId);
     openBackups.put(backupId, backup);
-    return new OpenBackup(
-        backup,
-        jobs.listActiveJobs(),
-        restore == null || restore.finished() ? null : restore.backupId());
+    return new OpenBackup(backup, jobs.listActiveJobs(), findUnfinishedRestoreId());
+  }
+
+  synchronized @Nullable String findUnfinishedRestoreId() {
+    return restore == null || restore.finished() ? null : restore.backupId();
   }
 
   /**

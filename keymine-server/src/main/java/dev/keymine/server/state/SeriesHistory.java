@@ -37,22 +37,32 @@ public final class SeriesHistory {
   /** Starts the id of a snapshot that is known only from a report. */
   private static final String LOST_ID_PREFIX = "previous-";
 
-  /** A snapshot, which may have been deleted. */
+  /**
+   * A snapshot, which may have been deleted.
+   *
+   * @param mayPrecedeUpgrade whether a release before 0.4.0 may have created it
+   */
   public record Member(
-      String id, String name, long rowCount, long createTimeMillis, SnapshotAccess access) {
+      String id,
+      String name,
+      long rowCount,
+      long createTimeMillis,
+      SnapshotAccess access,
+      boolean mayPrecedeUpgrade) {
     static Member of(SnapshotView view) {
       return new Member(
           view.snapshot().id(),
           view.snapshot().name(),
           view.snapshot().countRows(),
           view.createTimeMillis(),
-          SnapshotAccess.of(view));
+          SnapshotAccess.of(view),
+          view.snapshot().columnShapes().isEmpty());
     }
 
     /** A snapshot that release 0.3.0 deleted, of which {@code reader} has seen the row count. */
     static Member ofUnrecorded(String name, long rowCount, String owner, String reader) {
       String id = LOST_ID_PREFIX + owner + "/" + name + "/" + rowCount;
-      return new Member(id, name, rowCount, 0, new SnapshotAccess(owner, List.of(reader)));
+      return new Member(id, name, rowCount, 0, new SnapshotAccess(owner, List.of(reader)), true);
     }
 
     boolean isFromReport() {
@@ -68,7 +78,12 @@ public final class SeriesHistory {
 
     private Member withReaders(List<String> readers) {
       return new Member(
-          id, name, rowCount, createTimeMillis, new SnapshotAccess(access.owner(), readers));
+          id,
+          name,
+          rowCount,
+          createTimeMillis,
+          new SnapshotAccess(access.owner(), readers),
+          mayPrecedeUpgrade);
     }
   }
 

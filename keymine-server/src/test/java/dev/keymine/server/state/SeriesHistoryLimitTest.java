@@ -13,7 +13,7 @@ class SeriesHistoryLimitTest {
     SeriesHistory history = new SeriesHistory();
     SnapshotAccess access = new SnapshotAccess("ana", Collections.nCopies(1_000, "ben"));
     for (int i = 0; i < 150; i++) {
-      history.addDeletedSnapshot(new SeriesHistory.Member("id" + i, "name", i, i, access));
+      history.addDeletedSnapshot(new SeriesHistory.Member("id" + i, "name", i, i, access, false));
     }
 
     List<SeriesHistory.Member> members = history.createImage().deletedSnapshots();

@@ -49,7 +49,8 @@ class SeriesHistoryTest {
     history.addApproval(Approval.ofAcceptance("0", "ana"));
     for (int i = 0; i <= 30_000; i++) {
       history.addDeletedSnapshot(
-          new Member(Integer.toString(i), "table", i, i, new SnapshotAccess("ana", List.of())));
+          new Member(
+              Integer.toString(i), "table", i, i, new SnapshotAccess("ana", List.of()), false));
     }
     assertThat(history.findDeletedSnapshot("0")).isNotNull();
     assertThat(history.findDeletedSnapshot("1")).isNull();

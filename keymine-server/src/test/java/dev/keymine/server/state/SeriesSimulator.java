@@ -13,6 +13,7 @@ import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.lattice.ColumnShape;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.auth.Permissions;
 import dev.keymine.server.auth.SnapshotAccess;
@@ -68,11 +69,23 @@ final class SeriesSimulator {
 
   /** Replaces an existing snapshot of {@code version}. */
   void createSnapshot(int version, long rowCount) {
+    createSnapshot(version, rowCount, List.of());
+  }
+
+  /** Release 0.3.0 stored no {@code columnShapes}. */
+  void createSnapshot(int version, long rowCount, List<ColumnShape> columnShapes) {
     deleteSnapshot(version);
     String id = "snapshot-" + ++nextId;
     Snapshot template = Fixtures.createSnapshot(formatName(version), 1);
     Shard shard = new Shard("s0", template.shards().getFirst().locations(), 10, "sum", rowCount);
-    Snapshot snapshot = new Snapshot(id, template.name(), template.schema(), List.of(shard));
+    Snapshot snapshot =
+        new Snapshot(
+            id,
+            template.name(),
+            template.schema(),
+            List.of(shard),
+            template.source(),
+            columnShapes);
     SnapshotView view = new SnapshotView(snapshot, OWNER.name(), List.of(READER.name()), nextId);
     applyCommand(new Command.AddSnapshot(new SnapshotRecord(view, id)));
     advanceClock();
@@ -240,7 +253,7 @@ final class SeriesSimulator {
     return "orders-v" + version;
   }
 
-  private void applyCommand(Command command) {
+  void applyCommand(Command command) {
     byte[] reply = state.applyCommand(StateCodec.encodeValue(command));
     var _ = StateCodec.decodeValue(reply, Command.Reply.class).getValue();
   }
