@@ -11,3 +11,10 @@
 **Test.** `BackupTest.refusesANewSnapshotUntilARestoreHasFinished` failed before the fix. The tester's script was not run again.
 
 **Cost.** The admin cannot run a job before the restore is repeated. Other users could not before, either.
+
+**A restore that 0.3.0 began** blocks no job ([X59](bug-x59-upgrade-with-unfinished-restore.md)), so the loss still passed there. `row_count_change` is now refused if a snapshot of an earlier release,
+from the start of its limits on, has no known check. A series that has been checked since, or was created after the upgrade, continues.
+Three cases of `UnfinishedRestoreTest` failed before. On real processes (one run), the check was refused, and failed rightly after the repetition.
+
+If that restore cannot be repeated, such a series needs one pass with `--previous-snapshot`. A missing check is not noticed if another check of its snapshot was restored,
+and a series of which no snapshot was restored starts again, with `SKIPPED`.

@@ -20,17 +20,30 @@
 **Third find.** The next tester deleted a failed check of 0.3.0 before the first new one. Only its report had the row count of a pruned baseline, so the loss passed.
 Our first fix recorded the baseline of the series' latest failure at any deletion, as a pass of the deleted job's user and limits. A fourth tester showed that this, like a first check by another user, hid it from all other users and limits.
 
-Now each failed report gives its own baseline, as a pass of its own user and limits, and its deletion records exactly that. `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot` failed before each fix.
-A check reads those reports until the series has passed their limits again.
+Now each failed report gives its own baseline, as a pass of its own user and limits. `keepsALossThatTheThirdReleaseReportedAgainstADeletedSnapshot` failed before each fix.
 
 **Fifth find.** That let a much older failure's baseline hide the latest one's, if the latter still existed. Only the latest failure of each user and limits counts now
 (`ignoresTheBaselineOfAnEarlierFailureOfTheThirdRelease`).
 
-**Still open.**
+**Sixth find, and the common cause.** `prune` deletes the latest failure first, so the older one's baseline was recorded after all. The same tester showed that a prune changed a verdict after an acceptance,
+and left one of two users without access. Each deletion decided what to record from the jobs that were still stored.
 
-- `prune` deletes the latest failure first, and then records the older baseline (`ignoresTheBaselineOfAnEarlierFailureAfterBothAreDeleted`, an expected failure). The third fix introduced this.
-  Approving an existing baseline too would correct it, but would also approve a truncated load that 0.3.0 compared with.
-- By the same tester, without tests: a prune can turn a pass into a failure if 0.3.0 had accepted a failed night and then passed other limits; it can leave one of two users without access to the baseline;
-  and a lost report of limits that are no longer used blocks the series until its job is deleted.
+A deletion now records the failure itself (`OlderFailure`), which depends on no other job, and the selection treats stored and recorded failures alike.
+`CheckDeletionTest` runs 2,000 random series across the upgrade, with three users and three limits, once with random deletions and once without. Verdicts, baselines or readers differed in 39 series before the fix, and in none of 20,000 after it.
 
-**Cost.** Up to 20,000 pairs of ids in the replicated state and in backups.
+The same suite has a test for each of these, which failed before:
+
+| Fault | Fix |
+|---|---|
+| Limits that had only failed under 0.3.0 counted as new, and started from a loss that more lenient limits had passed | They start from the latest pass before their first failure, or a later acceptance. So the tester's series fails with and without the prune |
+| A deleted baseline had an id for each report, with one reader | It has one id, and its readers are merged |
+| A lost report of unused limits blocked the series, with an error that named no job | A report is not read once this check's limits start at or after its failure. Otherwise the error names the job |
+| A queued check with `previous_rows` that another user's equal job completed lost its pass when it was deleted | The deletion records it |
+
+Of two checks of a snapshot that finished in one millisecond, the one deleted last counted as the latest. Now a failure does.
+
+**Rejected.** Approving a failure's baseline that still exists would approve a truncated load that 0.3.0 compared with (`ignoresATruncatedSnapshotThatAnOlderFailureComparedWith`).
+
+**Failed attempt.** Without a pass before the first failure, a first version left out a snapshot that had passed and then failed another check. Comparing the random series with the previous build showed it (`countsAPassOfOtherLimitsAfterTheFirstOlderFailure`).
+
+**Cost.** Up to 20,000 pairs of ids and 20,000 failures of 0.3.0 in the replicated state and in backups. The deletion of such a failure reads its report.
