@@ -7,7 +7,6 @@ import dev.keymine.common.Signal;
 import dev.keymine.common.Version;
 import dev.keymine.raft.ReplicatedStore;
 import dev.keymine.raft.model.Leadership;
-import dev.keymine.rpc.Acknowledgement;
 import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.Transport;
 import dev.keymine.server.protocol.ConfirmDrivers;
@@ -63,12 +62,7 @@ public final class LeaderLoop implements AutoCloseable {
 
   /** Registers the handlers of workers' requests, and starts the thread. */
   public void start(RequestRouter router) {
-    router.register(
-        ConfirmLeader.class,
-        _ -> {
-          var _ = getTerm();
-          return Acknowledgement.INSTANCE;
-        });
+    router.register(ConfirmLeader.class, _ -> new ConfirmLeader.Reply(getTerm().log().term()));
     router.register(
         DescribeCoordinator.class,
         _ -> new DescribeCoordinator.Reply(Version.CURRENT, store.isJoined()));

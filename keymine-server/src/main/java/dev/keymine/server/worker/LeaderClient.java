@@ -2,6 +2,7 @@ package dev.keymine.server.worker;
 
 import dev.keymine.common.Backoff;
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.rpc.Request;
 import dev.keymine.rpc.Transport;
@@ -11,40 +12,57 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a worker's requests to the coordinator that is the leader. */
 public final class LeaderClient {
   static final Backoff BACKOFF = new Backoff(Duration.ofMillis(40), Duration.ofMillis(350));
 
+  /** A heartbeat's long poll and an election timeout, so a responsive leader causes no probe. */
+  private static final Duration SUCCESSOR_PROBE_INTERVAL = Duration.ofSeconds(3);
+
   private final Transport transport;
   private final Set<String> coordinatorIds;
-  private volatile @Nullable String leaderId;
+  private final AtomicReference<@Nullable Leader> knownLeader = new AtomicReference<>();
+
+  private record Leader(String id, long term) {}
 
   public LeaderClient(Transport transport, Set<String> coordinatorIds) {
     this.transport = transport;
     this.coordinatorIds = coordinatorIds;
   }
 
-  /** Sends {@code request} once. Throws {@code UNAVAILABLE} if no leader answers. */
+  /**
+   * Sends {@code request} once. Throws {@code UNAVAILABLE} if no leader answers, or if a later term
+   * has a leader before the reply arrives.
+   */
   public <R> R call(Request<R> request) {
-    String target = leaderId;
-    if (target == null) {
-      target = findLeader();
-      leaderId = target;
-    }
+    Leader target = resolveLeader();
+    CompletableFuture<R> reply = transport.send(target.id(), request);
+    Thread monitor = Thread.startVirtualThread(() -> monitorLeadership(target, reply));
     try {
-      return transport.call(target, request);
+      return Futures.await(reply);
     } catch (KeymineException e) {
+      if (reply.isCancelled() && !Thread.currentThread().isInterrupted()) {
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE,
+            "Coordinator %s, the leader of term %d, was deposed before it replied"
+                .formatted(target.id(), target.term()),
+            e);
+      }
       if (e.getCode() == ErrorCode.UNAVAILABLE) {
-        leaderId = null;
+        knownLeader.compareAndSet(target, null);
       }
       throw e;
+    } finally {
+      monitor.interrupt();
     }
   }
 
@@ -63,13 +81,49 @@ public final class LeaderClient {
     }
   }
 
-  /** Asks all coordinators at once, with a short timeout for a silent one. */
-  private String findLeader() {
-    List<Callable<String>> attempts = new ArrayList<>();
+  private Leader resolveLeader() {
+    Leader leader = knownLeader.get();
+    if (leader == null) {
+      leader = findLeader(null);
+      knownLeader.set(leader);
+    }
+    return leader;
+  }
+
+  /**
+   * Cancels {@code reply} once {@code target} has a successor. The transport does not, since the
+   * connections of a coordinator stay alive while its disk blocks the handlers.
+   */
+  private void monitorLeadership(Leader target, CompletableFuture<?> reply) {
+    while (!reply.isDone() && !Thread.currentThread().isInterrupted()) {
+      try {
+        Futures.sleep(SUCCESSOR_PROBE_INTERVAL);
+        knownLeader.compareAndSet(target, findLeader(target));
+        reply.cancel(true);
+      } catch (KeymineException _) {
+        // No successor has answered, or the call has ended.
+      }
+    }
+  }
+
+  /**
+   * Asks all coordinators at once, with a short timeout for a silent one.
+   *
+   * @param predecessor unless null, only another coordinator with a later term is accepted, since a
+   *     deposed one may still claim to lead
+   */
+  private Leader findLeader(@Nullable Leader predecessor) {
+    List<Callable<Leader>> attempts = new ArrayList<>();
     for (String coordinatorId : coordinatorIds) {
       attempts.add(() -> {
-        transport.call(coordinatorId, new ConfirmLeader());
-        return coordinatorId;
+        if (predecessor == null || !predecessor.id().equals(coordinatorId)) {
+          long term = transport.call(coordinatorId, new ConfirmLeader()).term();
+          if (predecessor == null || term > predecessor.term()) {
+            return new Leader(coordinatorId, term);
+          }
+        }
+        throw new KeymineException(
+            ErrorCode.UNAVAILABLE, coordinatorId + " is not a successor of " + predecessor);
       });
     }
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
