@@ -1,6 +1,7 @@
 package dev.keymine.engine.encoding.store;
 
 import dev.keymine.common.KeymineException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,12 @@ final class ReadRetrier {
 
   private static final int MAX_DELAY_ROUND_COUNT = 60;
 
+  /** A read that takes longer continues in the background. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Bounds the threads while a whole disk hangs. */
+  private static final int MAX_HUNG_READ_COUNT = 64;
+
   private record Retry(
       Runnable read, Runnable onDamage, long firstRoundIndex, long dueRoundIndex) {}
 
@@ -25,6 +32,7 @@ final class ReadRetrier {
   /** The files of an earlier process whose trailers have not been readable yet. */
   private final Queue<BlockStore> unrecoveredStores = new ConcurrentLinkedQueue<>();
 
+  private final Queue<Thread> hungThreads = new ConcurrentLinkedQueue<>();
   private final AtomicLong roundIndex = new AtomicLong();
 
   /**
@@ -62,22 +70,39 @@ final class ReadRetrier {
     return store != null;
   }
 
-  /** Runs the retries that are due. */
+  /** Runs the retries that are due, and waits at most {@link #READ_TIMEOUT} for each. */
   void runRound() {
     long index = roundIndex.incrementAndGet();
-    Map.copyOf(retries)
-        .forEach((store, retry) -> {
-          if (retry.dueRoundIndex <= index
-              && retries.remove(store, retry)
-              && !tryRead(store, retry.read, retry.onDamage)) {
-            long delayRoundCount =
-                Math.min((index - retry.firstRoundIndex) / DELAY_DIVISOR, MAX_DELAY_ROUND_COUNT);
-            retries.put(
-                store,
-                new Retry(
-                    retry.read, retry.onDamage, retry.firstRoundIndex, index + delayRoundCount));
+    try {
+      for (Map.Entry<BlockStore, Retry> entry : Map.copyOf(retries).entrySet()) {
+        BlockStore store = entry.getKey();
+        Retry retry = entry.getValue();
+        hungThreads.removeIf(thread -> !thread.isAlive());
+        if (retry.dueRoundIndex <= index
+            && hungThreads.size() < MAX_HUNG_READ_COUNT
+            && retries.remove(store, retry)) {
+          // A hung read on a virtual thread would block its carrier.
+          Thread thread =
+              Thread.ofPlatform().daemon().name("read-retry").start(() -> runRetry(store, retry));
+          if (!thread.join(READ_TIMEOUT)) {
+            hungThreads.add(thread);
           }
-        });
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runRetry(BlockStore store, Retry retry) {
+    if (!tryRead(store, retry.read, retry.onDamage)) {
+      long index = roundIndex.get();
+      long delayRoundCount =
+          Math.min((index - retry.firstRoundIndex) / DELAY_DIVISOR, MAX_DELAY_ROUND_COUNT);
+      retries.put(
+          store,
+          new Retry(retry.read, retry.onDamage, retry.firstRoundIndex, index + delayRoundCount));
+    }
   }
 
   /** Returns false after an I/O error. */

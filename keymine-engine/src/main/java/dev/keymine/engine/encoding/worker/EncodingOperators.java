@@ -62,6 +62,7 @@ public final class EncodingOperators implements AutoCloseable {
   private final SharedRuns sharedRuns;
   private final Relay relay;
   private final Thread expiryThread;
+  private final Thread readRetryThread;
 
   public EncodingOperators(WorkerContext context) {
     this(context, ShardReaders::openShard);
@@ -76,6 +77,7 @@ public final class EncodingOperators implements AutoCloseable {
     relay = new Relay(context.transport());
     sharedRuns = new SharedRuns(context, caches.shards());
     expiryThread = Thread.startVirtualThread(this::expireIdleState);
+    readRetryThread = Thread.startVirtualThread(this::retryFailedReads);
   }
 
   public void registerHandlers(RequestRouter router) {
@@ -129,6 +131,7 @@ public final class EncodingOperators implements AutoCloseable {
   @Override
   public void close() {
     expiryThread.interrupt();
+    readRetryThread.interrupt();
     sharedRuns.close();
     replicator.close();
     caches.close();
@@ -137,14 +140,23 @@ public final class EncodingOperators implements AutoCloseable {
   private void expireIdleState() {
     try {
       while (true) {
-        for (long i = 0; i < EXPIRY_INTERVAL.dividedBy(READ_RETRY_INTERVAL); i++) {
-          Thread.sleep(READ_RETRY_INTERVAL);
-          caches.shards().retryFailedReads();
-          caches.segments().retryFailedReads();
-        }
+        Thread.sleep(EXPIRY_INTERVAL);
         caches.staging().expireIdle();
         caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
         caches.segments().expireIdle();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Does not share the expiry's thread, which can wait for the lock of a file that hangs. */
+  private void retryFailedReads() {
+    try {
+      while (true) {
+        Thread.sleep(READ_RETRY_INTERVAL);
+        caches.shards().retryFailedReads();
+        caches.segments().retryFailedReads();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -4,10 +4,12 @@ import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.CODES;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.ENCODING;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.SHARD_KEY;
 import static dev.keymine.engine.encoding.store.CacheDescriptorsTest.VERSION;
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
@@ -15,11 +17,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,6 +151,41 @@ class CacheReadErrorTest {
     Files.write(file, new byte[sizeBytes]);
     recoverFile(kind, CacheFile.openExisting(directory, List.of(file)));
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void retriesOtherFilesWhileOneReadHangs() {
+    ReadRetrier retrier = new ReadRetrier();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    AtomicInteger hungReadCount = new AtomicInteger();
+    AtomicInteger otherReadCount = new AtomicInteger();
+    retrier.scheduleRetry(
+        blocks.createPersistentStore(0),
+        () -> {
+          if (hungReadCount.incrementAndGet() == 1) {
+            resumption.join();
+            throw new KeymineException(ErrorCode.STATE_LOST, "EIO", new IOException());
+          }
+        },
+        () -> {});
+    try {
+      assertThat(CompletableFuture.runAsync(retrier::runRound))
+          .succeedsWithin(Duration.ofSeconds(30));
+      retrier.scheduleRetry(
+          blocks.createPersistentStore(0), otherReadCount::incrementAndGet, () -> {});
+      retrier.runRound();
+
+      waitUntil(() -> otherReadCount.get() == 1);
+      assertThat(hungReadCount).hasValue(1);
+    } finally {
+      resumption.complete(true);
+    }
+    waitUntil(
+        "the read is repeated after its late error",
+        () -> {
+          retrier.runRound();
+          return hungReadCount.get() == 2;
+        });
   }
 
   private Path addFile(FileKind kind) {
