@@ -38,7 +38,9 @@ class ForceRejoinTest {
             fixture.runCommand(
                 "cluster", "force-rejoin", "--without", pausedId, "--accept-data-loss");
         result.assertSuccess();
-        assertThat(result.error()).contains("Empty the state directory of " + pausedId);
+        assertThat(result.error())
+            .contains(
+                "Empty the state directory of " + pausedId, "except for its subdirectory 'files'");
         assertThat(fixture.runCommand("user", "list").assertSuccess()).contains("ana");
         // The client repeats the request if the first answer is late.
         fixture

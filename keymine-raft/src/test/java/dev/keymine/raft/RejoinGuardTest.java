@@ -180,7 +180,9 @@ class RejoinGuardTest {
       cluster.deliverAllCalls();
       CompletableFuture<KeymineException> failure = cluster.getStore(holderId).getFailure();
       waitUntil("excluded member stops", failure::isDone);
-      assertThat(failure.join()).hasMessageContaining("empty state directory");
+      assertThat(failure.join())
+          .hasMessageContaining("empty state directory")
+          .hasMessageContaining("except for its subdirectory 'files'");
       cluster.stop(holderId);
       cluster.wipeDisk(holderId);
       cluster.startAll();

@@ -405,6 +405,34 @@ class ReplicatedFilesTest {
   }
 
   @Test
+  void copiesTheLastCopyFromAnExcludedMemberThatKeptOnlyItsFiles() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String excludedId = cluster.startAll();
+      List<String> otherIds = cluster.getOtherIds(excludedId);
+      FileReference file = commitFile(cluster, excludedId, CONTENT);
+      waitForCopies(cluster, file);
+      waitUntil(() -> cluster.getState(otherIds.getLast()).getReferencedFiles().contains(file));
+      cluster.stop(cluster.getMemberIds());
+      cluster.wipeDisk(otherIds.getFirst());
+      Files.delete(getPath(cluster, otherIds.getLast(), file));
+      otherIds.forEach(cluster::start);
+      cluster.getStore(otherIds.getLast()).forceRejoin(List.of(excludedId));
+      cluster.waitForLeader(otherIds);
+
+      Path files = cluster.getDirectory(excludedId).resolve("files");
+      Path savedFiles = Files.move(files, root.resolve("saved"));
+      cluster.wipeDisk(excludedId);
+      Files.createDirectory(cluster.getDirectory(excludedId));
+      Files.move(savedFiles, files);
+      cluster.startAll();
+
+      cluster
+          .getMemberIds()
+          .forEach(id -> assertThat(getPath(cluster, id, file)).hasBinaryContent(CONTENT));
+    }
+  }
+
+  @Test
   void refusesFileIdThatIsAPath() {
     assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> new FileReference("../member", 1, 0));
   }

@@ -44,7 +44,10 @@ public final class ForceRejoinCommand extends ClientCommand {
     getEnvironment().printMessage("Rejoining: " + String.join(", ", reply.getStrings("rejoining")));
     for (String id : excludedIds) {
       getEnvironment()
-          .printMessage("Empty the state directory of " + id + " before it starts again");
+          .printMessage(
+              "Empty the state directory of "
+                  + id
+                  + ", except for its subdirectory 'files', before it starts again: that may have the last copy of a result");
     }
     return ExitStatus.SUCCESS;
   }

@@ -177,7 +177,8 @@ public final class RejoinGuard {
             ErrorCode.CONFLICT,
             ("Directory %s holds the state of another cluster than a majority of the coordinators"
                     + " (cluster %s), such as a copy from before a restore or from before the cluster had an id."
-                    + " Start coordinator %s with an empty state directory")
+                    + " Start coordinator %s with an empty state directory, except for its subdirectory 'files',"
+                    + " which may have the last copy of a result")
                 .formatted(config.directory(), majorityCluster.id(), config.memberId()));
     failureListener.accept(failure);
     throw failure;

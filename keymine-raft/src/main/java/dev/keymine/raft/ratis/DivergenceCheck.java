@@ -46,7 +46,7 @@ public record DivergenceCheck(RaftMember member, Consumer<KeymineException> fail
       KeymineException failure =
           new KeymineException(
               ErrorCode.STATE_LOST,
-              "Coordinator %s committed log index %d, which the cluster has lost since. Start it with an empty state directory"
+              "Coordinator %s committed log index %d, which the cluster has lost since. Start it with an empty state directory, except for its subdirectory 'files', which may have the last copy of a result"
                   .formatted(member.getDivision().getId(), leaderEntry.index()));
       failureListener.accept(failure);
       throw failure;
