@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that fails leaves the previous output file as it was. */
 class BackupFileTest {
@@ -99,12 +102,37 @@ class BackupFileTest {
     runBackup(link).assertFailure(2, "job-1");
     assertThat(file).hasBinaryContent(previousBackup);
     Path otherFile = directory.resolve("other.zip");
-    runBackup(otherFile).assertSuccess();
-    runBackup(otherFile).assertSuccess();
+    assertOmitsJob(runBackup(otherFile), "job-1");
+    assertOmitsJob(runBackup(otherFile), "job-1");
 
     response = createBackup(2, null, "job-1", "job-2");
     runBackup(otherFile).assertFailure(2, "job-2");
     assertThat(otherFile).hasBinaryContent(incompleteBackup);
+  }
+
+  /** The larger manifest spans many reads of the response. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 50_000})
+  void reportsLostResultsOfABackupIntoAPipe(int lostJobCount) throws Exception {
+    response =
+        createBackup(
+            2,
+            null,
+            IntStream.range(0, lostJobCount).mapToObj(i -> "job-" + i).toArray(String[]::new));
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process reader =
+        new ProcessBuilder("cat", pipe.toString()).redirectOutput(file.toFile()).start();
+
+    CommandResult result = runBackup(pipe);
+
+    if (lostJobCount == 0) {
+      assertThat(result.assertSuccess()).isEmpty();
+    } else {
+      result.assertFailure(3, "job-" + (lostJobCount - 1));
+    }
+    assertThat(reader.waitFor()).isZero();
+    assertThat(file).hasBinaryContent(response);
   }
 
   @Test
@@ -152,6 +180,11 @@ class BackupFileTest {
     process.getOutputStream().close();
     assertThat(process.waitFor()).isZero();
     assertThat(file).hasContent("abc");
+  }
+
+  private static void assertOmitsJob(CommandResult result, String jobId) {
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.error()).contains(jobId);
   }
 
   private CommandResult runBackup(Path path) throws IOException {

@@ -54,8 +54,7 @@ public final class BackupCommand {
       OutputFile.checkWritable("FILE", file);
       for (int attemptCount = 1; ; attemptCount++) {
         try {
-          writeBackup(client);
-          return ExitStatus.SUCCESS;
+          return reportLostJobs(writeBackup(client));
         } catch (KeymineException failure) {
           // Each response is a new backup, so a download that was cut cannot be resumed.
           if (!(failure.getCause() instanceof ChangedResponseException)
@@ -68,15 +67,35 @@ public final class BackupCommand {
       }
     }
 
-    private void writeBackup(ApiClient client) throws IOException {
+    /** Returns the manifest. */
+    private JsonObject writeBackup(ApiClient client) throws IOException {
+      List<JsonObject> receivedManifests = new ArrayList<>();
       List<JsonObject> manifests = new ArrayList<>();
       OutputFile.writePrivateFile(
           file,
-          output -> client.downloadResponse(ApiRequest.create("GET", "backup"), output),
+          output -> {
+            ManifestRecorder recorder = new ManifestRecorder(output);
+            client.downloadResponse(ApiRequest.create("GET", "backup"), recorder);
+            receivedManifests.add(recorder.getManifest());
+          },
           newFile -> manifests.add(verifyReplacement(newFile)));
       for (JsonObject manifest : manifests) {
         getEnvironment().printLine(describeBackup(manifest));
       }
+      return receivedManifests.getFirst();
+    }
+
+    /** Returns the exit status. After a 0, a script may delete the backups with the last copies. */
+    private int reportLostJobs(JsonObject manifest) {
+      List<String> lostJobIds = manifest.getStrings("omitted_lost_jobs");
+      if (lostJobIds.isEmpty()) {
+        return ExitStatus.SUCCESS;
+      }
+      getEnvironment()
+          .printMessage(
+              "The backup in %s omits jobs %s, whose results the cluster has lost; keep the earlier backups, which may have their last copy, or delete those jobs"
+                  .formatted(file, formatNames(lostJobIds)));
+      return ExitStatus.PARTIAL;
     }
 
     /** A scheduled backup may reach coordinators that await a restore or have lost a result. */

@@ -8,7 +8,10 @@ public final class ExitStatus {
   public static final int FAILURE = 1;
   public static final int BAD_USAGE = 2;
 
-  /** A partial result that did not reach the requested {@code --max-lhs}. */
+  /**
+   * A partial result that did not reach the requested {@code --max-lhs}, or a backup that omits a
+   * lost result.
+   */
   public static final int PARTIAL = 3;
 
   /** A comparison found a difference. */
