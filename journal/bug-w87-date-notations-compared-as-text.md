@@ -34,7 +34,32 @@ A time on the literal's day is refused if it compares differently as text. So ar
 
 **Cost.** Values on the literal's day are parsed if the literal has a time; not timed.
 
-**What remains.** `batch >= 202701` selects `20261231`, which may be an id. `dt >= '07.01.27'` selects `31.12.26`, which may be a version or 26 December 2031. `PartitionFilterTest` has an expected failure for each.
+**What remains.** `batch >= 202701` selects `20261231`, which may be an id. `PartitionFilterTest` has an expected failure for it.
 
 **Equal times.** A further tester showed that `>= '20270107_1000'` omitted `20270107_10`, that a fraction hid `PM`, and that equal times were refused where text gave the right result.
-An ordering of equal times is now refused exactly if text changes its outcome. Five new cases of `PartitionFilterTest` failed before. A bare year, as in `dt >= 2027`, and Unix times are still compared as numbers.
+An ordering of equal times is now refused exactly if text changes its outcome. Five new cases of `PartitionFilterTest` failed before.
+
+## Two-digit years, bare years and Unix times
+
+**How they showed.** `dt >= '07.01.27'` selected `31.12.26`, `dt >= 2027` selected `20261231`, and `dt >= 20270107` selected every Unix time. A rule's condition did not check typed integers at all.
+
+**Fix.** `NumericDates` also reads years and Unix times, in four units, and refuses a value whose outcome as a date differs from that as a number. It checks typed integers and decimals too.
+Since 2000 is a common bound on `response_time` or `bytes_per_day`, such literals need a stricter column name; see `DateColumnNames`.
+`TwoDigitYears` refuses a value if a valid field order changes the outcome, unless that order puts the dates further apart than year, month, day does.
+
+**Rejected.** Refusing on every valid order: `26.12.31 < '27.01.07'`, which a test requires, is the mirror image of the wrong case.
+
+**Test.** 20 cases of `PartitionFilterTest` and 8 of `ExpressionTest` failed before the fix. The tester's 14 conditions give no wrong answer. With `>=` and each value of a table from 1 November 2025 as the literal:
+
+| Values | Right | Refused, and wrong as text | Refused, but right as text | Wrong |
+|---|---|---|---|---|
+| 90 days as `dd.MM.yy` | 0 | 90 | 0 | 0 |
+| 730 days as `dd.MM.yy` | 0 | 729 | 0 | 1 |
+| 730 days as `MM-dd-yy` | 0 | 730 | 0 | 0 |
+| 90 days as `yy.MM.dd` | 90 | 0 | 0 | 0 |
+| 730 days as `yy.MM.dd` | 1 | 0 | 729 | 0 |
+
+**Cost.** A long table of `yy.MM.dd` can be ordered only by a prefix such as `'26.10'`, since each value is judged alone.
+`violations` with `ts >= 1799280000` on 5,000,000 Parquet rows took 2.7 s (2.6–3.0) against 2.3 s (2.0–3.4), as medians of three alternating runs on shared cores.
+
+**What remains.** `dt >= '07.01.27'` omits `06.12.27` if no other value causes a refusal; `PartitionFilterTest` has an expected failure. Columns with other names are not checked.

@@ -11,11 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Detects the comparisons of dates that give a wrong result on their text. */
 public final class DateNotations {
   public static final String CONFLICT_MESSAGE =
-      "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day";
-  public static final String NUMERIC_CONFLICT_MESSAGE =
-      "dates are compared as numbers only in one notation; write the literal with as many digits as the values";
+      "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day, with a four-digit year";
 
-  private static final String YEAR = "(?:19|20)\\d\\d";
+  static final String YEAR = "(?:19|20)\\d\\d";
   private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
   private static final Pattern MONTH_NAME = TextNotations.compilePattern(TextNotations.MONTH);
   private static final Pattern DIGITS = Pattern.compile("\\d+");
@@ -39,16 +37,6 @@ public final class DateNotations {
           TextNotations.MONTH + "\\W{0,2}(?:\\d\\d?\\W{1,2})?" + YEAR + "(?!\\d)",
           YEAR + "\\W?" + TextNotations.MONTH + "(?:\\W?\\d\\d?)?(?!\\w)");
 
-  private static final Pattern NUMERIC_DATE =
-      Pattern.compile(YEAR + "(?:0[1-9]|1[0-2])(?:[0-3]\\d(?:\\d\\d){0,3})?");
-
-  /** Matches a word of a name in snake case or camel case. */
-  private static final Pattern DATE_COLUMN_NAME =
-      Pattern.compile(
-          "(?:(?<![A-Za-z])|(?<=[a-z])(?=[A-Z]))"
-              + "(?i:d[st]|ts|date(?:time|hour)?|time(?:stamp)?|(?:year)?month|day|hour|period|y+m+d*h*)"
-              + "(?:(?![A-Za-z])|(?<=[a-z])(?=[A-Z]))");
-
   /** The time of day after a date: T10-00-00, _9, _0930 or 1:00 PM. */
   private static final Pattern TIME_OF_DAY =
       Pattern.compile(
@@ -62,36 +50,19 @@ public final class DateNotations {
   private DateNotations() {}
 
   /**
-   * Returns the test for a value on which {@code operator} has different results as a number and as
-   * a date, such as 20261231 with the {@code literal} 202701. Returns null unless {@code literal}
-   * is a date and {@code columnName} names one, since ids may have the same digits.
-   */
-  public static @Nullable Predicate<String> createNumericConflictTest(
-      String columnName, String literal, IntPredicate operator) {
-    if (!NUMERIC_DATE.matcher(literal).matches() || !DATE_COLUMN_NAME.matcher(columnName).find()) {
-      return null;
-    }
-    return value -> {
-      if (value.length() == literal.length() || !NUMERIC_DATE.matcher(value).matches()) {
-        return false;
-      }
-      boolean overlaps = value.startsWith(literal) || literal.startsWith(value);
-      return operator.test(overlaps ? 0 : value.compareTo(literal))
-          != operator.test(value.length() - literal.length());
-    };
-  }
-
-  /**
    * Returns the test for a value that must not be compared with {@code literal} as text, or null if
    * {@code literal} is not a date.
    *
    * @param isOrdering whether the operator is neither equality nor inequality
    */
   public static @Nullable Predicate<String> createConflictTest(
-      String literal, IntPredicate operator, boolean isOrdering) {
+      String columnName, String literal, IntPredicate operator, boolean isOrdering) {
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
-      return null;
+      return DateColumnNames.hasDateWord(columnName)
+          ? TwoDigitYears.createConflictTest(
+              literal, operator, value -> DATE.matcher(value).lookingAt())
+          : null;
     }
     boolean isNumber = ValueOrder.isNumber(literal);
     boolean rejectsQuantities =

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +130,16 @@ public final class RowCondition {
               case INT64, UINT64, DECIMAL, DURATION -> new BigDecimal(literal);
               default -> parseTime(literal);
             };
-        yield value -> ValueOrder.convertToNumber(type, value).compareTo(bound);
+        Predicate<String> conflictTest =
+            switch (type.kind()) {
+              case INT64, UINT64, DECIMAL -> createNumericConflictTest(test);
+              default -> null;
+            };
+        yield value -> {
+          BigDecimal number = ValueOrder.convertToNumber(type, value);
+          checkNotation(test, number::toPlainString, conflictTest, NumericDates.CONFLICT_MESSAGE);
+          return number.compareTo(bound);
+        };
       }
     };
   }
@@ -149,10 +159,9 @@ public final class RowCondition {
     }
     if (test.literalType().equals("int64") || (ordersUntypedText && ValueOrder.isNumber(literal))) {
       BigDecimal bound = new BigDecimal(literal);
-      Predicate<String> conflictTest =
-          DateNotations.createNumericConflictTest(test.columnName(), literal, test.operator());
+      Predicate<String> conflictTest = createNumericConflictTest(test);
       return value -> {
-        checkNotation(test, value, conflictTest, DateNotations.NUMERIC_CONFLICT_MESSAGE);
+        checkNotation(test, () -> decodeText(value), conflictTest, NumericDates.CONFLICT_MESSAGE);
         return new BigDecimal(decodeText(value)).compareTo(bound);
       };
     }
@@ -161,22 +170,28 @@ public final class RowCondition {
     if (time == null) {
       Predicate<String> conflictTest =
           untyped || isOrdering
-              ? DateNotations.createConflictTest(literal, test.operator(), isOrdering)
+              ? DateNotations.createConflictTest(
+                  test.columnName(), literal, test.operator(), isOrdering)
               : null;
       return value -> {
-        checkNotation(test, value, conflictTest, DateNotations.CONFLICT_MESSAGE);
+        checkNotation(test, () -> decodeText(value), conflictTest, DateNotations.CONFLICT_MESSAGE);
         return Arrays.compareUnsigned(value, text);
       };
     }
     return value -> parseTime(decodeText(value)).compareTo(time);
   }
 
+  private static @Nullable Predicate<String> createNumericConflictTest(Condition.LiteralTest test) {
+    return NumericDates.createConflictTest(
+        test.columnName(), /* isPartition= */ false, test.literal(), test.operator());
+  }
+
   private static void checkNotation(
       Condition.LiteralTest test,
-      byte[] value,
+      Supplier<String> valueText,
       @Nullable Predicate<String> conflictTest,
       String cause) {
-    if (conflictTest != null && conflictTest.test(decodeText(value))) {
+    if (conflictTest != null && conflictTest.test(valueText.get())) {
       throw createError(
           "cannot compare a value of '%s' with '%s': %s"
               .formatted(test.columnName(), test.literal(), cause));

@@ -2,6 +2,7 @@ package dev.keymine.storage.lake;
 
 import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.DateNotations;
+import dev.keymine.storage.expression.NumericDates;
 import dev.keymine.storage.expression.TimeRange;
 import dev.keymine.storage.lake.PartitionFilter.Value;
 import dev.keymine.storage.parquet.ColumnConstant;
@@ -42,10 +43,11 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
   private boolean acceptsTyped(String type, String text) {
     Predicate<String> conflictTest =
         type.equals("int64")
-            ? DateNotations.createNumericConflictTest(columnName, literal, operator)
+            ? NumericDates.createConflictTest(
+                columnName, /* isPartition= */ true, literal, operator)
             : null;
     if (conflictTest != null && conflictTest.test(text)) {
-      throw createError(text, DateNotations.NUMERIC_CONFLICT_MESSAGE);
+      throw createError(text, NumericDates.CONFLICT_MESSAGE);
     }
     return operator.test(ColumnConstant.compareTexts(type, text, literal));
   }
@@ -68,7 +70,7 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
 
   private boolean acceptsAsText(String text) {
     Predicate<String> conflictTest =
-        DateNotations.createConflictTest(literal, operator, isOrdering());
+        DateNotations.createConflictTest(columnName, literal, operator, isOrdering());
     if (conflictTest != null && conflictTest.test(text)) {
       throw createError(text, DateNotations.CONFLICT_MESSAGE);
     }

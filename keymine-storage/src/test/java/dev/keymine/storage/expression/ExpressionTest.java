@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.TestTables;
 import dev.keymine.storage.parquet.RawValues;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.RowBatch;
@@ -284,6 +285,53 @@ class ExpressionTest {
     assertThatThrownBy(() -> selectRows(file, "day >= 202701"))
         .hasMessageContaining("notation")
         .hasMessageNotContaining("20261231");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "order_date,31.12.26,'07.01.27'",
+        "day,20261231,2027",
+        "dateKey,20261231,2027",
+        "created_at,1798000000,2027",
+        "created_at,1798000000,20270107",
+        "event_time,1798000000,20270107",
+        "ts,1798000000000,1799280000"
+      })
+  void refusesTwoDigitYearsBareYearsAndUnixTimes(String columnName, String value, String literal)
+      throws IOException {
+    Path file = writeValue(columnName, value);
+    assertThatThrownBy(() -> selectRows(file, columnName + " >= " + literal))
+        .hasMessageContaining("notation")
+        .hasMessageNotContaining(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "response_time,195001,2000",
+    "bytes_per_day,19500101,2000",
+    "timestamp,195001,2000",
+    "time_ns,1200000000000,1500000000"
+  })
+  void comparesMeasuresThatResembleDatesAsNumbers(String columnName, String value, String literal)
+      throws IOException {
+    assertThat(selectRows(writeValue(columnName, value), columnName + " >= " + literal))
+        .containsExactly(0);
+  }
+
+  @Test
+  void refusesNumericDateNotationsInAnIntegerColumn() throws Exception {
+    Path file = directory.resolve("integer-dates.parquet");
+    TestTables.writeParquet(file, "SELECT 20261231 id, 20261231 date_key", "");
+    assertThat(selectRows(file, "id >= 202701 AND date_key >= 20261201")).containsExactly(0);
+    assertThatThrownBy(() -> selectRows(file, "date_key >= 202701"))
+        .hasMessageContaining("notation");
+  }
+
+  private static Path writeValue(String columnName, String value) throws IOException {
+    return Files.writeString(
+        directory.resolve("value.csv"), "id,%s\n1,%s\n".formatted(columnName, value));
   }
 
   @ParameterizedTest

@@ -147,6 +147,25 @@ class PartitionFilterTest {
         "20270107_9|dt >= '20270107_10'",
         "20270107_930|dt >= '20270107_1000'",
         "20270105|dt >= '2027/01/07'",
+        "31.12.26|dt >= '07.01.27'",
+        "01.02.27|dt >= '07.01.27'",
+        "12-31-26|dt < '01-07-27'",
+        "31.12.26 10:00|dt >= '07.01.27'",
+        "27.1.10|dt >= '27.1.7'",
+        "99-12-31|dt < '00-01-07'",
+        "07.01.27|dt != '7.1.27'",
+        "31.12.2026|dt >= '07.01.27'",
+        "20261231|dt >= 2027",
+        "202612|dt < 2027",
+        "20270105|dt != 2027",
+        "2028|dt >= 202701",
+        "1798000000|dt >= 20270107",
+        "1798000000|dt >= 2027",
+        "1798000000.5|dt >= 20270107",
+        "1798000000000|dt >= 20270107",
+        "1799400000|dt >= 2027010710",
+        "1798000000000|dt >= 1799280000",
+        "20270108|dt >= 1799280000",
         "31-12-2026|dt >= '07-01-2027'"
       })
   void refusesToCompareDateNotationsAsText(String text, String where) {
@@ -180,6 +199,16 @@ class PartitionFilterTest {
         "2027/01/07 10:00:00.5|dt > '2027/01/07 10:00:00' AND dt > '2027/01/07 10:00:00.25'",
         "20270107_10_b|dt > '20270107_10_a'",
         "26.12.31|dt < '27.01.07'",
+        "08.01.27|dt >= '07.01.27' AND dt != '31.12.26' AND dt = '08.01.27'",
+        "27-01-07 10:00|dt >= '27-01-07' AND dt > '26-12-31' AND dt < '27-02-01'",
+        "20270105|dt >= 2027 AND dt != 2026",
+        "20261231|dt >= 2027.0",
+        "2026|dt < 2027 AND dt < 20270107",
+        "1799400000|dt >= 20270107 AND dt >= 1799280000 AND dt < 1901011200",
+        "1901011200|dt >= 1799280000",
+        "2001011200|dt >= 1799280000",
+        "1899123123|dt < 2000010100",
+        "1999123123|dt < 2000010100",
         "0000-00-00|dt < '2027-01-07'",
         "1234-567|dt != '1234-05'",
         "1.10.12|dt != '1.2.10'"
@@ -211,9 +240,24 @@ class PartitionFilterTest {
         .hasMessageContaining("notation");
   }
 
-  /** The values may also be versions, or dates that start with the year. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"11.01.26|time >= '10.01.27'", "2.1.10|version >= '1.1.11'", "195001|id > 2000"})
+  void doesNotParseDatesInOtherColumns(String text, String where) {
+    assertThat(acceptsDirectory(text, where)).isTrue();
+  }
+
+  /** The dates are closer to each other as 27 December 2006 and 27 January 2007. */
   @Test
   @ExpectedFailure(bug = "W87", message = "to raise a throwable")
+  void refusesToOrderDayFirstDatesThatResembleYearFirstDates() {
+    assertThatThrownBy(() -> acceptsDirectory("06.12.27", "dt >= '07.01.27'"))
+        .hasMessageContaining("notation");
+  }
+
+  @Test
   void refusesToOrderDottedDatesWithTwoDigitYears() {
     assertThatThrownBy(() -> acceptsDirectory("31.12.26", "dt >= '07.01.27'"))
         .hasMessageContaining("notation");
