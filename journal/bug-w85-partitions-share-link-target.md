@@ -31,4 +31,16 @@ The check that a manifest lists no file twice uses the same rule, since `profile
 
 **Cost.** A content-addressed store in which `day=unknown` and `day=2` share a file is refused.
 
-**What remains.** `build=latest/a.csv` beside `build=abc1/a.csv` cannot be told from `region=eu` beside `region=us1`, and is a second shard.
+## `build=latest` beside `build=abc1`
+
+**How it showed.** Two such file links have the form of `region=eu` beside `region=us1`, so the rows counted twice.
+
+**Fix.** The table is refused if the selected shards of one file differ in a directory whose whole value is `latest`, `current`, `newest`, `last`, `previous` or `head`, in any case.
+
+**Rejected.** Matching those words inside a value: `os=ubuntu-latest` and `os=macos-latest` are partitions.
+
+**Test.** The three cases of `PartitionAliasTest.refusesADirectoryOfFileLinksBesideATextPartition` failed before the fix. Two testers' 14 fixed and 40 random layouts pass.
+
+**Cost.** A content-addressed store in which `status=current` and `status=closed` share a file is refused.
+
+**What remains.** Any other word, as in `build=prod`, is a second shard, as `env=prod` must be. `refusesADirectoryOfFileLinksWithAnUnconventionalAlias` is an expected failure.

@@ -157,7 +157,12 @@ class PartitionAliasTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"eu,us", "eu,us-east-1", "1,__HIVE_DEFAULT_PARTITION__"})
+  @CsvSource({
+    "eu,us",
+    "eu,us-east-1",
+    "ubuntu-latest,macos-latest",
+    "1,__HIVE_DEFAULT_PARTITION__"
+  })
   void readsASharedLinkTargetInTextAndNullPartitions(String first, String second)
       throws IOException {
     writeFile(".blob", "id\nk\n");
@@ -165,15 +170,76 @@ class PartitionAliasTest {
     assertThat(profile(directory)).isEqualTo("FD ->0;UCC 1");
   }
 
-  /** The layout is that of {@code region=us1} and {@code region=eu} with equal files. */
-  @Test
-  @ExpectedFailure(bug = "W85", message = "exit status for build=latest")
-  void refusesADirectoryOfFileLinksBesideATextPartition() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"abc1,latest", "main,CURRENT", "previous,latest"})
+  void refusesADirectoryOfFileLinksBesideATextPartition(String build, String alias)
+      throws IOException {
     writeFile(".blob", "id\n1\n2\n");
-    createLinks(directory, "build=abc1/a.csv>../.blob build=latest/a.csv>../.blob");
+    createLinks(
+        directory, "build=%s/a.csv>../.blob build=%s/a.csv>../.blob".formatted(build, alias));
+    run("profile", directory).assertFailure(2, "which is the same file");
+    run("profile", directory, "--no-partition-columns").assertFailure(2, "which is the same file");
+    assertThat(profile(directory, "--where", "build != '" + alias + "'")).isEqualTo("FD ->1;UCC 0");
+    assertThat(profile(directory, "--where", "build = '" + alias + "'")).isEqualTo("FD ->1;UCC 0");
+  }
+
+  @Test
+  void readsASharedLinkTargetInThePartitionsBelowAnAlias() throws IOException {
+    writeFile(".blob", "id\nk\n");
+    createLinks(
+        directory.resolve("build=latest"), "day=1/a.csv>../../.blob day=2/a.csv>../../.blob");
+    assertRows(List.of(directory), "k,latest,1", "k,latest,2");
+  }
+
+  /** The layout is that of {@code env=test1} and {@code env=prod} with equal files. */
+  @Test
+  @ExpectedFailure(bug = "W85", message = "exit status for build=prod")
+  void refusesADirectoryOfFileLinksWithAnUnconventionalAlias() throws IOException {
+    writeFile(".blob", "id\n1\n2\n");
+    createLinks(directory, "build=abc1/a.csv>../.blob build=prod/a.csv>../.blob");
     assertThat(run("profile", directory).exitStatus())
-        .as("exit status for build=latest")
+        .as("exit status for build=prod")
         .isEqualTo(2);
+  }
+
+  /** {@code profile} builds a manifest, and {@code --path} does not. */
+  @Test
+  void treatsLinksEquallyInAManifestAndAPatternWithoutPartitionColumns() throws IOException {
+    Path root = directory.resolve("data/worker-0");
+    writeFile("data/worker-0/.blob", "id\nk\n");
+    createLinks(root.resolve("days"), "day=1/a.csv>../../.blob day=2/hour=0/a.csv>../../../.blob");
+    createLinks(root.resolve("views"), "day=1/a.csv>../../.blob region=eu/a.csv>../../.blob");
+    String option = "--no-partition-columns";
+    try (ClusterFixture cluster = ClusterFixture.start(directory)) {
+      cluster
+          .runCommand(
+              "snapshot",
+              "create",
+              "a",
+              "--path",
+              "days",
+              option,
+              "--expect-shards",
+              2,
+              "--equal-files",
+              "distinct")
+          .assertSuccess();
+      cluster
+          .runCommand(
+              "snapshot",
+              "create",
+              "b",
+              "--path",
+              "views",
+              option,
+              "--expect-shards",
+              2,
+              "--equal-files",
+              "distinct")
+          .assertFailure(2, "which is the same file");
+    }
+    assertRows(List.of(root.resolve("days"), option), "k", "k");
+    run("profile", root.resolve("views"), option).assertFailure(2, "which is the same file");
   }
 
   /** {@code links} has space-separated {@code PATH>TARGET} pairs. */

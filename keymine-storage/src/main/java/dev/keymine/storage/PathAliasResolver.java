@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Determines the partitions of a file that has several paths. Neither the order of the paths nor
@@ -25,6 +26,9 @@ public final class PathAliasResolver {
   private static final Pattern NON_ALIAS_NAME = Pattern.compile("[^=]+=.*\\d.*|\\.\\.?");
 
   private static final Pattern NUMBERED_NAME = Pattern.compile("[^=]+=[vV]?\\d.*");
+
+  private static final Pattern CONVENTIONAL_ALIAS_NAME =
+      Pattern.compile("[^=]+=(?i:latest|current|newest|last|previous|head)");
 
   private final DataRoot root;
   private final TableOptions options;
@@ -84,7 +88,11 @@ public final class PathAliasResolver {
       pathsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(path);
     }
     pathsByShard.values().forEach(this::checkFilter);
-    checkNoAliasShard(pathsByShard.keySet());
+    List<String> selectedShards =
+        pathsByShard.keySet().stream().filter(path -> !hasFilterResult(path, false)).toList();
+    checkNoAliasShard(selectedShards);
+    checkNoConventionalAlias(selectedShards);
+    checkDisjointPartitions(selectedShards);
     return pathsByShard;
   }
 
@@ -158,13 +166,10 @@ public final class PathAliasResolver {
   }
 
   /** Refuses to read one file both as {@code day=2} and as {@code day=latest}. */
-  private void checkNoAliasShard(Set<String> shards) {
+  private void checkNoAliasShard(List<String> shards) {
     Map<String, String> numberedPathsByColumn = new HashMap<>();
     Map<String, String> aliasPathsByColumn = new LinkedHashMap<>();
     for (String path : shards) {
-      if (hasFilterResult(path, false)) {
-        continue;
-      }
       PartitionDirectories.parsePartition(path)
           .forEach((columnName, directories) -> {
             for (String directory : directories) {
@@ -183,6 +188,48 @@ public final class PathAliasResolver {
         throw createAmbiguityError(path, numberedPath);
       }
     });
+  }
+
+  /** Refuses to read one file both below {@code build=latest} and outside it. */
+  private static void checkNoConventionalAlias(List<String> shards) {
+    for (String path : shards) {
+      if (!listConventionalAliases(path).equals(listConventionalAliases(shards.getFirst()))) {
+        throw createAmbiguityError(path, shards.getFirst());
+      }
+    }
+  }
+
+  private static Set<String> listConventionalAliases(String path) {
+    return PartitionDirectories.parsePartition(path).values().stream()
+        .flatMap(Set::stream)
+        .filter(CONVENTIONAL_ALIAS_NAME.asMatchPredicate())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Refuses two shards of one file that differ in no common column, as {@code day=1} and {@code
+   * region=eu} do: they may be two views of the same rows.
+   */
+  private static void checkDisjointPartitions(List<String> shards) {
+    Map<Set<String>, List<String>> pathsByColumns =
+        shards.stream().collect(Collectors.groupingBy(PathAliasResolver::listColumnNames));
+    pathsByColumns.forEach((columnNames, paths) ->
+        pathsByColumns.forEach((otherColumnNames, otherPaths) -> {
+          Map<Map<String, Set<String>>, String> pathsByValues = new HashMap<>();
+          paths.forEach(path -> pathsByValues.put(projectPartition(path, otherColumnNames), path));
+          for (String otherPath : otherPaths) {
+            String path = pathsByValues.get(projectPartition(otherPath, columnNames));
+            if (path != null && !path.equals(otherPath)) {
+              throw createAmbiguityError(path, otherPath);
+            }
+          }
+        }));
+  }
+
+  private static Map<String, Set<String>> projectPartition(String path, Set<String> columnNames) {
+    Map<String, Set<String>> partition = PartitionDirectories.parsePartition(path);
+    partition.keySet().retainAll(columnNames);
+    return partition;
   }
 
   private static KeymineException createAmbiguityError(String path, String otherPath) {

@@ -117,7 +117,10 @@ final class SnapshotFiles {
             workerId ->
                 calls.call(
                     workerId,
-                    new VerifyFiles(Objects.requireNonNull(pathsByWorker.get(workerId)), null)));
+                    new VerifyFiles(
+                        Objects.requireNonNull(pathsByWorker.get(workerId)),
+                        definition.inputOptions().table(),
+                        null)));
     return pathsByWorker;
   }
 

@@ -16,7 +16,6 @@ import dev.keymine.storage.TableDirectories;
 import dev.keymine.storage.file.DataRoot;
 import dev.keymine.storage.iceberg.IcebergCatalogs;
 import dev.keymine.storage.spi.ShardFile;
-import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,7 +62,7 @@ public final class SnapshotOperators {
     for (String path : request.paths()) {
       pathsByFile.computeIfAbsent(dataRoot.resolveFile(path), _ -> new ArrayList<>(1)).add(path);
     }
-    PathAliasResolver resolver = new PathAliasResolver(dataRoot, TableOptions.DEFAULT);
+    PathAliasResolver resolver = new PathAliasResolver(dataRoot, request.table());
     for (List<String> filePaths : pathsByFile.values()) {
       for (List<String> paths : resolver.groupPaths(filePaths).values()) {
         if (paths.size() > 1) {
