@@ -42,12 +42,18 @@ public record SchemaUnion(
     TableSchema schema,
     String firstPath,
     LineEnds.@Nullable Evidence lineEnds,
-    List<String> convertedNames) {
+    List<String> convertedNames,
+    GeneratedNames generatedNames) {
   /** Each object costs a few round trips. */
   private static final int MAX_CONCURRENT_OBJECT_COUNT = 16;
 
+  private static final String FIELD_NAME_REASON =
+      "a struct field and another column have the same name, and the shards do not all have both in the same order";
+  private static final String GENERATED_NAME_REASON =
+      "one shard has a column of this name, and in another it stands for a repeated or empty name";
+
   public SchemaUnion(TableSchema schema, String firstPath) {
-    this(schema, firstPath, null, List.of());
+    this(schema, firstPath, null, List.of(), GeneratedNames.NONE);
   }
 
   /**
@@ -104,7 +110,9 @@ public record SchemaUnion(
     }
     return schema == null
         ? Optional.empty()
-        : Optional.of(new SchemaUnion(schema, path, lineEnds, List.of()));
+        : Optional.of(
+            new SchemaUnion(
+                schema, path, lineEnds, List.of(), GeneratedNames.readNames(file, schema)));
   }
 
   private static @Nullable TableSchema readCsvSchema(DataFile file, TableSchema first) {
@@ -118,7 +126,11 @@ public record SchemaUnion(
   /** {@code unionByName} is {@code TableOptions.unionByName}. */
   public SchemaUnion merge(SchemaUnion other, boolean unionByName) {
     LineEnds.Evidence mergedLineEnds = LineEnds.mergeEvidence(lineEnds, other.lineEnds);
-    TableSchema merged = mergeSchemas(other, unionByName);
+    GeneratedNames mergedNames =
+        generatedNames.mergeNames(schema, other.generatedNames, other.schema);
+    TableSchema merged =
+        markConflicts(
+            mergeSchemas(other, unionByName), mergedNames.conflictingNames(), unionByName);
     return new SchemaUnion(
         LineEnds.applyEvidence(merged, mergedLineEnds),
         firstPath,
@@ -130,6 +142,23 @@ public record SchemaUnion(
                 InexactIntegers.listConvertedNames(other.schema, merged))
             .flatMap(List::stream)
             .distinct()
+            .toList(),
+        mergedNames);
+  }
+
+  /** The headers {@code x,x} and {@code x,x_2} match only if all files have the same columns. */
+  private static TableSchema markConflicts(
+      TableSchema schema, List<String> conflictingNames, boolean unionByName) {
+    if (!unionByName
+        && schema.columns().stream().allMatch(column -> column.origin() == Origin.EVERY_FILE)) {
+      return schema;
+    }
+    return schema.withColumns(
+        schema.columns().stream()
+            .map(column ->
+                conflictingNames.contains(column.name()) && !column.hasNestedValues()
+                    ? markAmbiguous(column, GENERATED_NAME_REASON)
+                    : column)
             .toList());
   }
 
@@ -197,8 +226,8 @@ public record SchemaUnion(
     for (int i = 0; i < paths.size(); i++) {
       for (int j = 0; paths.get(i).size() > 1 && j < paths.size(); j++) {
         if (i != j && !Collections.disjoint(paths.get(i), paths.get(j))) {
-          merged.set(i, markAmbiguous(columns.get(i)));
-          merged.set(j, markAmbiguous(columns.get(j)));
+          merged.set(i, markAmbiguous(columns.get(i), FIELD_NAME_REASON));
+          merged.set(j, markAmbiguous(columns.get(j), FIELD_NAME_REASON));
         }
       }
     }
@@ -206,12 +235,8 @@ public record SchemaUnion(
   }
 
   /** The type is not "mixed", since listings show the values of such a column. */
-  private static TableColumn markAmbiguous(TableColumn column) {
-    return new TableColumn(
-        column.name(),
-        "nested",
-        "a struct field and another column have the same name, and the shards do not all have both in the same order",
-        column.origin());
+  private static TableColumn markAmbiguous(TableColumn column, String reason) {
+    return new TableColumn(column.name(), "nested", reason, column.origin());
   }
 
   private static boolean hasStructConflict(

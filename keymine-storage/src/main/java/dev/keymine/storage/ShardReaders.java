@@ -122,8 +122,13 @@ public final class ShardReaders {
 
   /** Returns the columns of a shard of {@code table}; none if it has no header or no content. */
   static List<String> readColumnNames(DataFile file, TableSchema table) {
+    return TableColumn.makeNamesUnique(readStoredNames(file, table));
+  }
+
+  /** Like {@link #readColumnNames}, but names may be empty or repeated. */
+  static List<String> readStoredNames(DataFile file, TableSchema table) {
     if (table.format() == TableSchema.Format.PARQUET) {
-      return ParquetSchemas.readSchema(file).listNames();
+      return ParquetSchemas.readStoredNames(file);
     }
     // Opening a Parquet shard of a CSV table reports the mismatch.
     return isParquet(file)

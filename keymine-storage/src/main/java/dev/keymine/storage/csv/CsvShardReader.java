@@ -12,7 +12,6 @@ import dev.keymine.storage.spi.DataFile;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
-import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
 import dev.keymine.storage.spi.TextEvidence;
 import java.util.Arrays;
@@ -71,7 +70,7 @@ public final class CsvShardReader implements ShardReader {
       return List.of();
     }
     try (CsvBody body = new CsvBody(file, dialect, 0)) {
-      return TableColumn.makeNamesUnique(body.getHeader());
+      return body.getHeader();
     }
   }
 

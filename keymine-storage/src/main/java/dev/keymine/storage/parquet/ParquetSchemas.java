@@ -27,6 +27,14 @@ public final class ParquetSchemas {
     }
   }
 
+  /** Returns the names of the columns, which may be empty or repeated. */
+  public static List<String> readStoredNames(DataFile data) {
+    try (VerifiedFile file = new VerifiedFile(data)) {
+      return ParquetFooter.listNames(
+          file.decodePart("footer", () -> ParquetFooter.readFooter(file).fields()));
+    }
+  }
+
   public static boolean isWrittenByIceberg(DataFile data) {
     try (VerifiedFile file = new VerifiedFile(data)) {
       return file.decodePart("footer", () -> ParquetMetadataReader.readMetadata(file))
