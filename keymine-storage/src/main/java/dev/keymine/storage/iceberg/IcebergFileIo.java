@@ -3,7 +3,11 @@ package dev.keymine.storage.iceberg;
 import dev.keymine.storage.lake.SeekableStream;
 import dev.keymine.storage.lake.TablePaths;
 import dev.keymine.storage.spi.DataFile;
+import dev.keymine.storage.spi.FileReference;
 import dev.keymine.storage.spi.FileStore;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -13,16 +17,25 @@ import org.apache.iceberg.io.SeekableInputStream;
 @SuppressWarnings("serial")
 final class IcebergFileIo implements FileIO {
   private final TablePaths paths;
+  private final Map<String, byte[]> contentByPath = new ConcurrentHashMap<>();
 
   IcebergFileIo(TablePaths paths) {
     this.paths = paths;
   }
 
+  /** Makes Iceberg read {@code content} instead of the file at {@code path}. */
+  void overrideContent(String path, byte[] content) {
+    contentByPath.put(path, content);
+  }
+
   @Override
   public InputFile newInputFile(String location) {
     FileStore store = paths.store();
-    return new IcebergFile(
-        store.openFile(store.getFile(paths.resolveLocation(location))), location);
+    FileReference file = store.getFile(paths.resolveLocation(location));
+    byte[] content = contentByPath.get(file.path());
+    return content == null
+        ? new IcebergFile(store.openFile(file), location)
+        : new InMemoryInputFile(location, content);
   }
 
   @Override

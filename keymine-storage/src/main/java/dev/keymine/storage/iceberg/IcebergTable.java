@@ -50,14 +50,14 @@ public final class IcebergTable implements TableSource {
         throw new IOException("the table feature 'encryption' is not supported");
       }
       TablePaths paths = new TablePaths(store, directory, metadata.location());
-      Table table =
-          new BaseTable(new StaticTableOperations(metadata, new IcebergFileIo(paths)), directory);
+      IcebergFileIo fileIo = new IcebergFileIo(paths);
+      Table table = new BaseTable(new StaticTableOperations(metadata, fileIo), directory);
       TableScan scan = table.newScan().planWith(executor);
       if (options.version() != null) {
         scan = scan.useSnapshot(options.version());
       }
       if (scan.snapshot() != null) {
-        new ManifestValidation(paths, scan.snapshot()).checkManifests();
+        new ManifestValidation(paths, fileIo, scan.snapshot()).checkManifests();
       }
       IcebergColumns columns = new IcebergColumns(metadata);
       ScanTranslator translator = new ScanTranslator(paths, columns, options);

@@ -13,8 +13,6 @@ import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
-import org.apache.avro.file.SeekableByteArrayInput;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -26,8 +24,10 @@ import org.apache.iceberg.SnapshotSummary;
 /**
  * Refuses a snapshot whose manifest list or manifests are truncated or corrupt. Avro's reader takes
  * the end of a file for the end of its records, even inside a block.
+ *
+ * @param fileIo receives the manifests whose {@link FixedValues} must be converted
  */
-record ManifestValidation(TablePaths paths, Snapshot snapshot) {
+record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snapshot) {
   private static final int MAX_CONCURRENT_READS = 8;
   private static final int DELETED_STATUS = 2;
 
@@ -38,7 +38,7 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
     if (snapshot.manifestListLocation() != null) {
       var _ = countRecords(getFile(snapshot.manifestListLocation()), _ -> true);
     }
-    List<ManifestFile> manifests = snapshot.allManifests(new IcebergFileIo(paths));
+    List<ManifestFile> manifests = snapshot.allManifests(fileIo);
     Futures.runForEach(manifests, MAX_CONCURRENT_READS, this::checkManifest);
     checkTotal(manifests, ManifestContent.DATA, SnapshotSummary.TOTAL_DATA_FILES_PROP);
     checkTotal(manifests, ManifestContent.DELETES, SnapshotSummary.TOTAL_DELETE_FILES_PROP);
@@ -102,8 +102,8 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
   private long countRecords(FileReference file, Predicate<GenericRecord> filter) {
     try (SeekableStream input = new SeekableStream(paths.store().openFile(file))) {
       byte[] content = input.readAllBytes();
-      try (DataFileReader<GenericRecord> reader =
-          new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
+      FixedValues.Encoding encoding = FixedValues.detectEncoding(content);
+      try (DataFileReader<GenericRecord> reader = FixedValues.openReader(content, encoding)) {
         long recordCount = 0;
         for (GenericRecord record = null; reader.hasNext(); ) {
           record = reader.next(record);
@@ -113,6 +113,9 @@ record ManifestValidation(TablePaths paths, Snapshot snapshot) {
             && !isEmptyBlock(
                 Arrays.copyOfRange(content, (int) reader.previousSync(), content.length))) {
           throw new IOException("it ends inside a block");
+        }
+        if (encoding == FixedValues.Encoding.STANDARD) {
+          fileIo.overrideContent(file.path(), FixedValues.addLengthPrefixes(content));
         }
         return recordCount;
       }

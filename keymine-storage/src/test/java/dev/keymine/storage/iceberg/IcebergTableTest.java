@@ -21,17 +21,22 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.commons.io.FileUtils;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -309,6 +314,53 @@ class IcebergTableTest {
     String block = text.substring(text.indexOf(syncMarker) + syncMarker.length());
     Files.writeString(list, text + emptyBlock + block, StandardCharsets.ISO_8859_1);
     assertThatThrownBy(() -> readLines(resolveTable())).hasMessageContaining("corrupt");
+  }
+
+  /** Iceberg's Java library writes a length before a fixed value, and PyIceberg does not. */
+  @ParameterizedTest
+  @CsvSource({"6162,true", "0241,true", "6162,false", "0241,false", "0441,false", "00ff,false"})
+  void readsAFixedPartition(String hexValue, boolean hasLengthPrefix) throws Exception {
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    table.updateSchema().addColumn("f", Types.FixedType.ofLength(2)).commit();
+    table.updateSpec().addField("f").commit();
+    Path file = directory.resolve("db/t/data/fixed.parquet");
+    TestTables.writeParquet(file, "SELECT 2 id, 'b' v", "");
+    PartitionData partition = new PartitionData(table.spec().partitionType());
+    partition.set(0, ByteBuffer.wrap(HexFormat.of().parseHex(hexValue)));
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withPartition(partition)
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    if (!hasLengthPrefix) {
+      removeLengthPrefixes(
+          Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path()));
+    }
+    TableOptions options =
+        new TableOptions(null, false, null, "f = '" + hexValue + "'", null, null);
+    Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
+    TableSource source = TableDirectories.findSource(storage, List.of(resolveTable()));
+    assertThat(TestTables.readLines(storage, source.planTable(options)))
+        .singleElement()
+        .asString()
+        .startsWith("2,b,");
+  }
+
+  private static void removeLengthPrefixes(Path manifest) throws IOException {
+    try (var reader =
+            FixedValues.openReader(
+                Files.readAllBytes(manifest), FixedValues.Encoding.LENGTH_PREFIXED);
+        var writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      reader.getMetaKeys().stream()
+          .filter(key -> !DataFileWriter.isReservedMeta(key))
+          .forEach(key -> writer.setMeta(key, reader.getMeta(key)));
+      writer.create(reader.getSchema(), manifest.toFile()).append(reader.next());
+    }
   }
 
   @Test
