@@ -12,8 +12,22 @@
 
 **Rejected.** Refusing a field `a.b` in one file and a flat `a.b` in another, which has one reading. Always giving the suffix to the flat column, which renames the columns of stored snapshots, and is still wrong beside a file that has only the flat one.
 
-**What remains.** A snapshot that release 0.3.0 stored has no paths, and behaves as before until it is created again. The web page of a listing still orders and highlights its columns by the prefix; its rows and values are right.
-
 **Test.** `TableLayoutTest.doesNotTakeADottedParquetColumnForAStructField`, `doesNotTakeADottedPartitionColumnForAStructField`, `refusesADottedColumnWhoseNameDependsOnTheFile` and `DeltaTableTest.doesNotTakeAStructFieldForADottedPartitionColumn` failed before the fix. The tester's two cases pass.
 
 **Cost.** `--columns a` no longer selects the flat Parquet columns `a.b` and `a.c`. A job on a table with such names does not start from the result of a snapshot of release 0.3.0, whose schema differs.
+
+## Snapshots of release 0.3.0, and the page
+
+**How it showed.** Such a snapshot has no paths, so the key `(a)` still held falsely. The page of a listing ordered and highlighted its columns by the prefix.
+
+**Fix.** If a job names a struct of such a snapshot, `LegacyStructs` compares the selected columns with the field paths of the largest shard, and refuses the job if one is no field there.
+A listing stores `struct_fields` in its header, as part of the unreleased format 3, and the page uses them.
+
+**Rejected.** Selecting the right columns instead: the coordinator has already selected them from the stored schema, for reuse and partial results. Refusing every struct name of such a snapshot: nearly all are right.
+
+**Test.** `StoredSchemaTest.refusesAStructNameThatWouldSelectAFlatColumn` and `WebRulesTest.doesNotListAFlatDottedColumnAmongTheFieldsOfAStruct` failed before the fix.
+The first replaces an expected failure that asked the stored schema alone, which lacks the information. After a real upgrade from 0.3.0, the tester's Parquet and Delta cases are refused.
+
+**Cost.** A job that names a struct of such a snapshot reads the start of its largest shard, and waits for it as in X33. It is also refused if the largest plain file lacks one of the fields.
+
+**What remains.** A flat Iceberg column `a.c` that the largest file of such a snapshot lacks still counts as a field, unless the table has a name mapping. This follows from the code, and has no test.

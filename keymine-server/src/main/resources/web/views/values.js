@@ -17,7 +17,7 @@ export function findRuleColumns(names, columnNames, structFields = {}) {
   return names.filter((name) => name != null).flatMap((name) =>
     columnNames.includes(name)
       ? [name]
-      : fieldsByStruct.get(name) ?? columnNames.filter((columnName) => columnName.startsWith(`${name}.`)));
+      : columnNames.filter((columnName) => fieldsByStruct.get(name)?.includes(columnName) ?? columnName.startsWith(`${name}.`)));
 }
 
 /** Shows `value` (null for NULL), and marks it if it differs from `otherValue`. */

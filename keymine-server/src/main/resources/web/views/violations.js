@@ -42,7 +42,7 @@ export async function createViolationsPanel(job, query, signal) {
         html('div', {class: 'pager'},
             html('span', {}, rows.length < totalCount && `The first ${rows.length} of `, formatQuantity(totalCount, 'row')),
             createListingDownloads(job, showsRemovals)),
-        createRowTable(rule, listing.columns, rows),
+        createRowTable(rule, listing, rows),
         listing.omitted_columns.length > 0 && createHint('Not listed, because of their type: ', createColumnList(listing.omitted_columns))),
     createListingForm(job, listing.columns),
   ];
@@ -63,9 +63,9 @@ function describeCounts(rule, listing) {
   ];
 }
 
-function createRowTable(rule, columnNames, rows) {
-  const names = [...new Set([...findRuleColumns([rule.not_null, rule.lhs, rule.rhs].flat(), columnNames), ...columnNames])];
-  const rhsNames = findRuleColumns([rule.rhs], columnNames);
+function createRowTable(rule, {columns: columnNames, struct_fields: structFields}, rows) {
+  const names = [...new Set([...findRuleColumns([rule.not_null, rule.lhs, rule.rhs].flat(), columnNames, structFields), ...columnNames])];
+  const rhsNames = findRuleColumns([rule.rhs], columnNames, structFields);
   const findKeptRow = (row) => rows.find((other) => other.group === row.group && other.keep) ?? row;
   return createTable([
     ['Group', (row) => formatCount(row.group), 'number'],

@@ -6,6 +6,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.storage.expression.RowOrdering;
 import dev.keymine.storage.spi.TableColumn;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -263,6 +264,22 @@ public record JobOptions(
       }
     }
     return false;
+  }
+
+  /** Returns the stated names that may stand for a struct, unlike those of a join. */
+  public Stream<String> listColumnNames() {
+    List<Rule> rules = new ArrayList<>();
+    if (task != null && task.contract() != null) {
+      rules.add(new Rule(task.contract().notNullColumns(), null));
+      rules.addAll(task.contract().notNullRules());
+      rules.addAll(task.contract().rules());
+    } else if (task != null && task.listedRule() != null) {
+      rules.add(task.listedRule());
+    }
+    return Stream.concat(
+        Stream.concat(columns.stream(), excludedColumns.stream()),
+        rules.stream()
+            .flatMap(rule -> Stream.concat(rule.lhs().stream(), Stream.ofNullable(rule.rhs()))));
   }
 
   /** Returns whether the job needs the shard files, and not only their codes. */

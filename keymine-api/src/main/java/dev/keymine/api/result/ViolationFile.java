@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.io.input.UnsynchronizedBufferedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * version, the {@link Header}, and the rows by group. Integers are big-endian. A value is its
  * length in bytes, or -1 for NULL, and then its {@link RawValues raw form}. Version 1 has only
  * text, and its header only the first three counts and the column names. Version 2 lacks the
- * traits' {@code storedForms} and the {@code selectedRowCount}.
+ * traits' {@code storedForms}, the {@code selectedRowCount} and the {@code structFields}.
  */
 public final class ViolationFile {
   private static final int VERSION_1_MAGIC = 0x4b4d5631;
@@ -43,6 +45,8 @@ public final class ViolationFile {
    * @param selectedRowCount the rows that the rule's condition selects; null before version 3
    * @param types by column, the name of its {@link ValueType}
    * @param omittedColumns the lists and maps, whose values cannot be read
+   * @param structFields the columns of each struct whose name and a dot also start the name of a
+   *     column outside it
    */
   public record Header(
       long violatingGroupCount,
@@ -53,7 +57,13 @@ public final class ViolationFile {
       List<String> columns,
       List<String> types,
       List<Traits> traits,
-      List<String> omittedColumns) {}
+      List<String> omittedColumns,
+      Map<String, List<String>> structFields) {
+    public Header {
+      // Absent from the reports that release 0.3.0 stored.
+      structFields = Objects.requireNonNullElse(structFields, Map.of());
+    }
+  }
 
   /**
    * What the type of a column does not say of its values.
@@ -112,7 +122,8 @@ public final class ViolationFile {
                 columns,
                 Collections.nCopies(columns.size(), "text"),
                 Collections.nCopies(columns.size(), Traits.NONE),
-                List.of())
+                List.of(),
+                Map.of())
             : new Header(
                 groupCount,
                 removalRowCount,
@@ -122,7 +133,8 @@ public final class ViolationFile {
                 columns,
                 readStrings(),
                 readTraits(columns.size(), magic == MAGIC),
-                readStrings());
+                readStrings(),
+                magic == MAGIC ? readStructFields() : Map.of());
     types = header.types.stream().map(ValueType::parseName).toList();
   }
 
@@ -169,6 +181,11 @@ public final class ViolationFile {
       output.writeInt(traits.storedForms);
     }
     writeStrings(header.omittedColumns, output);
+    output.writeInt(header.structFields.size());
+    for (Map.Entry<String, List<String>> struct : header.structFields.entrySet()) {
+      writeString(struct.getKey(), output);
+      writeStrings(struct.getValue(), output);
+    }
   }
 
   /** Writes the start of a {@link Row}. The result of {@link #encodeValues} must follow. */
@@ -227,6 +244,14 @@ public final class ViolationFile {
           new Traits(input.readByte(), input.readBoolean(), hasStoredForms ? input.readInt() : 0));
     }
     return traits;
+  }
+
+  private Map<String, List<String>> readStructFields() throws IOException {
+    Map<String, List<String>> fieldsByStruct = new LinkedHashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      fieldsByStruct.put(readString(), readStrings());
+    }
+    return fieldsByStruct;
   }
 
   private static void writeStrings(List<String> texts, DataOutputStream output) throws IOException {

@@ -26,16 +26,20 @@ public final class RuleReportJson {
   }
 
   public static JsonObject encodeHeader(ViolationFile.Header header) {
-    return new JsonObject()
-        .set("kind", JobType.VIOLATIONS)
-        .set("violating_group_count", header.violatingGroupCount())
-        .set("removal_row_count", header.removalRowCount())
-        .set("listed_row_count", header.rowCount())
-        .set("unlisted_row_count", header.unlistedRowCount())
-        .set("selected_row_count", header.selectedRowCount())
-        .set("columns", header.columns())
-        .set("types", header.types())
-        .set("omitted_columns", header.omittedColumns());
+    JsonObject encoded =
+        new JsonObject()
+            .set("kind", JobType.VIOLATIONS)
+            .set("violating_group_count", header.violatingGroupCount())
+            .set("removal_row_count", header.removalRowCount())
+            .set("listed_row_count", header.rowCount())
+            .set("unlisted_row_count", header.unlistedRowCount())
+            .set("selected_row_count", header.selectedRowCount())
+            .set("columns", header.columns())
+            .set("types", header.types())
+            .set("omitted_columns", header.omittedColumns());
+    return header.structFields().isEmpty()
+        ? encoded
+        : encoded.set("struct_fields", header.structFields());
   }
 
   public static JsonObject encodeRow(List<ValueType> types, ViolationFile.Row row) {

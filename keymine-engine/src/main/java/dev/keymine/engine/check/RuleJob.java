@@ -17,6 +17,7 @@ import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.JobDriver;
 import dev.keymine.engine.driver.JobKind;
+import dev.keymine.engine.driver.LegacyStructs;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobListener;
 import dev.keymine.engine.job.JobSpecification;
@@ -191,6 +192,7 @@ public final class RuleJob implements JobKind<RuleOutcome> {
         () -> {
           session.phases.startPhase("encode");
           session.table.awaitEncoding();
+          LegacyStructs.checkStructNames(session);
           session.phases.startPhase(phase);
           result.set(session.table.runOnOneEncoding(work));
           session.phases.startPhase("");

@@ -311,7 +311,8 @@ final class ViolationLister {
             .mapToObj(schema.columns()::get)
             .filter(TableColumn::hasNestedValues)
             .map(TableColumn::name)
-            .toList());
+            .toList(),
+        schema.findAmbiguousStructs());
   }
 
   private void writeFile(ViolationFile.Header header, ExternalSorter rows) throws IOException {

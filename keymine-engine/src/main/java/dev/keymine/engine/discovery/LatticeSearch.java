@@ -13,6 +13,7 @@ import dev.keymine.engine.discovery.regions.RegionSearch;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.driver.Deadlines;
 import dev.keymine.engine.driver.JobStatisticsCollector;
+import dev.keymine.engine.driver.LegacyStructs;
 import dev.keymine.engine.driver.ShapeCollector;
 import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.job.JobOutcome;
@@ -109,6 +110,7 @@ final class LatticeSearch implements AutoCloseable {
   void run() {
     session.phases.startPhase("encode");
     session.table.awaitEncoding();
+    LegacyStructs.checkStructNames(session);
     if (session.rowCount > 1) {
       session.table.runOnOneEncoding(() -> {
         runOnEncoding();

@@ -1120,6 +1120,10 @@ components:
         selected_row_count: {type: [integer, "null"], format: int64, description: "The rows that 'where' selects; null if a release before 0.4.0 stored the listing"}
         types: {$ref: "#/components/schemas/Names", description: "By column, as the snapshot names them"}
         omitted_columns: {$ref: "#/components/schemas/Names", description: "The lists, maps and variants, whose values are not read"}
+        struct_fields:
+          type: object
+          description: The columns of each struct whose name and a dot also start the name of a column outside it
+          additionalProperties: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Names"}
         rows:
           type: array

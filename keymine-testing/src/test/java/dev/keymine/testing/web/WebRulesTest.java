@@ -57,6 +57,19 @@ class WebRulesTest extends WebTestBase {
   }
 
   @Test
+  void doesNotListAFlatDottedColumnAmongTheFieldsOfAStruct() {
+    Path file = Path.of("../keymine-cli/src/test/resources/tables/dotted-names/sibling.parquet");
+    browser.clickLabel("Upload");
+    browser.typeText("file", file.toAbsolutePath().normalize().toString());
+    submitUpload();
+    runContract("dependencies: [{lhs: [a], rhs: [x.y]}]");
+    browser.waitForText("Failed: 1 of 1");
+    browser.clickLabel("List rows");
+    browser.waitForText("Download all as CSV");
+    assertThat(browser.listTexts(".rows th")).endsWith("a.b", "x.y", "a.c");
+  }
+
+  @Test
   void keepsATypedContractAndShowsItsErrorOnSeveralLines() throws IOException {
     uploadFile("draft.csv", "a,b\n1,5\n2,5\n");
     runContract("keys:\n  - columns: [a");
