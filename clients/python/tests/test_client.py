@@ -1,6 +1,7 @@
 import json
 import os
 import signal
+import warnings
 from datetime import timedelta
 from pathlib import Path
 
@@ -127,6 +128,16 @@ def test_applies_listing_options(client: keymine.Client, tmp_path: Path) -> None
     null_rows = client.violations(ORDERS, not_null="città, name", where="line = 2")
     assert [row.number for row in null_rows.fetch_rows(10)] == [4]
     assert client.violations(ORDERS, not_null="città, name", limit=1).row_count == 1
+
+
+def test_warns_if_a_listing_selects_no_row(client: keymine.Client) -> None:
+    with pytest.warns(UserWarning, match="condition selects no row") as records:
+        violations = client.violations(ORDERS, "order", where="line = 9")
+    assert (violations.selected_row_count, records[0].filename) == (0, __file__)
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", UserWarning)
+        violations = client.violations(ORDERS, "order", where="line = 1")
+    assert (violations.selected_row_count, violations.row_count) == (3, 0)
 
 
 def test_never_profiles_a_replaced_snapshot(client: keymine.Client, tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ import json
 import math
 import os
 import uuid
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -195,7 +196,13 @@ class Client:
             "nulls": nulls,
             **_create_scheduling_options(timeout, priority),
         }
-        return Violations(self._transport, self._run_job(table, options, tables=tables)["id"])
+        violations = Violations(self._transport, self._run_job(table, options, tables=tables)["id"])
+        if violations.selected_row_count == 0:
+            warnings.warn(
+                "No row was checked: the rule's condition selects no row, or the table is empty",
+                stacklevel=2,
+            )
+        return violations
 
     def join(
         self,

@@ -73,6 +73,8 @@ class Violations:
         self.group_count: int = listing["violating_group_count"]
         self.removal_row_count: int = listing["removal_row_count"]
         self.row_count: int = listing["listed_row_count"]
+        # None for a listing of a release before 0.4.0.
+        self.selected_row_count: int | None = listing.get("selected_row_count")
 
     def fetch_rows(self, limit: int) -> list[ViolatingRow]:
         """Returns the first ``limit`` rows, at most 1,000."""
