@@ -202,7 +202,6 @@ class PartitionAliasTest {
         .isEqualTo(2);
   }
 
-  /** {@code profile} builds a manifest, and {@code --path} does not. */
   @Test
   void treatsLinksEquallyInAManifestAndAPatternWithoutPartitionColumns() throws IOException {
     Path root = directory.resolve("data/worker-0");
@@ -210,7 +209,16 @@ class PartitionAliasTest {
     createLinks(root.resolve("days"), "day=1/a.csv>../../.blob day=2/hour=0/a.csv>../../../.blob");
     createLinks(root.resolve("views"), "day=1/a.csv>../../.blob region=eu/a.csv>../../.blob");
     String option = "--no-partition-columns";
+    Path manifest = directory.resolve("manifest.json");
+    Files.writeString(
+        manifest,
+        """
+        {"shards": [
+          {"id": "a", "locations": [{"worker": "worker-0", "path": "days/day=1/a.csv"}]},
+          {"id": "b", "locations": [{"worker": "worker-0", "path": "days/day=2/hour=0/a.csv"}]}]}
+        """);
     try (ClusterFixture cluster = ClusterFixture.start(directory)) {
+      cluster.runCommand("snapshot", "create", "m", "--manifest", manifest, option).assertSuccess();
       cluster
           .runCommand(
               "snapshot",
