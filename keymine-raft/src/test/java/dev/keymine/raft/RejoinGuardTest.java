@@ -222,6 +222,39 @@ class RejoinGuardTest {
     }
   }
 
+  /** No member that takes part in the second forced rejoin remembers the term of the first. */
+  @Test
+  void keepsNoLostEntryOfAnEarlierForcedRejoin() {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      String wipedId = cluster.getMemberIds().getFirst();
+      List<String> excludedIds = cluster.getOtherIds(wipedId);
+      List<String> runningIds = cluster.getMemberIds();
+      for (String excludedId : excludedIds) {
+        cluster.stop(runningIds);
+        cluster.wipeDisk(wipedId);
+        runningIds = cluster.getOtherIds(excludedId);
+        runningIds.forEach(cluster::start);
+        cluster.getStore(wipedId).forceRejoin(List.of(excludedId));
+        cluster.submit(cluster.waitForLeader(runningIds), excludedId);
+        cluster.waitForValues(List.of(excludedId));
+      }
+
+      String lastId = excludedIds.getLast();
+      cluster.start(lastId);
+      cluster.submit(cluster.waitForLeader(runningIds), "y");
+      CompletableFuture<KeymineException> failure = cluster.getStore(lastId).getFailure();
+      waitUntil(
+          "excluded member stops or catches up",
+          () -> failure.isDone() || cluster.getState(lastId).getValues().contains("y"));
+      if (failure.isDone()) {
+        assertThat(failure.join()).hasMessageContaining("which the cluster has lost");
+      } else {
+        assertThat(cluster.getState(lastId).getValues()).containsExactly(lastId, "y");
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(DiskLoss.class)
   void catchesUpUnderSameLeader(DiskLoss loss) throws IOException {

@@ -8,6 +8,8 @@ import dev.keymine.raft.peer.MemberMessages.ForceRejoin;
 import dev.keymine.raft.peer.MemberMessages.MemberStatus;
 import dev.keymine.raft.peer.MemberMessages.RejoinPhase;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
@@ -73,7 +75,10 @@ public record ForcedRejoin(
             .mapToLong(status -> Math.max(status.term(), status.lastCommit().term()))
             .max()
             .orElseThrow();
-    ForceRejoin request = new ForceRejoin(unreachableIds, term + SKIPPED_TERM_COUNT);
+    // An excluded member may be the only one that has the terms of an earlier forced rejoin.
+    long clockTerm = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    ForceRejoin request =
+        new ForceRejoin(unreachableIds, Math.max(term, clockTerm) + SKIPPED_TERM_COUNT);
     // Joined members record it too, because a retry may reach any member.
     for (String id : statuses.stream().map(MemberStatus::memberId).toList()) {
       if (id.equals(config.memberId())) {
