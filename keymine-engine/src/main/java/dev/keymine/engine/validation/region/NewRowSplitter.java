@@ -181,7 +181,8 @@ final class NewRowSplitter {
       int position = matches[i] >>> Character.SIZE;
       int index = (char) matches[i];
       if (rows[start + index] < newEnd) {
-        while (newRows[position] != rows[start + index]) {
+        // A distinct NULL is in no chain, and has no pair.
+        while (position != 0 && newRows[position] != rows[start + index]) {
           position = links[position];
         }
         position = links[position];

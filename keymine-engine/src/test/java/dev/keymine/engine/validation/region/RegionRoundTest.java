@@ -1,10 +1,12 @@
 package dev.keymine.engine.validation.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.keymine.common.Compute;
 import dev.keymine.common.ComputePool;
 import dev.keymine.common.SequentialCompute;
+import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.engine.validation.protocol.PairRegion;
 import dev.keymine.engine.validation.protocol.ValidateRows;
@@ -12,6 +14,7 @@ import dev.keymine.engine.validation.protocol.ValidationLimits;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.ItemBlock;
 import dev.keymine.lattice.SetList;
+import dev.keymine.testsupport.Conditions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -129,6 +132,58 @@ class RegionRoundTest {
 
     assertThat(reply.isFinished()).isFalse();
     assertThat(reply.agreeSets().countSets()).isBetween(1L, 3L * witnessBudget);
+  }
+
+  /** The index of new rows omits a distinct NULL, whose slot a hashed code may have. */
+  @Test
+  void finishesIfANewValueSharesTheSlotOfANewDistinctNull() {
+    RandomStream stream =
+        IntStream.iterate(0, seed -> seed + 1)
+            .mapToObj(seed -> new RandomStream(seed, 2, 3, 56))
+            .filter(each -> each.nullsDistinct && each.layout.getCodeBits(1) > 20)
+            .findFirst()
+            .orElseThrow();
+    ColumnSet route = stream.empty.with(1);
+    PairRegion region =
+        new PairRegion(
+            route,
+            stream.empty.with(2),
+            stream.empty,
+            stream.empty.with(ItemBlock.KEY_BIT),
+            PairRegion.UNLIMITED);
+    stream.lostSets = new SetList(1).toArrays();
+    ValidateRows.Task task =
+        stream.createTask(
+            region, route, List.of(route), Integer.MAX_VALUE, ValidationLimits.DEFAULT);
+
+    for (int round = 0; round < 200; round++) {
+      stream.rows.clear();
+      stream.newRows.clear();
+      stream
+          .random
+          .longs(1, 1 << 20)
+          .distinct()
+          .limit(3000)
+          .forEach(code -> stream.rows.add(new long[] {0, 1, code}));
+      stream.rows.add(100, new long[] {0, 1, EncodedShard.NULL_CODE});
+      stream.newRows.addAll(stream.rows.subList(0, 500));
+      stream.rows.add(stream.rows.get(1).clone());
+      long[][] records = {stream.packRecords(stream.rows)};
+
+      ValidateRows.Reply reply =
+          assertTimeoutPreemptively(
+              Conditions.TIMEOUT,
+              () ->
+                  RegionRound.searchPartitions(
+                      task,
+                      records,
+                      new boolean[1],
+                      new MemoryPool(1L << 30),
+                      new SequentialCompute(),
+                      () -> false));
+
+      assertThat(reply.agreeSets().countSets()).as("agree sets of the equal rows").isOne();
+    }
   }
 
   /** Flags some rows as new, loses some agree sets of the others, and returns the valid sets. */
