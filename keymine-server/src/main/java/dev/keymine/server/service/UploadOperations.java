@@ -490,6 +490,8 @@ final class UploadOperations {
         && !UploadRepairer.isInUse(state, view.snapshot())
         && !Thread.currentThread().isInterrupted()) {
       try {
+        // The end of a restore records the earlier deletions, which this one must follow.
+        state.checkRestoreFinished("no upload expires");
         snapshots.deleteSnapshot(
             User.ADMIN, view.snapshot().name(), view.snapshot().id(), /* onlyIfUnused= */ false);
       } catch (KeymineException failure) {

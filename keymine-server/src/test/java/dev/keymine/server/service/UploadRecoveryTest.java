@@ -12,6 +12,7 @@ import dev.keymine.api.JobOptions;
 import dev.keymine.api.JobState;
 import dev.keymine.api.JobView;
 import dev.keymine.api.RuleTask;
+import dev.keymine.api.cluster.BackupEntries;
 import dev.keymine.api.cluster.User;
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.api.snapshot.UploadRequest;
@@ -69,6 +70,37 @@ class UploadRecoveryTest extends UploadClusterFixture {
     assertThat(listIntactCopies(later)).hasSize(3);
     cluster.getLeader().deleteSnapshot(User.ADMIN, "saved", null);
     waitUntil(() -> listIntactCopies(saved).isEmpty());
+  }
+
+  /** Its deletion would precede the earlier ones, which the end of the restore records. */
+  @Test
+  void deletesAnExpiredUploadOnlyAfterTheRestoreHasFinished() throws IOException {
+    uploadFile("profiled", UploadRequest.DEFAULT_LIFETIME);
+    assertCompletes("profiled");
+    Upload expiring = uploadFile("expiring", Duration.ofSeconds(10));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    cluster.getLeader().prepareBackup(User.ADMIN).writeContent(output);
+    byte[] backup = output.toByteArray();
+    int resultOffset =
+        output.toString(StandardCharsets.ISO_8859_1).indexOf(BackupEntries.RESULT_PREFIX);
+    cluster.stopCoordinator("coordinator-0");
+    Files.move(directory.resolve("state/coordinator-0"), directory.resolve("lost-state"));
+    cluster.startCoordinator("coordinator-0");
+    cluster.waitForLiveWorkers(WORKER_IDS.size());
+    waitUntil(() -> System.currentTimeMillis() > expiring.expireTimeMillis());
+    ClusterService service = cluster.getLeader();
+
+    assertThatThrownBy(() ->
+            service.restoreBackup(User.ADMIN, new ByteArrayInputStream(backup, 0, resultOffset)))
+        .hasMessageContaining("not an intact backup");
+
+    assertThat(
+            pollCondition(
+                () -> service.listSnapshots(User.ADMIN).size() < 2, Duration.ofSeconds(3)))
+        .as("deleted during the restore")
+        .isFalse();
+    service.restoreBackup(User.ADMIN, new ByteArrayInputStream(backup));
+    waitUntil("the upload is deleted", () -> service.listSnapshots(User.ADMIN).size() == 1);
   }
 
   @Test
