@@ -20,8 +20,15 @@ public final class MemoryPool implements Memory {
   private final AtomicLong peakBytes = new AtomicLong();
   private final List<LongConsumer> reclaimers = new CopyOnWriteArrayList<>();
 
+  /** The heap of long-lived objects that have no reservation. */
+  private volatile long unreservedBytes;
+
+  /** The part of the capacity that those objects leave to {@link #reserve}. */
+  private volatile long limitBytes;
+
   public MemoryPool(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    limitBytes = capacityBytes;
     arbiter = new MemoryArbiter(capacityBytes, System::nanoTime);
   }
 
@@ -57,10 +64,33 @@ public final class MemoryPool implements Memory {
     reclaimers.add(reclaimer);
   }
 
+  /**
+   * Declares {@code bytes} of objects that have no reservation. Together with them, {@link
+   * #tryReserve} stays within the capacity, and {@link #reserve} within {@code maxTotalBytes}.
+   */
+  public void setUnreservedBytes(long bytes, long maxTotalBytes) {
+    unreservedBytes = bytes;
+    limitBytes = Math.clamp(maxTotalBytes - bytes, 0, capacityBytes);
+  }
+
+  /** Returns what {@link #tryReserve} can take. It is negative if the pool is overcommitted. */
+  public long countFreeBytes() {
+    return capacityBytes - unreservedBytes - reservedBytes.get();
+  }
+
+  /** Returns the part of the capacity that {@link #reserve} cannot take. */
+  public long countWithheldBytes() {
+    return capacityBytes - limitBytes;
+  }
+
   /** Reserves {@code bytes} if they are free, without reclaiming. */
   public boolean tryReserve(long bytes) {
+    return tryReserveWithin(bytes, capacityBytes - unreservedBytes);
+  }
+
+  private boolean tryReserveWithin(long bytes, long maxBytes) {
     long reserved = reservedBytes.get();
-    while (reserved + bytes <= capacityBytes) {
+    while (reserved + bytes <= maxBytes) {
       if (reservedBytes.compareAndSet(reserved, reserved + bytes)) {
         peakBytes.accumulateAndGet(reserved + bytes, Math::max);
         return true;
@@ -74,14 +104,14 @@ public final class MemoryPool implements Memory {
   @Override
   public void reserve(long bytes) {
     Iterator<LongConsumer> remaining = reclaimers.iterator();
-    while (!tryReserve(bytes)) {
+    while (bytes != 0 && !tryReserveWithin(bytes, limitBytes)) {
       if (!remaining.hasNext()) {
         throw new KeymineException(
             ErrorCode.MEMORY_EXHAUSTED,
-            "Cannot reserve %d bytes: reservedBytes=%d, capacityBytes=%d"
-                .formatted(bytes, reservedBytes.get(), capacityBytes));
+            "Cannot reserve %d bytes: reservedBytes=%d, withheldBytes=%d, capacityBytes=%d"
+                .formatted(bytes, reservedBytes.get(), countWithheldBytes(), capacityBytes));
       }
-      remaining.next().accept(Math.max(0, reservedBytes.get() + bytes - capacityBytes));
+      remaining.next().accept(Math.max(0, reservedBytes.get() + bytes - limitBytes));
     }
   }
 

@@ -261,8 +261,11 @@ public final class EncodingProtocol {
   /**
    * Encodes columns of a shard, and stores those that are then finished in one file. A column whose
    * templates turn out to need a dictionary is left out.
+   *
+   * @param finishedStepCount the controller has all replies of the steps with a lower index
    */
-  public record EncodeColumns(JobTag tag, int shardIndex, int stepIndex, List<ColumnPlan> plans)
+  public record EncodeColumns(
+      JobTag tag, int shardIndex, int stepIndex, int finishedStepCount, List<ColumnPlan> plans)
       implements Request<StepResult>, Relayable {}
 
   /**

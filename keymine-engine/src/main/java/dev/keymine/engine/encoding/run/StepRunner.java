@@ -1,5 +1,6 @@
 package dev.keymine.engine.encoding.run;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
@@ -35,6 +36,9 @@ final class StepRunner {
   private final int callConcurrency;
   private final AtomicInteger stepCount = new AtomicInteger();
 
+  @GuardedBy("this")
+  private final BitSet finishedSteps = new BitSet();
+
   // By column index.
   private final Map<Integer, EncodedColumn> columns = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> storedShardCounts = new ConcurrentHashMap<>();
@@ -64,8 +68,17 @@ final class StepRunner {
         (shardIndex, pending) ->
             participants
                 .runStep(
-                    getWorkerId(shardIndex), new EncodeColumns(tag, shardIndex, stepIndex, pending))
+                    getWorkerId(shardIndex),
+                    new EncodeColumns(tag, shardIndex, stepIndex, countFinishedSteps(), pending))
                 .forEach(this::addColumn));
+    synchronized (this) {
+      finishedSteps.set(stepIndex);
+    }
+  }
+
+  /** Returns the lowest index of an unfinished step. */
+  private synchronized int countFinishedSteps() {
+    return finishedSteps.nextClearBit(0);
   }
 
   /** Encodes a batch of passes. The owners of a growing one first collect all its values. */

@@ -29,6 +29,12 @@ public final class ColumnBudget {
    */
   static final long MAX_OBJECT_BYTES = computeMaxObjectBytes(Runtime.getRuntime().maxMemory());
 
+  /**
+   * Bounds those objects and the pool's reservations together. With {@link #BASE_HEAP_BYTES}, it is
+   * about the old generation.
+   */
+  private static final long MAX_TOTAL_BYTES = MAX_OBJECT_BYTES / 10 * 13;
+
   // By class histograms, with the state of the run that encodes the shard.
   private static final long STAGED_BYTES_PER_COLUMN = 800;
   private static final long STAGED_BYTES_PER_SHARD = 2500;
@@ -68,6 +74,11 @@ public final class ColumnBudget {
     return Math.max((heapBytes - BASE_HEAP_BYTES) / 8 * 5, heapBytes / 8 * 3);
   }
 
+  /** Returns {@link #MAX_TOTAL_BYTES}, scaled for a pool above the default size. */
+  long computeMaxTotalBytes() {
+    return Math.max(MAX_TOTAL_BYTES, (long) (1.25 * pool.getCapacityBytes()));
+  }
+
   public static KeymineException createFailure(String workerId, long maxColumnCount) {
     return new KeymineException(
         ErrorCode.MEMORY_EXHAUSTED,
@@ -84,6 +95,10 @@ public final class ColumnBudget {
 
   /** Returns the heap of the staged shards, without their tables and blocks. */
   synchronized long estimateHeapBytes(int shardCount) {
+    return estimateHeapBytes(shardCount, columnCount);
+  }
+
+  static long estimateHeapBytes(int shardCount, long columnCount) {
     return STAGED_BYTES_PER_COLUMN * columnCount + STAGED_BYTES_PER_SHARD * shardCount;
   }
 

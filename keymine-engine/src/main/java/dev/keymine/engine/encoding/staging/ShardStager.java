@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -84,7 +85,7 @@ public final class ShardStager {
     return new StagedShard(
         new ScanShard.Result(
             reader.getSizeBytes(), reader.getChecksum(), rowCount, reader.getTextEvidence()),
-        columns,
+        new ConcurrentHashMap<>(columns),
         groupIntoChunks(rowRanges, rowCount),
         store,
         tableMemory,

@@ -9,6 +9,7 @@ import dev.keymine.engine.encoding.values.DigitTemplates;
 import dev.keymine.engine.encoding.values.NumberRanges;
 import dev.keymine.engine.encoding.values.ValueBuffer;
 import dev.keymine.engine.encoding.values.ValueHasher;
+import dev.keymine.engine.encoding.values.ValueTable;
 import dev.keymine.engine.encoding.values.Words;
 import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.spi.ColumnValues;
@@ -30,10 +31,14 @@ public final class StagedColumn {
   /** A table with this many entries, nearly all seen once, is certain to overflow. */
   private static final int DISTINCT_SAMPLE_SIZE = 4096;
 
+  /** Replaces each table without values, which would take about 250 bytes. It is never modified. */
+  private static final ValueBuffer EMPTY_ENTRIES =
+      new ValueTable(ValueHasher.withBits(Long.SIZE), 0, _ -> {}).getEntries();
+
   private final ValueHasher hasher;
   private final long unsketchedBytes;
-  private final ValueBuffer valueEntries;
-  private final ValueBuffer templateEntries;
+  private ValueBuffer valueEntries;
+  private ValueBuffer templateEntries;
   private final AtomicLong templatedValueCount = new AtomicLong();
   private final AtomicLong rawBytes = new AtomicLong();
   private volatile Form textForm = Form.VALUES;
@@ -128,6 +133,19 @@ public final class StagedColumn {
     getTemplateTable().finishStaging();
     values = null;
     templates = null;
+    valueEntries = internIfEmpty(valueEntries);
+    templateEntries = internIfEmpty(templateEntries);
+  }
+
+  private static ValueBuffer internIfEmpty(ValueBuffer entries) {
+    return entries.getCount() == EMPTY_ENTRIES.getCount() ? EMPTY_ENTRIES : entries;
+  }
+
+  /** Returns what the tables still reserve after {@link #finishStaging}. */
+  long countTableBytes() {
+    return valueEntries.getSizeBytes()
+        + templateEntries.getSizeBytes()
+        - 2 * EMPTY_ENTRIES.getSizeBytes();
   }
 
   /** Counts a block's values that are not NULL, and returns whether templates still suit them. */

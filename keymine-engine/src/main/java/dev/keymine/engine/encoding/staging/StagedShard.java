@@ -10,7 +10,8 @@ import java.util.Map;
 /**
  * A parsed shard file, which any encoding can turn into codes without parsing it again.
  *
- * @param columns by index; a scan for a lost part of an encoding stages only the columns it needs
+ * @param columns by index; a scan for a lost part of an encoding stages only the columns it needs,
+ *     and {@link StagingArea#trimColumns} removes some
  * @param chunks the rows in file order, grouped as in the encoded shard
  * @param scanNanosPerByte the compute time divided by the threads, or 0 if columns were left out
  */
@@ -69,6 +70,11 @@ public record StagedShard(
               runs.subList(firstRunIndex, rowInRun > 0 ? runIndex + 1 : runIndex)));
     }
     return new StagedShard(file, columns, newChunks, store, tableMemory, scanNanosPerByte);
+  }
+
+  /** Returns the heap of this shard and its tables, without its blocks. */
+  public long estimateHeapBytes() {
+    return ColumnBudget.estimateHeapBytes(1, columns.size()) + tableMemory.getReservedBytes();
   }
 
   void release() {

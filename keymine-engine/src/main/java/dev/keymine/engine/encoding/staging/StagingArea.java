@@ -23,7 +23,9 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,11 @@ public final class StagingArea implements AutoCloseable {
 
   /** An eviction passes over all encoded files, so it frees at least this fraction of a limit. */
   private static final int EVICTION_DIVISOR = 64;
+
+  /**
+   * A run that leaves less than this fraction of the heap limit to others does not wait for them.
+   */
+  private static final int HEADROOM_DIVISOR = 16;
 
   private final WorkerContext context;
   private final BlockCache blockCache;
@@ -173,8 +181,10 @@ public final class StagingArea implements AutoCloseable {
    * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
    * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest, and {@code
    * MEMORY_EXHAUSTED} if the shards in use exceed the {@link ColumnBudget}.
+   *
+   * @param estimateRunBytes as for {@link #enforceHeapLimit}
    */
-  public Entry pin(PrepareShard request) {
+  public Entry pin(PrepareShard request, LongSupplier estimateRunBytes) {
     Shard shard = request.shard();
     ShardFile file = shard.getFileAt(request.path());
     String path = file.formatId();
@@ -195,7 +205,7 @@ public final class StagingArea implements AutoCloseable {
         return entry;
       }
     }
-    enforceHeapLimit();
+    enforceHeapLimit(estimateRunBytes);
     Entry entry;
     try {
       entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
@@ -236,27 +246,77 @@ public final class StagingArea implements AutoCloseable {
 
   /**
    * Makes room for a staged shard or an encoded file. Throws {@code MEMORY_EXHAUSTED} if those in
-   * use exceed {@link ColumnBudget#MAX_OBJECT_BYTES}.
+   * use exceed {@link ColumnBudget#MAX_OBJECT_BYTES}, or {@code LIMIT_EXCEEDED} if nearly all of
+   * them belong to the calling run.
+   *
+   * @param estimateRunBytes returns the heap of that run's staged shards and encoded files
    */
-  public void enforceHeapLimit() {
+  public void enforceHeapLimit(LongSupplier estimateRunBytes) {
     if (!evictForHeapLimit()) {
+      long maxBytes = ColumnBudget.MAX_OBJECT_BYTES;
+      long runBytes = estimateRunBytes.getAsLong();
       throw new KeymineException(
-          ErrorCode.MEMORY_EXHAUSTED,
-          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d; use fewer and larger files, more workers or a larger heap"
-              .formatted(context.config().workerId(), ColumnBudget.MAX_OBJECT_BYTES));
+          runBytes > maxBytes - maxBytes / HEADROOM_DIVISOR
+              ? ErrorCode.LIMIT_EXCEEDED
+              : ErrorCode.MEMORY_EXHAUSTED,
+          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d, of which this snapshot takes %d; use fewer and larger files, more workers or a larger heap"
+              .formatted(context.config().workerId(), maxBytes, runBytes));
     }
     displaceBlocks();
   }
 
-  /** Evicts unpinned shards and then idle files, and returns whether that was enough. */
-  private boolean evictForHeapLimit() {
-    while (countExcessBytes() > 0) {
+  /**
+   * Evicts unused objects beyond {@link ColumnBudget#MAX_OBJECT_BYTES}, and returns whether the
+   * rest fits.
+   */
+  public boolean evictForHeapLimit() {
+    return evictObjects(ColumnBudget.MAX_OBJECT_BYTES);
+  }
+
+  /**
+   * Evicts unpinned shards and then idle files, and returns whether at most {@code maxBytes}
+   * remain.
+   */
+  private boolean evictObjects(long maxBytes) {
+    while (estimateHeapBytes() > maxBytes) {
       if (!evictOne()) {
         encodedShards.reclaimHeap(
-            countExcessBytes() + ColumnBudget.MAX_OBJECT_BYTES / EVICTION_DIVISOR);
-        return countExcessBytes() <= 0;
+            estimateHeapBytes() - maxBytes + ColumnBudget.MAX_OBJECT_BYTES / EVICTION_DIVISOR);
+        updateUnreservedBytes();
+        return estimateHeapBytes() <= maxBytes;
       }
     }
+    updateUnreservedBytes();
+    return true;
+  }
+
+  /**
+   * Releases the columns of a pinned {@code entry} other than {@code retainedColumns}, and returns
+   * true. Does nothing if another run uses the entry, or below half of the heap limit, since the
+   * columns save a scan after a fault.
+   */
+  public boolean trimColumns(Entry entry, BitSet retainedColumns) {
+    if (estimateHeapBytes() <= ColumnBudget.MAX_OBJECT_BYTES / 2) {
+      return false;
+    }
+    Map<Integer, StagedColumn> columns = entry.shard.columns();
+    List<StagedColumn> released = new ArrayList<>();
+    synchronized (this) {
+      if (entry.pinCount > 1) {
+        return false;
+      }
+      columns.forEach((columnIndex, column) -> {
+        if (!retainedColumns.get(columnIndex)) {
+          released.add(column);
+        }
+      });
+      columns.keySet().removeIf(columnIndex -> !retainedColumns.get(columnIndex));
+    }
+    columnBudget.changeCount(-released.size());
+    entry
+        .shard
+        .tableMemory()
+        .release(released.stream().mapToLong(StagedColumn::countTableBytes).sum());
     return true;
   }
 
@@ -265,14 +325,21 @@ public final class StagingArea implements AutoCloseable {
   }
 
   private void displaceBlocks() {
-    blockCache.setUnreservedBytes(
-        Math.max(0, estimateObjectBytes() - columnBudget.getReservedBytes()));
+    updateUnreservedBytes();
+    blockCache.evictExcessBlocks();
   }
 
-  private long countExcessBytes() {
-    return estimateObjectBytes()
-        + tableMemory.reservedBytes().get()
-        - ColumnBudget.MAX_OBJECT_BYTES;
+  /** Tells the pool the current heap of the objects that it has not reserved. */
+  public void updateUnreservedBytes() {
+    context
+        .memory()
+        .setUnreservedBytes(
+            Math.max(0, estimateObjectBytes() - columnBudget.getReservedBytes()),
+            columnBudget.computeMaxTotalBytes());
+  }
+
+  private long estimateHeapBytes() {
+    return estimateObjectBytes() + tableMemory.reservedBytes().get();
   }
 
   private long estimateObjectBytes() {
@@ -296,6 +363,7 @@ public final class StagingArea implements AutoCloseable {
   private void releaseShard(Entry entry) {
     columnBudget.changeCount(-entry.shard.columns().size());
     entry.shard.release();
+    updateUnreservedBytes();
   }
 
   private static boolean isSameFile(ScanShard.Result actual, ScanShard.Result stored) {
@@ -351,6 +419,15 @@ public final class StagingArea implements AutoCloseable {
       evicted = evictOne();
     }
     columnBudget.reclaimMemory(context.memory().getReservedBytes() - targetBytes);
+    updateUnreservedBytes();
+  }
+
+  /** Evicts unused objects until the pool withholds {@code bytes} less for them, or nothing. */
+  public void reclaimWithheldMemory(long bytes) {
+    long withheldBytes = Math.min(bytes, context.memory().countWithheldBytes());
+    if (withheldBytes > 0) {
+      var _ = evictObjects(estimateHeapBytes() - withheldBytes);
+    }
   }
 
   public void expireIdle() {

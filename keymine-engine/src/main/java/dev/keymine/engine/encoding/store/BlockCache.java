@@ -19,28 +19,19 @@ public final class BlockCache {
   private final CacheDirectory directory;
   private final AtomicLong residentBytes = new AtomicLong();
   private final Set<BlockStore> stores = ConcurrentHashMap.newKeySet();
-  private volatile long unreservedBytes;
 
   public BlockCache(MemoryPool pool, CacheDirectory directory) {
     this.pool = pool;
     this.directory = directory;
   }
 
-  /**
-   * Makes blocks leave {@code bytes} of the pool free, for objects that it has not reserved. Throws
-   * {@code DISK_FULL} if blocks cannot spill.
-   */
-  public void setUnreservedBytes(long bytes) {
-    unreservedBytes = bytes;
-    long excessBytes = Math.min(residentBytes.get(), -countFreeBytes());
+  /** Evicts blocks if the pool is overcommitted. Throws {@code DISK_FULL} if they cannot spill. */
+  public void evictExcessBlocks() {
+    long excessBytes = Math.min(residentBytes.get(), -pool.countFreeBytes());
     // Each reclaim sorts all stores.
     if (excessBytes > pool.getCapacityBytes() / SURPLUS_DIVISOR) {
       reclaimMemory(excessBytes);
     }
-  }
-
-  private long countFreeBytes() {
-    return pool.getCapacityBytes() - pool.getReservedBytes() - unreservedBytes;
   }
 
   /** Creates a store that writes a block to disk only if it does not fit in memory. */
@@ -82,9 +73,7 @@ public final class BlockCache {
     // Deferred blocks are added while the staged shards still fill their share.
     int eighths = onDisk ? 4 : kind == BlockStore.Kind.DEFERRED ? 6 : 5;
     long limitBytes = pool.getCapacityBytes() / 8 * eighths;
-    if (residentBytes.addAndGet(bytes) <= limitBytes
-        && bytes <= countFreeBytes()
-        && pool.tryReserve(bytes)) {
+    if (residentBytes.addAndGet(bytes) <= limitBytes && pool.tryReserve(bytes)) {
       return true;
     }
     residentBytes.addAndGet(-bytes);

@@ -3,6 +3,7 @@ package dev.keymine.engine.encoding.store;
 import dev.keymine.engine.encoding.ColumnVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -114,10 +115,34 @@ final class ColumnFileIndex {
   }
 
   long estimateHeapBytes() {
+    return estimateHeapBytes(columnCount, usersByFile.size(), linkCount, filesByShard.size());
+  }
+
+  /** Returns the heap of an index with only those files of a snapshot that pass {@code filter}. */
+  long estimateHeapBytes(String snapshotId, Predicate<ColumnFile> filter) {
+    Set<ColumnFile> files = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<ShardKey> links = new ArrayList<>();
+    forEachFile(
+        snapshotId,
+        (key, file) -> {
+          if (filter.test(file)) {
+            files.add(file);
+            links.add(key);
+          }
+        });
+    return estimateHeapBytes(
+        files.stream().mapToLong(file -> file.columns().size()).sum(),
+        files.size(),
+        links.size(),
+        links.stream().distinct().count());
+  }
+
+  private static long estimateHeapBytes(
+      long columnCount, long fileCount, long linkCount, long shardCount) {
     return HEAP_BYTES_PER_COLUMN * columnCount
-        + HEAP_BYTES_PER_FILE * usersByFile.size()
+        + HEAP_BYTES_PER_FILE * fileCount
         + HEAP_BYTES_PER_LINK * linkCount
-        + HEAP_BYTES_PER_SHARD * filesByShard.size();
+        + HEAP_BYTES_PER_SHARD * shardCount;
   }
 
   List<ColumnFile> listAllFiles() {

@@ -156,6 +156,12 @@ public final class EncodedShardCache implements AutoCloseable {
     return index.estimateHeapBytes();
   }
 
+  /** As {@link #estimateHeapBytes()}, for a snapshot's files that have a {@code needed} version. */
+  public synchronized long estimateHeapBytes(String snapshotId, Predicate<ColumnVersion> needed) {
+    return index.estimateHeapBytes(
+        snapshotId, file -> file.columns().keySet().stream().anyMatch(needed));
+  }
+
   public synchronized boolean isEmpty() {
     return index.getLookupKeys().isEmpty();
   }

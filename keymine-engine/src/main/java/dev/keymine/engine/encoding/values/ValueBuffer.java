@@ -74,7 +74,7 @@ public final class ValueBuffer {
     return isEqual(index, data, starts[otherIndex], lengths[otherIndex]);
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return (long) data.length + spareData.length + 2L * Integer.BYTES * starts.length;
   }
 

@@ -145,6 +145,7 @@ public final class EncodingOperators implements AutoCloseable {
         caches.staging().expireIdle();
         caches.shards().expireIdle(MAX_IDLE_COLUMN_COUNT);
         caches.segments().expireIdle();
+        caches.staging().updateUnreservedBytes();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -229,10 +230,11 @@ public final class EncodingOperators implements AutoCloseable {
   }
 
   private StepResult encodeColumns(EncodeColumns request) {
-    return getRun(request.tag())
-        .runStep(
-            request.shardIndex(),
-            request.stepIndex(),
-            encoder -> encoder.encodeColumns(request.plans(), context.config().persistCache()));
+    RunState run = getRun(request.tag());
+    run.discardStepResults(request.finishedStepCount());
+    return run.runStep(
+        request.shardIndex(),
+        request.stepIndex(),
+        encoder -> encoder.encodeColumns(request.plans(), context.config().persistCache()));
   }
 }

@@ -41,10 +41,15 @@ import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.rpc.Relay;
 import dev.keymine.rpc.RelayRouter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -52,6 +57,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker holds for one encoding run: its shards' encoders and its dictionaries. */
@@ -78,7 +84,6 @@ final class RunState implements JobRegistry.Resource {
   private final Semaphore segmentPermits;
   private final Semaphore partitioningPermits;
   private final Semaphore scanPermits;
-  private final Map<List<Integer>, CompletableFuture<StepResult>> steps = new ConcurrentHashMap<>();
   private final Map<ColumnVersion, ColumnHeader> headersByVersion = new ConcurrentHashMap<>();
 
   /** Null until the state is activated. */
@@ -87,10 +92,15 @@ final class RunState implements JobRegistry.Resource {
   private volatile boolean closed;
 
   @GuardedBy("this")
-  private final Map<Integer, ShardEncoder> encoders = new HashMap<>();
+  private final Map<Integer, PinnedShard> pinnedShards = new HashMap<>();
+
+  /** By step index and then by shard index. */
+  @GuardedBy("this")
+  private final NavigableMap<Integer, Map<Integer, CompletableFuture<StepResult>>> steps =
+      new TreeMap<>();
 
   @GuardedBy("this")
-  private final List<StagingArea.Entry> pinnedShards = new ArrayList<>();
+  private int finishedStepCount;
 
   @GuardedBy("this")
   private boolean stepsStarted;
@@ -104,6 +114,10 @@ final class RunState implements JobRegistry.Resource {
 
   @GuardedBy("this")
   private int reservedColumnCount;
+
+  /** A prepared shard. The run's lock guards {@code pendingColumns}, which are not stored yet. */
+  private record PinnedShard(
+      StagingArea.Entry entry, ShardEncoder encoder, BitSet pendingColumns) {}
 
   RunState(WorkerContext context, OpenRun run, WorkerCaches caches) {
     this.context = context;
@@ -191,13 +205,27 @@ final class RunState implements JobRegistry.Resource {
     if (reused != null) {
       caches
           .shards()
-          .retainColumns(
-              run.snapshotId(),
-              version ->
-                  version.isCreatedBy(run.tag().jobId())
-                      || reused.stream().anyMatch(other -> other.includes(version)),
-              supersedesOthers);
+          .retainColumns(run.snapshotId(), createVersionFilter(reused), supersedesOthers);
     }
+  }
+
+  /** Accepts the versions that this run creates, and those that are a part of {@code reused}. */
+  private Predicate<ColumnVersion> createVersionFilter(Set<ColumnVersion> reused) {
+    return version ->
+        version.isCreatedBy(run.tag().jobId())
+            || reused.stream().anyMatch(other -> other.includes(version));
+  }
+
+  /** Returns the heap of the staged shards and the encoded files that this run needs. */
+  synchronized long estimateHeapBytes() {
+    checkActive();
+    return pinnedShards.values().stream()
+            .mapToLong(shard -> shard.entry.getShard().estimateHeapBytes())
+            .sum()
+        + caches
+            .shards()
+            .estimateHeapBytes(
+                run.snapshotId(), createVersionFilter(Objects.requireNonNull(reusedVersions)));
   }
 
   RunStatus getStatus() {
@@ -297,7 +325,7 @@ final class RunState implements JobRegistry.Resource {
             1,
             () -> {
               checkActive();
-              return caches.staging().pin(request);
+              return caches.staging().pin(request, this::estimateHeapBytes);
             });
     StagedShard staged = entry.getShard();
     if (!tryAddEncoder(request, entry)) {
@@ -345,8 +373,15 @@ final class RunState implements JobRegistry.Resource {
         new ShardEncoder(this, request.shardIndex(), lookupKey, entry.getShard());
     synchronized (this) {
       if (!closed && !stepsStarted) {
-        pinnedShards.add(entry);
-        encoders.put(request.shardIndex(), encoder);
+        PinnedShard shard = new PinnedShard(entry, encoder, new BitSet());
+        Arrays.stream(request.columnIndexes()).forEach(shard.pendingColumns::set);
+        PinnedShard earlier = pinnedShards.put(request.shardIndex(), shard);
+        if (earlier != null) {
+          // This request may be a delayed copy from an earlier plan.
+          shard.pendingColumns.or(earlier.pendingColumns);
+          caches.staging().unpin(earlier.entry, false);
+        }
+        var _ = caches.staging().trimColumns(entry, shard.pendingColumns);
         return true;
       }
     }
@@ -359,15 +394,15 @@ final class RunState implements JobRegistry.Resource {
    */
   StepResult runStep(
       int shardIndex, int stepIndex, Function<ShardEncoder, List<EncodedColumn>> step) {
-    ShardEncoder encoder = getEncoder(shardIndex);
     CompletableFuture<StepResult> result = new CompletableFuture<>();
-    CompletableFuture<StepResult> earlier =
-        steps.putIfAbsent(List.of(shardIndex, stepIndex), result);
+    CompletableFuture<StepResult> earlier = registerStep(shardIndex, stepIndex, result);
     if (earlier != null) {
       return Futures.await(earlier.copy());
     }
     try {
-      result.complete(new StepResult(step.apply(encoder), false));
+      List<EncodedColumn> stored = step.apply(getEncoder(shardIndex));
+      releaseStoredColumns(shardIndex, stored);
+      result.complete(new StepResult(stored, false));
     } catch (RuntimeException | Error e) {
       if (KeymineException.from(e).getCode() != ErrorCode.UNAVAILABLE) {
         result.completeExceptionally(
@@ -379,14 +414,48 @@ final class RunState implements JobRegistry.Resource {
     return result.join();
   }
 
-  private synchronized ShardEncoder getEncoder(int shardIndex) {
+  /** Returns the result of an earlier request for the step, or else records {@code result}. */
+  private synchronized @Nullable CompletableFuture<StepResult> registerStep(
+      int shardIndex, int stepIndex, CompletableFuture<StepResult> result) {
     checkActive();
     stepsStarted = true;
-    ShardEncoder encoder = encoders.get(shardIndex);
-    if (encoder == null) {
+    if (stepIndex >= 0 && stepIndex < finishedStepCount) {
+      // A delayed copy of a request, whose reply nobody waits for.
       throw createLostFailure();
     }
-    return encoder;
+    return steps.computeIfAbsent(stepIndex, _ -> new HashMap<>()).putIfAbsent(shardIndex, result);
+  }
+
+  /** Frees the results of the steps from 0 to {@code stepCount}, exclusive. */
+  synchronized void discardStepResults(int stepCount) {
+    finishedStepCount = Math.max(finishedStepCount, stepCount);
+    steps.subMap(0, finishedStepCount).clear();
+  }
+
+  private synchronized ShardEncoder getEncoder(int shardIndex) {
+    PinnedShard shard = pinnedShards.get(shardIndex);
+    if (shard == null) {
+      throw createLostFailure();
+    }
+    return shard.encoder;
+  }
+
+  /**
+   * Frees the staged form of {@code stored} if the heap is short, and the shard with its last
+   * column.
+   */
+  private synchronized void releaseStoredColumns(int shardIndex, List<EncodedColumn> stored) {
+    PinnedShard shard = pinnedShards.get(shardIndex);
+    if (shard == null) {
+      return;
+    }
+    stored.forEach(column -> shard.pendingColumns.clear(column.getVersion().columnIndex()));
+    if (caches.staging().trimColumns(shard.entry, shard.pendingColumns)
+        && shard.pendingColumns.isEmpty()) {
+      pinnedShards.remove(shardIndex);
+      shard.encoder.release();
+      caches.staging().unpin(shard.entry, true);
+    }
   }
 
   void checkActive() {
@@ -405,14 +474,13 @@ final class RunState implements JobRegistry.Resource {
   /** Releases all but the stored columns and, unless {@code dropStaged}, the staged shards. */
   synchronized void close(boolean dropStaged) {
     closed = true;
-    encoders.values().forEach(ShardEncoder::release);
-    encoders.clear();
+    pinnedShards.values().forEach(shard -> shard.encoder.release());
     owner.close();
-    for (StagingArea.Entry entry : pinnedShards) {
+    for (PinnedShard shard : pinnedShards.values()) {
       if (dropStaged) {
-        caches.staging().unpin(entry, true);
+        caches.staging().unpin(shard.entry, true);
       } else {
-        caches.staging().unpinForNextRun(entry, run.snapshotId());
+        caches.staging().unpinForNextRun(shard.entry, run.snapshotId());
       }
     }
     pinnedShards.clear();

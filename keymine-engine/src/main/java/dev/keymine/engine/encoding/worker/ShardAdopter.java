@@ -135,6 +135,8 @@ final class ShardAdopter {
               donorIds.add(donorId);
             }
           });
+      // A snapshot without new files has no scan or step that would make room for its links.
+      var _ = caches.staging().evictForHeapLimit();
       if (donorIds.isEmpty()) {
         adoptionNanosBySnapshot.remove(request.snapshotId());
       }

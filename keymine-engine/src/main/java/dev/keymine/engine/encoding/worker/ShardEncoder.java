@@ -84,7 +84,7 @@ final class ShardEncoder {
 
   /** Runs {@code plans}, and adds the columns that they finish to the cache as one file. */
   List<EncodedColumn> encodeColumns(List<ColumnPlan> plans, boolean persistent) {
-    caches.staging().enforceHeapLimit();
+    caches.staging().enforceHeapLimit(run::estimateHeapBytes);
     BlockStore output =
         persistent
             ? caches
@@ -285,7 +285,9 @@ final class ShardEncoder {
     ColumnWriter writer = pass.isLast() ? output : createWriter(plan, createScratchStore());
     new RowResolver(run, staged, plan, input.codes(), skippedPartitions, writer).resolveRows();
     if (pass.passIndex() > 0) {
-      Objects.requireNonNull(input.codes()).columns().getFirst().store().delete();
+      BlockStore inputStore = Objects.requireNonNull(input.codes()).columns().getFirst().store();
+      inputStore.delete();
+      scratchStores.remove(inputStore);
     }
     if (!pass.isLast()) {
       StoredShard codes = new StoredShard(chunkRowCounts, List.of(finishColumn(writer)), _ -> {});

@@ -34,10 +34,13 @@ record WorkerCaches(
     directory.addEvictor(dictionaries::evictOne);
     directory.addEvictor(shards::evictOne);
     directory.addEvictor(staging::evictOne);
+    // Encoded files may have been deleted since the last update.
+    context.memory().addReclaimer(_ -> staging.updateUnreservedBytes());
     context.memory().addReclaimer(blocks::reclaimMemory);
     // Concurrent reservations can take what the first call freed, and a staged shard costs a scan.
     context.memory().addReclaimer(blocks::reclaimMemory);
     context.memory().addReclaimer(staging::reclaimMemory);
+    context.memory().addReclaimer(staging::reclaimWithheldMemory);
     if (context.config().persistCache()) {
       for (List<Path> links : directory.recoverFiles()) {
         Path path = links.getFirst();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.engine.encoding.worker.TestCluster.Settings;
 import dev.keymine.engine.runtime.MemoryPool;
 import dev.keymine.storage.spi.Snapshot;
-import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -72,7 +71,6 @@ class StagingMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "H32", message = "reserved bytes and index")
   void leavesRoomForTheIndexOfEncodedColumnsBesideReservations() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS)) {
       var _ =
