@@ -179,9 +179,14 @@ public final class EncodingProtocol {
    * Replaces the run's reservation with one of {@code columnCount} columns, summed over the
    * receiver's shards, or with none if they do not fit. It does not wait, and lasts until the run
    * ends.
+   *
+   * @param claimTimeMillis unless it is {@link #NO_CLAIM}, a refusal makes runs with a later or no
+   *     claim leave room for this one
    */
-  public record ReserveColumns(JobTag tag, int columnCount)
-      implements Request<ReservationReply>, Relayable {}
+  public record ReserveColumns(JobTag tag, int columnCount, long claimTimeMillis)
+      implements Request<ReservationReply>, Relayable {
+    public static final long NO_CLAIM = Long.MAX_VALUE;
+  }
 
   /** The reply to {@link ReserveColumns}. */
   public record ReservationReply(ReservationStatus status) implements RelayableReply {}

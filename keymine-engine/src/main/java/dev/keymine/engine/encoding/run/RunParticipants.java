@@ -52,6 +52,9 @@ final class RunParticipants {
 
   private static final Duration RESERVATION_RETRY_INTERVAL = Duration.ofMillis(200);
 
+  /** A run that has waited this long claims its columns, so that smaller runs cannot starve it. */
+  private static final Duration CLAIM_DELAY = Duration.ofSeconds(10);
+
   private final RelayRouter router;
   private final JobTag tag;
   private final List<String> ownerIds;
@@ -111,8 +114,9 @@ final class RunParticipants {
 
   /**
    * Waits until each worker has room for its columns. Otherwise concurrent runs would each stage a
-   * part, and all fail. A waiting run holds no reservation, so it blocks no run that fits. Throws
-   * {@code MEMORY_EXHAUSTED} if encoded columns in use leave no room for {@link #EVICTION_TIMEOUT}.
+   * part, and all fail. A waiting run holds no reservation, so it blocks no run that fits until
+   * {@link #CLAIM_DELAY} has passed. Throws {@code MEMORY_EXHAUSTED} if encoded columns in use
+   * leave no room for {@link #EVICTION_TIMEOUT}.
    */
   void reserveColumns(Map<String, Long> columnCountsByWorker, Set<ColumnVersion> reusedVersions) {
     // All runs use the same order, so that one of two competing runs succeeds.
@@ -127,8 +131,13 @@ final class RunParticipants {
     // Protects reusedVersions from the evictions of this reservation, and of others while it waits.
     activateOthers(Set.of(), reusedVersions);
     long startNanos = System.nanoTime();
+    long claimNanos = startNanos + CLAIM_DELAY.toNanos();
+    long claimTimeMillis = System.currentTimeMillis();
     while (true) {
-      ReservationFailure failure = tryReserveColumns(columnCounts);
+      ReservationFailure failure =
+          tryReserveColumns(
+              columnCounts,
+              System.nanoTime() - claimNanos < 0 ? ReserveColumns.NO_CLAIM : claimTimeMillis);
       if (failure == null) {
         return;
       }
@@ -144,16 +153,18 @@ final class RunParticipants {
   private record ReservationFailure(String workerId, ReservationStatus status) {}
 
   /** Reserves on all workers of {@code columnCounts} and returns null, or reserves on none. */
-  private @Nullable ReservationFailure tryReserveColumns(Map<String, Long> columnCounts) {
+  private @Nullable ReservationFailure tryReserveColumns(
+      Map<String, Long> columnCounts, long claimTimeMillis) {
     List<String> reservedIds = new ArrayList<>();
     for (Map.Entry<String, Long> entry : columnCounts.entrySet()) {
-      ReserveColumns request = new ReserveColumns(tag, Math.toIntExact(entry.getValue()));
+      ReserveColumns request =
+          new ReserveColumns(tag, Math.toIntExact(entry.getValue()), claimTimeMillis);
       ReservationStatus status = router.call(entry.getKey(), request).status();
       if (status != ReservationStatus.RESERVED) {
         Futures.runForEach(
             reservedIds,
             EncodingInventory.CALL_CONCURRENCY,
-            workerId -> router.call(workerId, new ReserveColumns(tag, 0)));
+            workerId -> router.call(workerId, new ReserveColumns(tag, 0, claimTimeMillis)));
         return new ReservationFailure(entry.getKey(), status);
       }
       reservedIds.add(entry.getKey());

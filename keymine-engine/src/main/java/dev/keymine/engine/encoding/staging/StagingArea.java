@@ -6,6 +6,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
@@ -65,7 +66,9 @@ public final class StagingArea implements AutoCloseable {
   private final AtomicInteger activeScanCount = new AtomicInteger();
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
-  private final AtomicInteger reservedColumnCount = new AtomicInteger();
+
+  @GuardedBy("itself")
+  private final ColumnClaims claims = new ColumnClaims();
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
@@ -151,20 +154,37 @@ public final class StagingArea implements AutoCloseable {
     return entry.shard.file();
   }
 
-  /** Reserves {@code columnCount} staged columns if they fit once idle encoded ones are evicted. */
-  public ReservationStatus tryReserveColumns(int columnCount) {
-    while (true) {
-      int otherCount = reservedColumnCount.get();
-      long totalCount = (long) otherCount + columnCount;
-      if (totalCount > ColumnBudget.MAX_COLUMN_COUNT) {
-        return ReservationStatus.BLOCKED_BY_RUNS;
+  /** Replaces a run's reservation. Evicts idle encoded columns to make room for it. */
+  public ReservationStatus tryReserveColumns(ReserveColumns request) {
+    synchronized (claims) {
+      claims.removeReservation(request.tag().jobId());
+      if (request.columnCount() == 0) {
+        return ReservationStatus.RESERVED;
       }
+      ReservationStatus status =
+          claims.conflictsWithClaim(request)
+              ? ReservationStatus.BLOCKED_BY_RUNS
+              : evictForReservation(request.columnCount(), claims.countReservedColumns());
+      if (status == ReservationStatus.RESERVED) {
+        claims.addReservation(request);
+      } else {
+        claims.addClaim(request);
+      }
+      return status;
+    }
+  }
+
+  private ReservationStatus evictForReservation(int columnCount, long otherCount) {
+    long totalCount = otherCount + columnCount;
+    if (totalCount > ColumnBudget.MAX_COLUMN_COUNT) {
+      return ReservationStatus.BLOCKED_BY_RUNS;
+    }
+    while (true) {
       long encodedCount = encodedShards.getColumnCount();
       if (!ColumnBudget.exceedsLimit(totalCount, encodedCount)) {
-        if (reservedColumnCount.compareAndSet(otherCount, (int) totalCount)) {
-          return ReservationStatus.RESERVED;
-        }
-      } else if (!evictEncodedColumns()) {
+        return ReservationStatus.RESERVED;
+      }
+      if (!evictEncodedColumns()) {
         return ColumnBudget.exceedsLimit(columnCount, encodedCount)
             ? ReservationStatus.BLOCKED_BY_ENCODED_COLUMNS
             : ReservationStatus.BLOCKED_BY_RUNS;
@@ -172,9 +192,11 @@ public final class StagingArea implements AutoCloseable {
     }
   }
 
-  /** Ends a reservation of {@link #tryReserveColumns}. */
-  public void releaseColumns(int columnCount) {
-    reservedColumnCount.addAndGet(-columnCount);
+  /** Ends a run's reservation and claim. */
+  public void releaseColumns(JobTag tag) {
+    synchronized (claims) {
+      claims.removeRun(tag.jobId());
+    }
   }
 
   /**

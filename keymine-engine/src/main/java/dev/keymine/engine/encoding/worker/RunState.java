@@ -20,7 +20,6 @@ import dev.keymine.engine.encoding.protocol.EncodingProtocol.OwnerRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RelayRequest;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationReply;
-import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.RunStatus;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ShardSummary;
@@ -111,9 +110,6 @@ final class RunState implements JobRegistry.Resource {
 
   @GuardedBy("this")
   private long stagedColumnCount;
-
-  @GuardedBy("this")
-  private int reservedColumnCount;
 
   /** A prepared shard. The run's lock guards {@code pendingColumns}, which are not stored yet. */
   private record PinnedShard(
@@ -300,20 +296,7 @@ final class RunState implements JobRegistry.Resource {
 
   synchronized ReservationReply reserveColumns(ReserveColumns request) {
     checkActive();
-    releaseColumns();
-    ReservationStatus status =
-        request.columnCount() == 0
-            ? ReservationStatus.RESERVED
-            : caches.staging().tryReserveColumns(request.columnCount());
-    if (status == ReservationStatus.RESERVED) {
-      reservedColumnCount = request.columnCount();
-    }
-    return new ReservationReply(status);
-  }
-
-  private synchronized void releaseColumns() {
-    caches.staging().releaseColumns(reservedColumnCount);
-    reservedColumnCount = 0;
+    return new ReservationReply(caches.staging().tryReserveColumns(request));
   }
 
   ShardSummary prepareShard(PrepareShard request) {
@@ -484,7 +467,7 @@ final class RunState implements JobRegistry.Resource {
       }
     }
     pinnedShards.clear();
-    releaseColumns();
+    caches.staging().releaseColumns(run.tag());
   }
 
   @Override
