@@ -64,6 +64,7 @@ public final class StagingArea implements AutoCloseable {
   private final ReaderFactory readerFactory;
   private final Semaphore splitPermits;
   private final AtomicInteger activeScanCount = new AtomicInteger();
+  private final ScanLimiter scanLimiter = new ScanLimiter();
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
 
@@ -288,10 +289,21 @@ public final class StagingArea implements AutoCloseable {
   }
 
   /**
-   * Evicts unused objects beyond {@link ColumnBudget#MAX_OBJECT_BYTES}, and returns whether the
-   * rest fits.
+   * Evicts unused objects for the links of a new snapshot. Throws {@code MEMORY_EXHAUSTED} only
+   * well above the limit, which earlier links can exceed but runs cannot.
    */
-  public boolean evictForHeapLimit() {
+  public void admitLinks() {
+    long maxBytes = ColumnBudget.MAX_OBJECT_BYTES;
+    if (!evictForHeapLimit()
+        && encodedShards.estimateHeapBytes() > maxBytes + maxBytes / HEADROOM_DIVISOR) {
+      throw new KeymineException(
+          ErrorCode.MEMORY_EXHAUSTED,
+          "The encoded shards in use on %s exceed maxObjectBytes=%d"
+              .formatted(context.config().workerId(), maxBytes));
+    }
+  }
+
+  private boolean evictForHeapLimit() {
     return evictObjects(ColumnBudget.MAX_OBJECT_BYTES);
   }
 
@@ -490,6 +502,11 @@ public final class StagingArea implements AutoCloseable {
   }
 
   private Entry stageFile(
+      JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
+    return scanLimiter.runScan(tag, () -> scanFile(tag, storage, file, schema, columnIndexes));
+  }
+
+  private Entry scanFile(
       JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;

@@ -114,6 +114,8 @@ final class ShardAdopter {
   private Donors adoptShards(AdoptShards request) {
     Set<String> donorIds = new HashSet<>();
     if (context.config().persistCache() && !caches.shards().isEmpty()) {
+      // A snapshot without new files has no scan or step that would make room for its links.
+      caches.staging().admitLinks();
       String schemaKey = ShardContent.computeSchemaKey(request.schema());
       request
           .shardsByIndex()
@@ -135,8 +137,7 @@ final class ShardAdopter {
               donorIds.add(donorId);
             }
           });
-      // A snapshot without new files has no scan or step that would make room for its links.
-      var _ = caches.staging().evictForHeapLimit();
+      caches.staging().updateUnreservedBytes();
       if (donorIds.isEmpty()) {
         adoptionNanosBySnapshot.remove(request.snapshotId());
       }

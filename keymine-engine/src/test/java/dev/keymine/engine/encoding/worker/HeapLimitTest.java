@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
+import dev.keymine.engine.encoding.Encoding;
 import dev.keymine.engine.encoding.protocol.DropSnapshot;
+import dev.keymine.engine.encoding.run.ShardAdoption;
 import dev.keymine.engine.encoding.worker.TestCluster.Settings;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.storage.ShardReaders;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testsupport.SmallHeap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +34,9 @@ class HeapLimitTest {
   enum Scenario {
     STAGED_AND_ENCODED_FORMS_EXCEED_LIMIT,
     STAGED_FORM_EXCEEDS_LIMIT,
-    RESERVATION_EXCEEDS_HEAP
+    RESERVATION_EXCEEDS_HEAP,
+    LINKS_EXCEED_LIMIT,
+    SCAN_BUFFERS_EXCEED_HEAP
   }
 
   @ParameterizedTest
@@ -54,6 +63,8 @@ class HeapLimitTest {
               assertEncodes(cluster, "large", generateTable(4800, 5));
           case STAGED_FORM_EXCEEDS_LIMIT -> assertRefusesRun(cluster);
           case RESERVATION_EXCEEDS_HEAP -> assertRefusesReservation(cluster);
+          case LINKS_EXCEED_LIMIT -> assertBoundsLinks(cluster);
+          case SCAN_BUFFERS_EXCEED_HEAP -> assertBoundsScans(cluster);
         }
         assertEncodes(cluster, "small", generateTable(3, 5));
       }
@@ -72,8 +83,11 @@ class HeapLimitTest {
   }
 
   private static void assertRefusesReservation(TestCluster cluster) throws IOException {
-    assertEncodes(cluster, "first", generateTable(3000, 5));
+    TestTable table = generateTable(3000, 5);
+    Encoding first = cluster.encode(cluster.createSnapshot("first", table, 1));
     assertEncodes(cluster, "second", generateTable(2500, 6));
+    // The reads protect its files from eviction for another minute.
+    cluster.assertExact(first, table);
     MemoryPool pool = cluster.getWorker("w0").context().memory();
 
     assertThatThrownBy(() -> pool.reserve(POOL_BYTES)).hasMessageContaining("withheldBytes");
@@ -82,6 +96,37 @@ class HeapLimitTest {
     var _ = cluster.call("w0", new DropSnapshot("first"));
     pool.reserve(POOL_BYTES / 4);
     pool.release(POOL_BYTES);
+  }
+
+  private static void assertBoundsLinks(TestCluster cluster) throws IOException {
+    Snapshot first = cluster.createSnapshot("first", generateTable(1000, 5), 1);
+    var _ = cluster.encode(first);
+    List<String> copyIds = IntStream.range(0, 55).mapToObj(i -> "copy" + i).toList();
+
+    for (String id : copyIds) {
+      ShardAdoption.adoptShards(
+          cluster, List.of("w0"), new Snapshot(id, id, first.schema(), first.shards()));
+    }
+
+    assertThat(cluster.listCacheFiles("w0").size()).isLessThan(48_000);
+    copyIds.forEach(id -> cluster.call("w0", new DropSnapshot(id)));
+  }
+
+  private static void assertBoundsScans(TestCluster cluster) throws IOException {
+    Snapshot snapshot = cluster.createSnapshot("large", generateTable(32, 5), 1);
+    cluster.restartWorker("w0");
+    AtomicInteger scanCount = new AtomicInteger();
+    AtomicInteger maxScanCount = new AtomicInteger();
+    cluster.setReaderFactory((storage, file, schema, sizing) -> {
+      maxScanCount.accumulateAndGet(scanCount.incrementAndGet(), Math::max);
+      Futures.sleep(Duration.ofMillis(100));
+      scanCount.decrementAndGet();
+      return ShardReaders.openShard(storage, file, schema, sizing);
+    });
+
+    var _ = cluster.encode(snapshot);
+
+    assertThat(maxScanCount.get()).isBetween(1, 4);
   }
 
   private static void assertEncodes(TestCluster cluster, String snapshotId, TestTable table)

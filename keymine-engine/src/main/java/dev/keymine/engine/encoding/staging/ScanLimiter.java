@@ -1,0 +1,47 @@
+package dev.keymine.engine.encoding.staging;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.keymine.common.Futures;
+import dev.keymine.engine.job.JobTag;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the concurrent scans of each job by the heap. With a bound for all jobs together, long
+ * scans would block a small job. Thread-safe.
+ */
+final class ScanLimiter {
+  /** A scan of a small file of 60 columns has about 1 MB of buffers outside the memory pool. */
+  private static final long OBJECT_BYTES_PER_SCAN = 8 << 20;
+
+  private static final int MAX_SCAN_COUNT =
+      Math.clamp(ColumnBudget.MAX_OBJECT_BYTES / OBJECT_BYTES_PER_SCAN, 2, Integer.MAX_VALUE);
+
+  // The same lock guards JobScans.callerCount.
+  @GuardedBy("this")
+  private final Map<JobTag, JobScans> scansByJob = new HashMap<>();
+
+  private static final class JobScans {
+    final Semaphore permits = new Semaphore(MAX_SCAN_COUNT, true);
+    int callerCount;
+  }
+
+  <T> T runScan(JobTag tag, Supplier<T> scan) {
+    JobScans scans;
+    synchronized (this) {
+      scans = scansByJob.computeIfAbsent(tag, _ -> new JobScans());
+      scans.callerCount++;
+    }
+    try {
+      return Futures.callWithPermits(scans.permits, 1, scan);
+    } finally {
+      synchronized (this) {
+        if (--scans.callerCount == 0) {
+          scansByJob.remove(tag);
+        }
+      }
+    }
+  }
+}
