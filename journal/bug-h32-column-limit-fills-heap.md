@@ -99,15 +99,15 @@ After the fix, a small job was submitted every few seconds beside them. All of t
 The tester's fuzzer, which had ended workers of 64 MB in 2 of 2 runs, ran once with 16 exact results and no such error.
 A first version only gave blocks a share of what the objects left. Tables and dictionaries then still exhausted 64 MB, in 3 of 3 runs.
 
-**Tests.** `StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideBlocks` fails without the fix. `ManyNarrowFilesTest` has the tester's narrow tables; its one run without the fix was stopped before it had a result.
+**Tests.** `StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideBlocks` fails without the fix. `ManyNarrowFilesTest` has the tester's narrow tables; with that fix reverted, its second table timed out after 900 s, and the 30,000 files were not refused (one run).
 
 **Cost.** The limit for files of one or two columns is that for three. Near the bound, blocks spill earlier, and a job repeats its run until earlier tables have been idle for a minute.
 
-## Still open
+## What that left open
 
-The objects are bounded, but reservations can still fill the whole pool beside them. On 128 MB, one table of 500 files of 60 columns and 900 rows of words has a file for each column.
+The objects were bounded, but reservations could still fill the whole pool beside them. On 128 MB, one table of 500 files of 60 columns and 900 rows of words has a file for each column.
 With its dictionaries it caused one `OutOfMemoryError`; the worker stayed up, and the job completed in 184 s (one run).
-`StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideReservations` is the expected failure. By the estimates, reserving all objects would refuse tables that complete, so it was not tried.
+`StagingMemoryTest.leavesRoomForTheIndexOfEncodedColumnsBesideReservations` was the expected failure. By the estimates, reserving all objects would refuse tables that complete, so it was not tried.
 
 ## A regression of that bound
 
@@ -116,3 +116,47 @@ The links of the older snapshots filled the bound, and only whole idle files cou
 
 The cache now also records when each snapshot was used, and drops the oldest idle ones. `IdleExpiryTest.dropsTheLinksOfIdleSnapshotsToAFileInUse` fails without that, and the tester's script completes all nights.
 A job on a dropped snapshot encodes it again.
+
+## Third attempt
+
+Testers also found that 4,400 files of 3 columns on 64 MB retried for 274 s, and that jobs on dropped snapshots could cause an `OutOfMemoryError`. Heap dumps and the code gave the causes.
+
+| Cause | Fix |
+|---|---|
+| A run kept the result of each step of each shard (8 MB on the text of 500 files), and its deleted scratch stores (9 MB) | It frees both. `EncodeColumns` tells a worker which steps are finished |
+| A run kept the staged and the encoded form of every column | Above half of the bound, it releases each stored column, and a shard with its last one. Empty tables share one buffer |
+| A run that alone exceeded the bound retried | It fails with `limit_exceeded` if it has over 15/16 of the bound |
+| Reservations could fill the pool beside the objects | Caches fit the pool together with the objects. Jobs may exceed it by a quarter, and then evict idle objects or are refused |
+
+**Failed attempt.** With only those fixes, the testers' cases passed, but two neighbouring ones on 64 MB did not:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The second table of 255 text files ended the worker | 16 concurrent scans had 13 MB of buffers | `ScanLimiter` |
+| The worker stalled in collections after 18 snapshots of unchanged files | Only scans and steps checked the bound | An adoption evicts too, and is refused above 17/16 of the bound |
+
+Each row is one run on three loaded cores. None had an `OutOfMemoryError` after the fix. The heap is the highest after any full collection, with the collector's filler.
+Beside the first five rows, a small job was submitted every 4 s. All of those completed, the slowest in 7 s.
+
+| Heap | Tables | Before | After |
+|---|---|---|---|
+| 128 MB | 500 files of 60 columns and 900 rows of words | `OutOfMemoryError`, complete in 142 s; 109 MiB | Complete in 81 s; 96 MiB |
+| 64 MB | Two of 255 such files | Not run | Complete in 29 and 97 s; 52 MiB |
+| 64 MB | Two of 4,400 files of 3 columns | The first only retried; 53 MiB | Complete in 11 and 50 s; 47 MiB |
+| 6 x 64 MB | 4,400 such files on each, without the last two fixes | Not run | Complete in 26 s; 52 MiB |
+| 64 MB | Two of 4,400 files of 3 columns and 40 rows of words, without the last two fixes | Not run | Refused in 28 and 21 s; 53 MiB |
+| 64 MB | 20 nights of 3,000 files, and four of them again | Complete; 54 MiB | Complete; 50 MiB |
+| 64 MB | 24 snapshots of 3,000 unchanged files, and then two files of 15 MB | Not run | Complete; 54 MiB |
+
+**The margin on 64 MB is small.** The two failures above began at 55-56 MiB. The bounds are estimates, and omit the buffers of scans and the lists of shards that drivers and controllers keep.
+
+**Tests.** All five scenarios of `HeapLimitTest` fail without these fixes. The expected failure passes unchanged, but it covers only the reservations of caches.
+No test covers the freed step results and scratch stores, or how jobs share the scans.
+
+**Cost.**
+
+- Above half of the bound, a run after a fault may have to scan released shards again.
+- A large reservation can evict idle encoded files, or be refused beside those in use.
+- Workers below 256 MB scan fewer files at once: three on 64 MB.
+- A snapshot whose adoption was refused is encoded again, which the column limit may refuse.
+- A job that does not fit beside the files of earlier jobs still retries until those have been idle for a minute. On 64 MB, four tables of 12 text files took 62-67 s after one of 240.

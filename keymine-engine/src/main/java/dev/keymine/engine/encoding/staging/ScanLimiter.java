@@ -9,8 +9,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Bounds the concurrent scans of each job by the heap. With a bound for all jobs together, long
- * scans would block a small job. Thread-safe.
+ * Bounds the concurrent scans by the heap, in equal shares for the jobs. Each job may have at least
+ * one, so that long scans do not block a small job. Thread-safe.
  */
 final class ScanLimiter {
   /** A scan of a small file of 60 columns has about 1 MB of buffers outside the memory pool. */
@@ -30,12 +30,14 @@ final class ScanLimiter {
 
   <T> T runScan(JobTag tag, Supplier<T> scan) {
     JobScans scans;
+    int permitCount;
     synchronized (this) {
       scans = scansByJob.computeIfAbsent(tag, _ -> new JobScans());
       scans.callerCount++;
+      permitCount = Math.min(scansByJob.size(), MAX_SCAN_COUNT);
     }
     try {
-      return Futures.callWithPermits(scans.permits, 1, scan);
+      return Futures.callWithPermits(scans.permits, permitCount, scan);
     } finally {
       synchronized (this) {
         if (--scans.callerCount == 0) {

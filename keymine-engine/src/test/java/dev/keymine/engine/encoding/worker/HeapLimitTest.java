@@ -66,7 +66,11 @@ class HeapLimitTest {
           case LINKS_EXCEED_LIMIT -> assertBoundsLinks(cluster);
           case SCAN_BUFFERS_EXCEED_HEAP -> assertBoundsScans(cluster);
         }
-        assertEncodes(cluster, "small", generateTable(3, 5));
+        TestTable table = generateTable(3, 5);
+        Snapshot small = cluster.createSnapshot("small", table, 1);
+        // A failed run is released in the background, so this retries as a driver does.
+        TestCluster.waitUntil(() -> tryEncode(cluster, small));
+        cluster.assertExact(cluster.encode(small), table);
       }
       System.out.println("passed");
     }
@@ -127,6 +131,16 @@ class HeapLimitTest {
     var _ = cluster.encode(snapshot);
 
     assertThat(maxScanCount.get()).isBetween(1, 4);
+  }
+
+  private static boolean tryEncode(TestCluster cluster, Snapshot snapshot) {
+    try {
+      var _ = cluster.encode(snapshot);
+      return true;
+    } catch (KeymineException e) {
+      assertThat(e.getCode()).as("%s", e).isEqualTo(ErrorCode.MEMORY_EXHAUSTED);
+      return false;
+    }
   }
 
   private static void assertEncodes(TestCluster cluster, String snapshotId, TestTable table)
