@@ -179,9 +179,14 @@ public final class EncodingProtocol {
    * Replaces the run's reservation with one of {@code columnCount} columns, summed over the
    * receiver's shards, or with none if they do not fit. It does not wait, and lasts until the run
    * ends.
+   *
+   * @param claimTimeMillis unless it is {@link #NO_CLAIM}, a refusal makes runs with a later or no
+   *     claim leave room for this one
    */
-  public record ReserveColumns(JobTag tag, int columnCount)
-      implements Request<ReservationReply>, Relayable {}
+  public record ReserveColumns(JobTag tag, int columnCount, long claimTimeMillis)
+      implements Request<ReservationReply>, Relayable {
+    public static final long NO_CLAIM = Long.MAX_VALUE;
+  }
 
   /** The reply to {@link ReserveColumns}. */
   public record ReservationReply(ReservationStatus status) implements RelayableReply {}
@@ -261,8 +266,11 @@ public final class EncodingProtocol {
   /**
    * Encodes columns of a shard, and stores those that are then finished in one file. A column whose
    * templates turn out to need a dictionary is left out.
+   *
+   * @param finishedStepCount the controller has all replies of the steps with a lower index
    */
-  public record EncodeColumns(JobTag tag, int shardIndex, int stepIndex, List<ColumnPlan> plans)
+  public record EncodeColumns(
+      JobTag tag, int shardIndex, int stepIndex, int finishedStepCount, List<ColumnPlan> plans)
       implements Request<StepResult>, Relayable {}
 
   /**

@@ -6,6 +6,7 @@ import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.PrepareShard;
 import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReservationStatus;
+import dev.keymine.engine.encoding.protocol.EncodingProtocol.ReserveColumns;
 import dev.keymine.engine.encoding.protocol.ScanShard;
 import dev.keymine.engine.encoding.store.BlockCache;
 import dev.keymine.engine.encoding.store.BlockStore;
@@ -23,7 +24,9 @@ import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableSchema;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +36,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +53,23 @@ public final class StagingArea implements AutoCloseable {
   /** An eviction passes over all encoded files, so it frees at least this fraction of a limit. */
   private static final int EVICTION_DIVISOR = 64;
 
+  /**
+   * A run that leaves less than this fraction of the heap limit to others does not wait for them.
+   */
+  private static final int HEADROOM_DIVISOR = 16;
+
   private final WorkerContext context;
   private final BlockCache blockCache;
   private final EncodedShardCache encodedShards;
   private final ReaderFactory readerFactory;
   private final Semaphore splitPermits;
   private final AtomicInteger activeScanCount = new AtomicInteger();
+  private final ScanLimiter scanLimiter = new ScanLimiter();
   private final TableMemory tableMemory;
   private final ColumnBudget columnBudget;
-  private final AtomicInteger reservedColumnCount = new AtomicInteger();
+
+  @GuardedBy("itself")
+  private final ColumnClaims claims = new ColumnClaims();
 
   // The same lock guards the mutable fields of Entry.
   @GuardedBy("this")
@@ -143,20 +155,37 @@ public final class StagingArea implements AutoCloseable {
     return entry.shard.file();
   }
 
-  /** Reserves {@code columnCount} staged columns if they fit once idle encoded ones are evicted. */
-  public ReservationStatus tryReserveColumns(int columnCount) {
-    while (true) {
-      int otherCount = reservedColumnCount.get();
-      long totalCount = (long) otherCount + columnCount;
-      if (totalCount > ColumnBudget.MAX_COLUMN_COUNT) {
-        return ReservationStatus.BLOCKED_BY_RUNS;
+  /** Replaces a run's reservation. Evicts idle encoded columns to make room for it. */
+  public ReservationStatus tryReserveColumns(ReserveColumns request) {
+    synchronized (claims) {
+      claims.removeReservation(request.tag().jobId());
+      if (request.columnCount() == 0) {
+        return ReservationStatus.RESERVED;
       }
+      ReservationStatus status =
+          claims.conflictsWithClaim(request)
+              ? ReservationStatus.BLOCKED_BY_RUNS
+              : evictForReservation(request.columnCount(), claims.countReservedColumns());
+      if (status == ReservationStatus.RESERVED) {
+        claims.addReservation(request);
+      } else {
+        claims.addClaim(request);
+      }
+      return status;
+    }
+  }
+
+  private ReservationStatus evictForReservation(int columnCount, long otherCount) {
+    long totalCount = otherCount + columnCount;
+    if (totalCount > ColumnBudget.MAX_COLUMN_COUNT) {
+      return ReservationStatus.BLOCKED_BY_RUNS;
+    }
+    while (true) {
       long encodedCount = encodedShards.getColumnCount();
       if (!ColumnBudget.exceedsLimit(totalCount, encodedCount)) {
-        if (reservedColumnCount.compareAndSet(otherCount, (int) totalCount)) {
-          return ReservationStatus.RESERVED;
-        }
-      } else if (!evictEncodedColumns()) {
+        return ReservationStatus.RESERVED;
+      }
+      if (!evictEncodedColumns()) {
         return ColumnBudget.exceedsLimit(columnCount, encodedCount)
             ? ReservationStatus.BLOCKED_BY_ENCODED_COLUMNS
             : ReservationStatus.BLOCKED_BY_RUNS;
@@ -164,17 +193,21 @@ public final class StagingArea implements AutoCloseable {
     }
   }
 
-  /** Ends a reservation of {@link #tryReserveColumns}. */
-  public void releaseColumns(int columnCount) {
-    reservedColumnCount.addAndGet(-columnCount);
+  /** Ends a run's reservation and claim. */
+  public void releaseColumns(JobTag tag) {
+    synchronized (claims) {
+      claims.removeRun(tag.jobId());
+    }
   }
 
   /**
    * Pins the staged columns of a shard, parsing the file if needed. Throws {@code
    * SHARD_UNAVAILABLE} if the file is missing or is not the one in the manifest, and {@code
    * MEMORY_EXHAUSTED} if the shards in use exceed the {@link ColumnBudget}.
+   *
+   * @param estimateRunBytes as for {@link #enforceHeapLimit}
    */
-  public Entry pin(PrepareShard request) {
+  public Entry pin(PrepareShard request, LongSupplier estimateRunBytes) {
     Shard shard = request.shard();
     ShardFile file = shard.getFileAt(request.path());
     String path = file.formatId();
@@ -195,7 +228,7 @@ public final class StagingArea implements AutoCloseable {
         return entry;
       }
     }
-    enforceHeapLimit();
+    enforceHeapLimit(estimateRunBytes);
     Entry entry;
     try {
       entry = stageFile(request.tag(), context.getStorage(), file, schema, request.columnIndexes());
@@ -236,27 +269,88 @@ public final class StagingArea implements AutoCloseable {
 
   /**
    * Makes room for a staged shard or an encoded file. Throws {@code MEMORY_EXHAUSTED} if those in
-   * use exceed {@link ColumnBudget#MAX_OBJECT_BYTES}.
+   * use exceed {@link ColumnBudget#MAX_OBJECT_BYTES}, or {@code LIMIT_EXCEEDED} if nearly all of
+   * them belong to the calling run.
+   *
+   * @param estimateRunBytes returns the heap of that run's staged shards and encoded files
    */
-  public void enforceHeapLimit() {
+  public void enforceHeapLimit(LongSupplier estimateRunBytes) {
     if (!evictForHeapLimit()) {
+      long maxBytes = ColumnBudget.MAX_OBJECT_BYTES;
+      long runBytes = estimateRunBytes.getAsLong();
       throw new KeymineException(
-          ErrorCode.MEMORY_EXHAUSTED,
-          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d; use fewer and larger files, more workers or a larger heap"
-              .formatted(context.config().workerId(), ColumnBudget.MAX_OBJECT_BYTES));
+          runBytes > maxBytes - maxBytes / HEADROOM_DIVISOR
+              ? ErrorCode.LIMIT_EXCEEDED
+              : ErrorCode.MEMORY_EXHAUSTED,
+          "The staged and encoded shards in use on %s exceed maxObjectBytes=%d, of which this snapshot takes %d; use fewer and larger files, more workers or a larger heap"
+              .formatted(context.config().workerId(), maxBytes, runBytes));
     }
     displaceBlocks();
   }
 
-  /** Evicts unpinned shards and then idle files, and returns whether that was enough. */
+  /**
+   * Evicts unused objects for the links of a new snapshot. Throws {@code MEMORY_EXHAUSTED} only
+   * well above the limit, which earlier links can exceed but runs cannot.
+   */
+  public void admitLinks() {
+    long maxBytes = ColumnBudget.MAX_OBJECT_BYTES;
+    if (!evictForHeapLimit()
+        && encodedShards.estimateHeapBytes() > maxBytes + maxBytes / HEADROOM_DIVISOR) {
+      throw new KeymineException(
+          ErrorCode.MEMORY_EXHAUSTED,
+          "The encoded shards in use on %s exceed maxObjectBytes=%d"
+              .formatted(context.config().workerId(), maxBytes));
+    }
+  }
+
   private boolean evictForHeapLimit() {
-    while (countExcessBytes() > 0) {
+    return evictObjects(ColumnBudget.MAX_OBJECT_BYTES);
+  }
+
+  /**
+   * Evicts unpinned shards and then idle files, and returns whether at most {@code maxBytes}
+   * remain.
+   */
+  private boolean evictObjects(long maxBytes) {
+    while (estimateHeapBytes() > maxBytes) {
       if (!evictOne()) {
         encodedShards.reclaimHeap(
-            countExcessBytes() + ColumnBudget.MAX_OBJECT_BYTES / EVICTION_DIVISOR);
-        return countExcessBytes() <= 0;
+            estimateHeapBytes() - maxBytes + ColumnBudget.MAX_OBJECT_BYTES / EVICTION_DIVISOR);
+        updateUnreservedBytes();
+        return estimateHeapBytes() <= maxBytes;
       }
     }
+    updateUnreservedBytes();
+    return true;
+  }
+
+  /**
+   * Releases the columns of a pinned {@code entry} other than {@code retainedColumns}, and returns
+   * true. Does nothing if another run uses the entry, or below half of the heap limit, since the
+   * columns save a scan after a fault.
+   */
+  public boolean trimColumns(Entry entry, BitSet retainedColumns) {
+    if (estimateHeapBytes() <= ColumnBudget.MAX_OBJECT_BYTES / 2) {
+      return false;
+    }
+    Map<Integer, StagedColumn> columns = entry.shard.columns();
+    List<StagedColumn> released = new ArrayList<>();
+    synchronized (this) {
+      if (entry.pinCount > 1) {
+        return false;
+      }
+      columns.forEach((columnIndex, column) -> {
+        if (!retainedColumns.get(columnIndex)) {
+          released.add(column);
+        }
+      });
+      columns.keySet().removeIf(columnIndex -> !retainedColumns.get(columnIndex));
+    }
+    columnBudget.changeCount(-released.size());
+    entry
+        .shard
+        .tableMemory()
+        .release(released.stream().mapToLong(StagedColumn::countTableBytes).sum());
     return true;
   }
 
@@ -265,14 +359,21 @@ public final class StagingArea implements AutoCloseable {
   }
 
   private void displaceBlocks() {
-    blockCache.setUnreservedBytes(
-        Math.max(0, estimateObjectBytes() - columnBudget.getReservedBytes()));
+    updateUnreservedBytes();
+    blockCache.evictExcessBlocks();
   }
 
-  private long countExcessBytes() {
-    return estimateObjectBytes()
-        + tableMemory.reservedBytes().get()
-        - ColumnBudget.MAX_OBJECT_BYTES;
+  /** Tells the pool the current heap of the objects that it has not reserved. */
+  public void updateUnreservedBytes() {
+    context
+        .memory()
+        .setUnreservedBytes(
+            Math.max(0, estimateObjectBytes() - columnBudget.getReservedBytes()),
+            columnBudget.computeMaxTotalBytes());
+  }
+
+  private long estimateHeapBytes() {
+    return estimateObjectBytes() + tableMemory.reservedBytes().get();
   }
 
   private long estimateObjectBytes() {
@@ -296,6 +397,7 @@ public final class StagingArea implements AutoCloseable {
   private void releaseShard(Entry entry) {
     columnBudget.changeCount(-entry.shard.columns().size());
     entry.shard.release();
+    updateUnreservedBytes();
   }
 
   private static boolean isSameFile(ScanShard.Result actual, ScanShard.Result stored) {
@@ -351,6 +453,15 @@ public final class StagingArea implements AutoCloseable {
       evicted = evictOne();
     }
     columnBudget.reclaimMemory(context.memory().getReservedBytes() - targetBytes);
+    updateUnreservedBytes();
+  }
+
+  /** Evicts unused objects until the pool withholds {@code bytes} less for them, or nothing. */
+  public void reclaimWithheldMemory(long bytes) {
+    long withheldBytes = Math.min(bytes, context.memory().countWithheldBytes());
+    if (withheldBytes > 0) {
+      var _ = evictObjects(estimateHeapBytes() - withheldBytes);
+    }
   }
 
   public void expireIdle() {
@@ -391,6 +502,11 @@ public final class StagingArea implements AutoCloseable {
   }
 
   private Entry stageFile(
+      JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
+    return scanLimiter.runScan(tag, () -> scanFile(tag, storage, file, schema, columnIndexes));
+  }
+
+  private Entry scanFile(
       JobTag tag, Storage storage, ShardFile file, TableSchema schema, int[] columnIndexes) {
     Compute compute = context.getCompute(tag);
     long tableBudgetBytes = context.memory().getCapacityBytes() / 8;
