@@ -206,7 +206,8 @@ public final class SegmentCache implements AutoCloseable {
   /** Releases the memory and the descriptors of the idle segments. */
   public void expireIdle() {
     for (Entry entry : entries.values()) {
-      if (entry.isIdle()) {
+      // The retry of an unreadable entry may hang while it holds the lock of the file.
+      if (entry.isIdle() && !entry.isUnreadable.get()) {
         entry.unloadBlockIndex();
         entry.store.evictBlocks(Long.MAX_VALUE);
         entry.store.getFile().releaseHandle();

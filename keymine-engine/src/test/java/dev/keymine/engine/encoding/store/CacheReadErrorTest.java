@@ -188,6 +188,20 @@ class CacheReadErrorTest {
         });
   }
 
+  @Test
+  void expiresIdleSegmentsWhileARetryHoldsTheLockOfItsFile() throws IOException {
+    BlockStore store = blocks.createPersistentStore(0);
+    segments.addSegment(CacheDescriptorsTest.createSegment(store));
+    injectFault(directory.recoverFiles().getFirst().getFirst(), FAILING_FILE);
+    assertReadFails(FileKind.SEGMENT);
+    store.markIdle(Duration.ofDays(1).toNanos());
+
+    synchronized (store.getFile()) {
+      assertThat(CompletableFuture.runAsync(segments::expireIdle))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
   private Path addFile(FileKind kind) {
     BlockStore store = blocks.createPersistentStore(0);
     switch (kind) {
