@@ -36,16 +36,22 @@ class HeavyRowsTest {
 
   @Test
   void needsNoShuffleForEachSubsetOfColumnsThatAreNullTogether() throws IOException {
-    assertShuffleCountIsLinear(/* independentNullShare= */ 0);
+    assertShuffleCountIsLinear(/* independentNullShare= */ 0, /* categoryColumnCount= */ 0);
+  }
+
+  @Test
+  void needsNoShuffleForEachSubsetOfColumnsThatAlsoHaveIndependentNulls() throws IOException {
+    assertShuffleCountIsLinear(/* independentNullShare= */ 0.05, /* categoryColumnCount= */ 0);
   }
 
   @Test
   @ExpectedFailure(bug = "H28", message = "wide shuffles")
-  void needsNoShuffleForEachSubsetOfColumnsThatAlsoHaveIndependentNulls() throws IOException {
-    assertShuffleCountIsLinear(/* independentNullShare= */ 0.05);
+  void needsNoShuffleForEachSubsetOfNullColumnsBesideLowCardinalityColumns() throws IOException {
+    assertShuffleCountIsLinear(/* independentNullShare= */ 0.05, /* categoryColumnCount= */ 5);
   }
 
-  private void assertShuffleCountIsLinear(double independentNullShare) throws IOException {
+  private void assertShuffleCountIsLinear(double independentNullShare, int categoryColumnCount)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     SplittableRandom nullRandom = new SplittableRandom(2);
     List<List<String>> rows = new ArrayList<>();
@@ -58,6 +64,7 @@ class HeavyRowsTest {
           .forEach(value ->
               row.add(
                   isNull || nullRandom.nextDouble() < independentNullShare ? null : "" + value));
+      random.ints(categoryColumnCount, 0, 5).forEach(value -> row.add("" + value));
       rows.add(row);
     }
     RandomTable table = new RandomTable(rows.getFirst().size(), rows);
@@ -77,7 +84,7 @@ class HeavyRowsTest {
   void matchesReferenceIfHeavyRowsAreNearlyConstant() {
     AtomicLong absorbedCount = new AtomicLong();
     SeedRunner.checkSeeds(
-        150,
+        450,
         root,
         (random, directory) -> {
           RandomTable source = createBlockTable(random);

@@ -293,12 +293,26 @@ class NextNightPropertyTest {
   static void assertMatchesReference(
       JobOutcome outcome, RandomTable table, JobOptions options, String description)
       throws IOException {
+    assertMatchesReference(
+        outcome,
+        table,
+        options,
+        description,
+        ReferenceProfiler.profileTable(table.rows(), table.listColumns(), options.nullsDistinct()));
+  }
+
+  /** {@code referenceItems} are the keys and dependencies of all levels. */
+  static void assertMatchesReference(
+      JobOutcome outcome,
+      RandomTable table,
+      JobOptions options,
+      String description,
+      List<Item> referenceItems)
+      throws IOException {
     assertThat(EngineScenario.listItems(outcome.result()))
         .as(description)
         .isEqualTo(
-            ReferenceProfiler.profileTable(
-                    table.rows(), table.listColumns(), options.nullsDistinct())
-                .stream()
+            referenceItems.stream()
                 .filter(item ->
                     (item.isKey() || !options.keysOnly())
                         && (options.maxLhs() < 0 || item.lhs().size() <= options.maxLhs()))

@@ -15,6 +15,7 @@ import dev.keymine.engine.shuffle.driver.ShufflePlan;
 import dev.keymine.engine.shuffle.driver.Shuffler;
 import dev.keymine.engine.shuffle.driver.SkewPolicy;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.validation.protocol.PairRegion;
@@ -85,7 +86,7 @@ final class PartShuffler {
     if (scope != null && !scope.hasNewRows() && !needsOldPairs(part, scope)) {
       return null;
     }
-    Plan plan = planShuffle(part, scope, balanced, lane);
+    Plan plan = planShuffle(part, scope, /* tuples= */ null, balanced, lane);
     BucketFilter heavy = plan.heavyBuckets;
     if (heavy == null) {
       shuffleRows(part, plan.shuffle, lane);
@@ -137,12 +138,42 @@ final class PartShuffler {
     if (state.planBranches(rest, order).isEmpty()) {
       return null;
     }
+    // Nor do columns that are only nearly constant spread the heavy rows. Most of those rows then
+    // share a few tuples, and the others may fit a reducer.
+    FrequentTuples tuples =
+        sample
+            .selectRows(heavyPart.scope())
+            .findFrequentTuples(streams.createRouteKey(selectOpenColumns(rest)));
+    if (tuples != null) {
+      RegionPart restPart = new RegionPart(rest, part.route(), part.scope());
+      Plan deduplicated = planShuffle(restPart, scope, tuples, balanced, lane);
+      if (deduplicated.heavyBuckets == null) {
+        session.statistics.addCount("deduplicated_shuffles", 1);
+        shuffleRows(restPart, deduplicated.shuffle, lane);
+        return null;
+      }
+    }
     if (balanced && Arrays.stream(order).allMatch(bit -> gains[bit] < MIN_SPREADING_BITS)) {
       return searchPart(part, /* balanced= */ false, lane, refinementCount);
     }
     session.statistics.addCount("heavy_splits", 1);
     shuffleRows(part, lightRows, lane);
     return new RegionSplit(state, new RegionPart(rest, part.route(), heavyPart.scope()), order);
+  }
+
+  /**
+   * Returns the columns of the unrefuted dependencies of {@code region}, less those on which all
+   * rows differ. Two pairs with the same codes in them violate the same of those dependencies, so
+   * either can replace the other.
+   *
+   * <p>The excluded columns are not needed. The cover must refute only each maximal violated LHS,
+   * and no pair that violates one agrees on a further column, so its region excludes none of them.
+   */
+  private ColumnSet selectOpenColumns(PairRegion region) {
+    ColumnSet lhs = region.path().union(region.allowed());
+    ColumnSet rhs =
+        state.callExclusively(() -> state.cover.findUnrefuted(lhs)).intersect(region.rhs());
+    return lhs.union(rhs.intersect(state.space.getRepeatingColumns()));
   }
 
   private static ColumnSet selectConstantCandidates(PairRegion region, double[] gains) {
@@ -226,7 +257,11 @@ final class PartShuffler {
 
   /** With a {@code scope}, the records flag the new rows. */
   private Plan planShuffle(
-      RegionPart part, @Nullable PairScope scope, boolean balanced, Shuffler lane) {
+      RegionPart part,
+      @Nullable PairScope scope,
+      @Nullable FrequentTuples tuples,
+      boolean balanced,
+      Shuffler lane) {
     StreamPlan stream =
         streams.createWideStream(
             part.route(), streams.createRouteKey(part.route()), part.scope(), null);
@@ -264,7 +299,7 @@ final class PartShuffler {
     int bucketCount = Math.max(MIN_BUCKET_COUNT, lane.chooseBucketCount(tableBytes, reducerCount));
     double[] bucketBytes =
         sample.estimateBucketRowCounts(
-            stream.key(), part.scope(), bucketCount, selectsKey, rowShare);
+            stream.key(), part.scope(), bucketCount, selectsKey, rowShare, tuples);
     SkewPolicy skew =
         new SkewPolicy(session.rowCount, bucketCount, session.config.minHeavyRowCount());
     double heavyBytes =
@@ -280,7 +315,8 @@ final class PartShuffler {
       anyHeavy |= heavy[bucket];
     }
     return new Plan(
-        new ShufflePlan(List.of(stream), bucketBytes, reducerCount, wrapRequest),
+        new ShufflePlan(
+            List.of(stream.withFrequentTuples(tuples)), bucketBytes, reducerCount, wrapRequest),
         anyHeavy ? new BucketFilter(stream.key(), heavy) : null);
   }
 

@@ -3,6 +3,7 @@ package dev.keymine.engine.shuffle.driver;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
 import dev.keymine.engine.shuffle.protocol.CodeSource;
+import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SampleRows;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.Witnesses;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ public final class RowSample implements CodeSource {
 
   /** A bucket with this many sampled rows more than expected holds a frequent value. */
   private static final int MIN_SIGNIFICANT_ROW_COUNT = 8;
+
+  /** Each request to a sender carries the codes of all {@link FrequentTuples}. */
+  private static final int MAX_TUPLE_CODE_COUNT = 1 << 14;
 
   /** By table column, the {@code rowCount} uniform rows, and then the pairs of adjacent rows. */
   private final IntFunction<long[]> codesByColumn;
@@ -230,6 +236,38 @@ public final class RowSample implements CodeSource {
         column -> selected[column], sampledColumnIndexes, rows.length / stride, 0, session, null);
   }
 
+  /**
+   * Returns the most frequent of the repeated tuples in the columns of {@code key}, or null if
+   * those have at most half of the rows.
+   */
+  public @Nullable FrequentTuples findFrequentTuples(ShuffleKey key) {
+    long[] keys = new long[rowCount];
+    key.computeKeys(this, keys, null);
+    List<List<Integer>> groups =
+        IntStream.range(0, rowCount)
+            .boxed()
+            .collect(Collectors.groupingBy(row -> keys[row]))
+            .values()
+            .stream()
+            .filter(rows -> rows.size() > FrequentTuples.KEPT_ROW_COUNT)
+            .sorted(Comparator.comparingInt(rows -> -rows.size()))
+            .limit(Math.ceilDiv(MAX_TUPLE_CODE_COUNT, key.columnIndexes().length))
+            .sorted(Comparator.comparingLong(rows -> keys[rows.getFirst()]))
+            .toList();
+    if (groups.stream().mapToInt(List::size).sum() <= rowCount / 2) {
+      return null;
+    }
+    UnaryOperator<long[]> selectTuples =
+        values -> groups.stream().mapToLong(rows -> values[rows.getFirst()]).toArray();
+    return new FrequentTuples(
+        key,
+        selectTuples.apply(keys),
+        Arrays.stream(key.columnIndexes())
+            .mapToObj(this::readColumn)
+            .map(selectTuples)
+            .toArray(long[][]::new));
+  }
+
   /** Returns, by sampled row, whether a stream with this key and scope leaves it out. */
   private boolean[] findExcludedRows(
       ShuffleKey key, List<BucketFilter> scope, boolean nullsDistinct, long[] keys) {
@@ -249,28 +287,35 @@ public final class RowSample implements CodeSource {
    */
   public double[] estimateBucketRowCounts(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
-    return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1);
+    return estimateBucketRowCounts(key, scope, bucketCount, _ -> true, 1, null);
   }
 
   /** The same for a stream that sends the rows with a NULL in {@code key} under any NULL mode. */
   public double[] estimateBucketRowCountsWithNulls(
       ShuffleKey key, List<BucketFilter> scope, int bucketCount) {
     return estimateBucketRowCounts(
-        key, scope, /* nullsDistinct= */ false, bucketCount, _ -> true, 1);
+        key, scope, /* nullsDistinct= */ false, bucketCount, _ -> true, 1, null);
   }
 
   /**
    * The same, if only {@code otherRowShare} of the rows are sent whose key {@code selectsKey}
-   * rejects.
+   * rejects, and without the surplus rows of {@code tuples}.
    */
   public double[] estimateBucketRowCounts(
       ShuffleKey key,
       List<BucketFilter> scope,
       int bucketCount,
       LongPredicate selectsKey,
-      double otherRowShare) {
+      double otherRowShare,
+      @Nullable FrequentTuples tuples) {
     return estimateBucketRowCounts(
-        key, scope, session.options.nullsDistinct(), bucketCount, selectsKey, otherRowShare);
+        key,
+        scope,
+        session.options.nullsDistinct(),
+        bucketCount,
+        selectsKey,
+        otherRowShare,
+        tuples);
   }
 
   private double[] estimateBucketRowCounts(
@@ -279,9 +324,17 @@ public final class RowSample implements CodeSource {
       boolean nullsDistinct,
       int bucketCount,
       LongPredicate selectsKey,
-      double otherRowShare) {
+      double otherRowShare,
+      @Nullable FrequentTuples tuples) {
     long[] keys = new long[rowCount];
     boolean[] excluded = findExcludedRows(key, scope, nullsDistinct, keys);
+    double scale = (double) session.rowCount / Math.max(1, rowCount);
+    if (tuples != null) {
+      // Every sender keeps its own rows of each tuple.
+      int senderCount = session.table.holders.getShardIndexesByWorker().size();
+      int keptCount = (int) Math.ceil(FrequentTuples.KEPT_ROW_COUNT * senderCount / scale);
+      tuples.flagSurplusRows(this, tuples.createCounts(), keptCount, keys, excluded);
+    }
     int[] previousRows = Frequencies.countValues(keys, excluded).previousRows();
     int[] valueRowCounts = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
@@ -291,7 +344,6 @@ public final class RowSample implements CodeSource {
         valueRowCounts[previousRows[row]] = 0;
       }
     }
-    double scale = (double) session.rowCount / Math.max(1, rowCount);
     double[] rowCounts = new double[bucketCount];
     // Every bucket may have rows that the sample missed, so none is estimated to be empty.
     double uniformRowCount = Math.min(scale, 1 + session.rowCount / 1024.0);

@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param scope filters that a row must pass
  * @param nullsDistinct whether NULL equals nothing, so that rows with a NULL in the key are dropped
  * @param conflicts if present, restricts the stream to some keys
+ * @param frequentTuples if present, the stream omits their surplus rows
  */
 public record StreamPlan(
     ShuffleKey key,
     RecordLayout layout,
     List<BucketFilter> scope,
     boolean nullsDistinct,
-    @Nullable ConflictingFingerprints conflicts) {
+    @Nullable ConflictingFingerprints conflicts,
+    @Nullable FrequentTuples frequentTuples) {
   /** A stream of records of variable length. The exchange counts each of its bytes as a record. */
   public static final StreamPlan BYTES =
       new StreamPlan(
@@ -24,6 +26,20 @@ public record StreamPlan(
           List.of(),
           false,
           null);
+
+  /** Plans a stream without {@code frequentTuples}. */
+  public StreamPlan(
+      ShuffleKey key,
+      RecordLayout layout,
+      List<BucketFilter> scope,
+      boolean nullsDistinct,
+      @Nullable ConflictingFingerprints conflicts) {
+    this(key, layout, scope, nullsDistinct, conflicts, null);
+  }
+
+  public StreamPlan withFrequentTuples(@Nullable FrequentTuples tuples) {
+    return new StreamPlan(key, layout, scope, nullsDistinct, conflicts, tuples);
+  }
 
   /**
    * The keys under which a narrow shuffle found a conflict.

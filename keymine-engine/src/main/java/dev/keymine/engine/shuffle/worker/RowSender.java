@@ -7,6 +7,7 @@ import dev.keymine.engine.encoding.Chunk;
 import dev.keymine.engine.runtime.Memory;
 import dev.keymine.engine.runtime.WorkerContext;
 import dev.keymine.engine.shuffle.protocol.BucketFilter;
+import dev.keymine.engine.shuffle.protocol.FrequentTuples;
 import dev.keymine.engine.shuffle.protocol.SendRows;
 import dev.keymine.engine.shuffle.protocol.ShuffleKey;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -70,6 +72,7 @@ final class RowSender {
   private final class StreamState {
     final StreamPlan plan;
     final @Nullable ConflictFilter conflictFilter;
+    final AtomicIntegerArray keptCountsByTuple;
     final AtomicInteger nextChunkIndex = new AtomicInteger();
     final AtomicLongArray recordCounts = new AtomicLongArray(request.reducerIds().size());
     final AtomicLong skippedRowCount = new AtomicLong();
@@ -78,6 +81,10 @@ final class RowSender {
     StreamState(StreamPlan plan) {
       this.plan = plan;
       conflictFilter = plan.conflicts() == null ? null : new ConflictFilter(plan.conflicts());
+      keptCountsByTuple =
+          plan.frequentTuples() == null
+              ? new AtomicIntegerArray(0)
+              : plan.frequentTuples().createCounts();
     }
 
     boolean hasChunks() {
@@ -284,6 +291,18 @@ final class RowSender {
     }
     if (stream.conflictFilter != null) {
       stream.conflictFilter.apply(selection);
+    }
+    // This filter is the last, because every row that it counts as kept must be sent.
+    FrequentTuples tuples = stream.plan.frequentTuples();
+    if (tuples != null) {
+      tuples.flagSurplusRows(
+          selection,
+          stream.keptCountsByTuple,
+          FrequentTuples.KEPT_ROW_COUNT,
+          selection.getKeys(),
+          selection.getDropped());
+      selection.removeDropped();
+      selection.computeKeys(key, /* dropNulls= */ false);
     }
     return nullRowCount;
   }
