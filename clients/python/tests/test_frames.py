@@ -50,6 +50,15 @@ def test_keeps_distinct_objects_distinct(distinct_values: list[Any]) -> None:
     assert stored[count:] == [*stored[:count], None, None]
 
 
+@pytest.mark.parametrize("dtype", ["S3", "V3", "U3"])
+def test_keeps_nul_bytes_in_fixed_width_values(dtype: str) -> None:
+    column = pandas.Series(numpy.array([b"a\0b", b"a\0c", b"\0\0d"]).astype(dtype))
+    expected = column.tolist()
+    frame = pandas.DataFrame({"value": expected, "category": pandas.Categorical(expected)})
+    frame = frame.astype({"value": dtype}).set_axis(pandas.Index(expected, name="level"))
+    assert read_columns(frame) == {"level": expected, "value": expected, "category": expected}
+
+
 def test_keeps_objects_distinct_in_categories_structs_and_the_index() -> None:
     frame = pandas.DataFrame(
         {

@@ -80,6 +80,13 @@ def list_reordered_columns(frame: Any) -> list[str]:
 
 def convert_column(name: str, column: Any, allow_repr: bool) -> Any:
     """Returns ``column``, as text if no Arrow type keeps its values."""
+    # pyarrow truncates a value of dtype S<n> at its first NUL byte, and refuses V<n>.
+    if (
+        isinstance(column.dtype, numpy.dtype)
+        and column.dtype.kind in "SV"
+        and column.dtype.names is None
+    ):
+        return column.astype(object)
     # The kind "O" includes periods, and the intervals of pandas.cut.
     if isinstance(column.dtype, pandas.PeriodDtype):
         return column.dt.to_timestamp()
