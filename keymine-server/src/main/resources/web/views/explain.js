@@ -60,6 +60,8 @@ function createOutcome(snapshot, names, {lhs, rhs, nulls}, explanation) {
 }
 
 function describeRow(snapshot, {shard, row}) {
-  const [{worker, path}] = snapshot.shards.find(({id}) => id === shard).locations;
-  return `${escapeInvisible(snapshot.upload?.file_name ?? `${path} on ${worker}`)}, row ${formatCount(row)}`;
+  // For a file that is divided into ranges, `shard` is its path, which is no shard's id.
+  const shardLocation = snapshot.shards.find(({id}) => id === shard)?.locations[0];
+  const fileLabel = shardLocation ? `${shardLocation.path} on ${shardLocation.worker}` : shard;
+  return `${escapeInvisible(snapshot.upload?.file_name ?? fileLabel)}, row ${formatCount(row)}`;
 }

@@ -125,6 +125,18 @@ class WebPageTest extends WebTestBase {
     browser.waitForText("combination_of_columns: [\"order\", \"line\"]");
   }
 
+  /** The id of a range is PATH@OFFSET, and a witness has only the path. */
+  @Test
+  void explainsWithAWitnessInADividedFile() {
+    browser.replaceInResponses("(\"id\":\"[^\"]*part-1[.]csv)\"", "$1@0\"");
+    browser.clickLabel("Snapshots");
+    browser.clickLabel("orders");
+    browser.selectValue("lhs", MARKUP_NAME);
+    browser.selectValue("rhs", "city");
+    browser.clickLabel("Check");
+    assertThat(browser.waitForText("does not hold")).contains("part-1.csv, row 600");
+  }
+
   @Test
   void explainsNearMissWithItsRows() throws IOException {
     browser.clickLabel("Snapshots");
