@@ -64,7 +64,9 @@ final class DeltaColumns {
           mode == ColumnMapping.ColumnMappingMode.ID
               ? Math.toIntExact(field.getMetadata().getLong(ColumnMapping.COLUMN_MAPPING_ID_KEY))
               : -1;
-      StoredField stored = new StoredField(id, List.of(path), null, isChar(field));
+      StoredField stored =
+          new StoredField(
+              id, List.of(path), null, isChar(field), getIntegerWidth(field.getDataType()));
       String type =
           field.getMetadata().contains(LogActions.VOID_KEY)
               ? "null"
@@ -82,6 +84,16 @@ final class DeltaColumns {
     return field.getDataType() instanceof StringType
         && field.getMetadata().get("__CHAR_VARCHAR_TYPE_STRING") instanceof String type
         && type.startsWith("char(");
+  }
+
+  private static int getIntegerWidth(DataType type) {
+    return switch (type) {
+      case ByteType _ -> Byte.SIZE;
+      case ShortType _ -> Short.SIZE;
+      case IntegerType _ -> Integer.SIZE;
+      case LongType _ -> Long.SIZE;
+      default -> 0;
+    };
   }
 
   private static @Nullable String findTypeName(DataType type) {

@@ -37,10 +37,18 @@ public final class ParquetSchemas {
 
   /**
    * Returns, for each of {@code columns} that the file stores as an integer, the bits of the
-   * narrowest signed type that holds it, and otherwise 0.
+   * narrowest signed type that holds it, and otherwise 0; at least {@link
+   * StoredField#integerWidth}.
    */
   public static int[] readIntegerWidths(DataFile data, List<TableColumn> columns) {
-    return describeColumns(data, columns, ParquetSchemas::getIntegerWidth);
+    int[] widths = describeColumns(data, columns, ParquetSchemas::getIntegerWidth);
+    for (int i = 0; i < widths.length; i++) {
+      StoredField field = columns.get(i).field();
+      if (field != null) {
+        widths[i] = Math.max(widths[i], field.integerWidth());
+      }
+    }
+    return widths;
   }
 
   /** Returns the {@link StoredForm} of each column, or 0. */

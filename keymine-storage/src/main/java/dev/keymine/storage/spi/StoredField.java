@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param paths the field's possible paths in a file, for a table or a file without ids
  * @param defaultText the value in files that lack the field, or null for NULL
  * @param padded whether trailing spaces are no part of a value, as in {@code CHAR(n)}
+ * @param integerWidth the bits of the integer type that a Delta table declares, or 0 if it is
+ *     unknown, as in the snapshots of release 0.3.0
  */
 public record StoredField(
-    int id, List<List<String>> paths, @Nullable String defaultText, boolean padded) {
+    int id,
+    List<List<String>> paths,
+    @Nullable String defaultText,
+    boolean padded,
+    int integerWidth) {
   public StoredField(int id, List<List<String>> paths, @Nullable String defaultText) {
-    this(id, paths, defaultText, /* padded= */ false);
+    this(id, paths, defaultText, /* padded= */ false, /* integerWidth= */ 0);
   }
 
   /** Returns an identifier that a rename of the column does not change. */
