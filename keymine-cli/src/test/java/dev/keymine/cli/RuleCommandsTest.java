@@ -520,7 +520,7 @@ class RuleCommandsTest {
     assertThat(fixture.runCommand("check", table, "--header", "--contract", contract).exitStatus())
         .isEqualTo(4);
     assertThat(fixture.runCommand("violations", table, "--header", "--lhs", "no").assertSuccess())
-        .startsWith("_group,_shard,__row,_keep,no,_row\n")
+        .startsWith("_group,_shard,_row,_keep,no,__row\n")
         .contains("\"'=1+1\"\n", ",\"-5\"\n", "false,\"1\",\n", "false,\"1\",\"\"\n");
     fixture
         .runCommand("violations", table, "--lhs", "no", "--output", table)

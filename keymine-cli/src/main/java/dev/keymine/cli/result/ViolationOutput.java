@@ -73,6 +73,10 @@ public final class ViolationOutput {
         environment.printMessage(
             "Lists, maps and variants are omitted: " + Names.formatNames(header.omittedColumns()));
       }
+      ViolationCsv.findRenamedColumns(header.columns())
+          .forEach((name, outputName) ->
+              environment.printMessage(
+                  "The table's column %s is listed as %s".formatted(name, outputName)));
       if (Objects.equals(header.selectedRowCount(), 0L)) {
         environment.printMessage(
             "No row was checked: the rule's condition selects no row, or the table is empty");

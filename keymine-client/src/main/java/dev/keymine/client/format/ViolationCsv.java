@@ -8,7 +8,11 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +27,32 @@ public final class ViolationCsv {
 
   private ViolationCsv() {}
 
-  /** Returns the output's columns. One of the first four gets more underscores if it is taken. */
+  /**
+   * Returns the output's columns. A table column that is named like one of the first four gets more
+   * leading underscores. Case is ignored, as in SQL.
+   */
   public static List<String> listColumns(List<String> tableColumns) {
-    List<String> columns = new ArrayList<>();
-    for (String name : POSITION_COLUMNS) {
-      String unusedName = name;
-      while (tableColumns.contains(unusedName)) {
-        unusedName = "_" + unusedName;
-      }
-      columns.add(unusedName);
-    }
-    columns.addAll(tableColumns);
+    Map<String, String> outputNames = findRenamedColumns(tableColumns);
+    List<String> columns = new ArrayList<>(POSITION_COLUMNS);
+    tableColumns.forEach(name -> columns.add(outputNames.getOrDefault(name, name)));
     return columns;
+  }
+
+  /** Returns the output name of each of {@code tableColumns} that {@link #listColumns} renames. */
+  public static Map<String, String> findRenamedColumns(List<String> tableColumns) {
+    Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    usedNames.addAll(tableColumns);
+    Map<String, String> outputNames = new LinkedHashMap<>();
+    for (String name : tableColumns) {
+      if (POSITION_COLUMNS.stream().anyMatch(name::equalsIgnoreCase)) {
+        String outputName = name;
+        while (!usedNames.add(outputName)) {
+          outputName = "_" + outputName;
+        }
+        outputNames.put(name, outputName);
+      }
+    }
+    return outputNames;
   }
 
   /** Writes the header and {@code rows}, and flushes {@code output} without closing it. */
