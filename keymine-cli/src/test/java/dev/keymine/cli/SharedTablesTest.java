@@ -242,21 +242,29 @@ class SharedTablesTest {
     minio.deleteObject("address.csv");
   }
 
-  @Test
-  void listsRowsByTheirPositionInADividedObject() {
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "skip"})
+  void listsRowsByTheirPositionInADividedObject(String layoutRows) {
+    String name = "numbered-" + layoutRows;
     String padding = "x".repeat(5000);
     minio.putObject(
-        "numbered.csv",
+        name + ".csv",
         IntStream.rangeClosed(1, 36_000)
-            .mapToObj(id -> id + "," + id % 35_998 + "," + padding + "\n")
+            .mapToObj(id ->
+                layoutRows.equals("skip") && id % 1000 == 500
+                    ? ",,\n"
+                    : id + "," + id % 35_998 + "," + padding + "\n")
             .collect(Collectors.joining("", "id,code,text\n", "")));
-    assertThat(createSnapshot("numbered", "numbered.csv").parseOutput().getObjects("shards"))
+    assertThat(
+            createSnapshot(name, name + ".csv", "--layout-rows", layoutRows)
+                .parseOutput()
+                .getObjects("shards"))
         .hasSize(2);
     assertThat(
             run(
                     "violations",
                     "--snapshot",
-                    "numbered",
+                    name,
                     "--lhs",
                     "code",
                     "--minority-only",
@@ -266,17 +274,17 @@ class SharedTablesTest {
                 .lines()
                 .skip(1))
         .containsExactly(
-            "1,\"s3://lake/numbered.csv\",35999,false,\"35999\"",
-            "2,\"s3://lake/numbered.csv\",36000,false,\"36000\"");
+            "1,\"s3://lake/" + name + ".csv\",35999,false,\"35999\"",
+            "2,\"s3://lake/" + name + ".csv\",36000,false,\"36000\"");
     assertThat(
-            run("explain", "--snapshot", "numbered", "--lhs", "code", "--json")
+            run("explain", "--snapshot", name, "--lhs", "code", "--json")
                 .parseOutput()
                 .getObjects("witness"))
         .hasSize(2)
         .allSatisfy(row ->
             assertThat(row.getObject("values"))
                 .containsEntry("id", String.valueOf(row.getLong("row"))));
-    minio.deleteObject("numbered.csv");
+    minio.deleteObject(name + ".csv");
   }
 
   @Test

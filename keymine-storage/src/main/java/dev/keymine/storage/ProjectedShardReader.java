@@ -85,6 +85,11 @@ final class ProjectedShardReader implements ShardReader {
     }
 
     @Override
+    public int countSkippedRowsBefore(int rowIndex) {
+      return fileBatch.countSkippedRowsBefore(rowIndex);
+    }
+
+    @Override
     public ColumnValues getColumn(int columnIndex) {
       ColumnConstant constant = constants[columnIndex];
       return constant == null

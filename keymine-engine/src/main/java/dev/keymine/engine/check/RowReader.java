@@ -9,9 +9,11 @@ import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.job.ShardLostException;
 import dev.keymine.engine.job.ShardsUnreachableException;
 import dev.keymine.engine.shuffle.protocol.FindRows;
+import dev.keymine.engine.snapshot.CountSkippedRows;
 import dev.keymine.engine.snapshot.ReadRow;
 import dev.keymine.rpc.Request;
 import dev.keymine.storage.parquet.ValueType;
+import dev.keymine.storage.spi.CsvDialect;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.ShardLocation;
@@ -36,7 +38,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of rows from the shard files. */
-record RowReader(ClusterSession session) {
+final class RowReader {
+  private final ClusterSession session;
+
+  /** By shard index, the results of {@link CountSkippedRows}. */
+  private final Map<Integer, Long> skippedRowCounts = new ConcurrentHashMap<>();
+
+  RowReader(ClusterSession session) {
+    this.session = session;
+  }
 
   /** Reads some rows, with one pass over each of their shards. */
   Map<FindRows.RowId, Explanation.Row> describeRows(Collection<FindRows.RowId> rows) {
@@ -46,6 +56,7 @@ record RowReader(ClusterSession session) {
             .computeIfAbsent(row.shardIndex(), _ -> new TreeSet<>())
             .add(row.rowIndex()));
     Map<FindRows.RowId, Explanation.Row> described = new ConcurrentHashMap<>();
+    loadSkippedRowCounts(rowIndexesByShard.keySet());
     runReads(
         List.copyOf(rowIndexesByShard.entrySet()),
         shard -> describeShardRows(shard.getKey(), shard.getValue(), described));
@@ -123,25 +134,64 @@ record RowReader(ClusterSession session) {
     return shard.file() == null ? shard.id() : shard.file().getPath();
   }
 
-  /** Returns the number of each row of {@code result} in its whole file, from 1. */
+  /**
+   * Counts the layout rows of the CSV ranges that precede {@code shardIndexes}, once for each
+   * range. Without {@code SKIP}, rows are omitted only at the end of a file.
+   */
+  void loadSkippedRowCounts(Collection<Integer> shardIndexes) {
+    TableSchema schema = session.snapshot.schema();
+    CsvDialect dialect = schema.csvDialect();
+    if (dialect == null || dialect.layoutRows() != CsvDialect.LayoutRows.SKIP) {
+      return;
+    }
+    runReads(
+        shardIndexes.stream()
+            .flatMap(shardIndex -> findPrecedingCsvRanges(shardIndex).boxed())
+            .distinct()
+            .filter(shardIndex -> !skippedRowCounts.containsKey(shardIndex))
+            .toList(),
+        shardIndex -> {
+          Shard shard = session.snapshot.shards().get(shardIndex);
+          CountSkippedRows.Result result =
+              callFirstCopy(
+                  shard,
+                  session.table.getEncoding().shardWorkerIds().get(shardIndex),
+                  file -> new CountSkippedRows(session.tag, file, schema, shard.checksum()));
+          skippedRowCounts.put(shardIndex, result.skippedRowCount());
+        });
+  }
+
+  /**
+   * Returns the number of each row of {@code result} in its whole file, from 1. Requires {@link
+   * #loadSkippedRowCounts} for {@code shardIndex}.
+   */
   long[] computeRowNumbers(int shardIndex, ReadRow.Result result) {
-    long firstNumber = 1 + countPrecedingCsvRows(session.snapshot.shards().get(shardIndex).file());
+    long firstNumber =
+        1
+            + findPrecedingCsvRanges(shardIndex)
+                .mapToLong(index ->
+                    session.snapshot.shards().get(index).rowCount()
+                        + skippedRowCounts.getOrDefault(index, 0L))
+                .sum();
     return Arrays.stream(result.fileRowIndexes()).map(index -> firstNumber + index).toArray();
   }
 
-  private long countPrecedingCsvRows(@Nullable ShardFile range) {
+  /** Returns the shard indexes of the earlier ranges of the same CSV file. */
+  private IntStream findPrecedingCsvRanges(int shardIndex) {
+    List<Shard> shards = session.snapshot.shards();
+    ShardFile range = shards.get(shardIndex).file();
     if (range == null
         || range.startOffset() == 0
         || session.snapshot.schema().format() != TableSchema.Format.CSV) {
-      return 0;
+      return IntStream.empty();
     }
-    return session.snapshot.shards().stream()
-        .filter(shard ->
-            shard.file() != null
-                && shard.file().getPath().equals(range.getPath())
-                && shard.file().startOffset() < range.startOffset())
-        .mapToLong(Shard::rowCount)
-        .sum();
+    return IntStream.range(0, shards.size())
+        .filter(index -> {
+          ShardFile other = shards.get(index).file();
+          return other != null
+              && other.getPath().equals(range.getPath())
+              && other.startOffset() < range.startOffset();
+        });
   }
 
   /** Reads the ascending {@code rowIndexes} of a shard in one pass; see {@link ReadRow}. */

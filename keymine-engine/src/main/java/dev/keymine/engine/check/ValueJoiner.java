@@ -38,6 +38,7 @@ final class ValueJoiner implements AutoCloseable {
   private static final int ESTIMATE_TOLERANCE = 2;
 
   private final ClusterSession session;
+  private final RowReader reader;
   private final int[] columnIndexes;
   private final RowOrder order;
   private final long batchBytes;
@@ -54,6 +55,7 @@ final class ValueJoiner implements AutoCloseable {
   /** Uses up to three times {@code memoryBytes}. */
   ValueJoiner(ClusterSession session, int[] columnIndexes, long memoryBytes) {
     this.session = session;
+    reader = new RowReader(session);
     this.columnIndexes = columnIndexes;
     traits = new ViolationFile.Traits[columnIndexes.length];
     Arrays.fill(traits, ViolationFile.Traits.NONE);
@@ -111,7 +113,7 @@ final class ValueJoiner implements AutoCloseable {
   private long joinBatch(
       Map<Integer, List<byte[]>> entriesByShard, RowConsumer consumer, Consumer<byte[]> defer) {
     long entryCount = entriesByShard.values().stream().mapToLong(List::size).sum();
-    RowReader reader = new RowReader(session);
+    reader.loadSkippedRowCounts(entriesByShard.keySet());
     Map<Integer, ReadRow.Result> rowsByShard = new ConcurrentHashMap<>();
     // A fault repeats reads, so nothing is passed on before all have ended.
     reader.runReads(

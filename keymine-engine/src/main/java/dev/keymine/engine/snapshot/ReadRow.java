@@ -41,7 +41,7 @@ public record ReadRow(
    *
    * @param rows as {@link ViolationFile#encodeValues} returns them
    * @param fileRowIndexes the position of each row in its Parquet file, or in its range of a CSV
-   *     file
+   *     file, skipped layout rows included
    * @param traits by requested column
    */
   public record Result(

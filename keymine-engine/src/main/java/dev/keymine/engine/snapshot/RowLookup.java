@@ -67,7 +67,7 @@ final class RowLookup {
       }
     }
     hasMalformedText = new boolean[columns.size()];
-    fileRowIndexes = request.rowIndexes().clone();
+    fileRowIndexes = new long[request.rowIndexes().length];
     valueForms = new AtomicIntegerArray(columns.size());
     rows = new RowBudget(request.rowIndexes().length, request.maxBytes());
   }
@@ -131,7 +131,7 @@ final class RowLookup {
     return stored.markMissing(request.file().getPath(), /* unionByName= */ true);
   }
 
-  private void copyRows(RowBatch batch, long firstRowIndex) {
+  private void copyRows(RowBatch batch, long firstRowIndex, long skippedRowCount) {
     int start = countRowsBefore(firstRowIndex);
     int rowCount =
         Math.min(countRowsBefore(firstRowIndex + batch.getRowCount()), rows.getRowCount()) - start;
@@ -139,10 +139,14 @@ final class RowLookup {
       return;
     }
     for (int i = start; i < start + rowCount; i++) {
-      long fileRowIndex = batch.findFileRowIndex((int) (request.rowIndexes()[i] - firstRowIndex));
-      if (fileRowIndex >= 0) {
-        fileRowIndexes[i] = fileRowIndex;
-      }
+      int batchRowIndex = (int) (request.rowIndexes()[i] - firstRowIndex);
+      long fileRowIndex = batch.findFileRowIndex(batchRowIndex);
+      fileRowIndexes[i] =
+          fileRowIndex >= 0
+              ? fileRowIndex
+              : request.rowIndexes()[i]
+                  + skippedRowCount
+                  + batch.countSkippedRowsBefore(batchRowIndex);
     }
     List<List<byte @Nullable []>> values = new ArrayList<>(rowCount);
     for (int i = 0; i < rowCount; i++) {

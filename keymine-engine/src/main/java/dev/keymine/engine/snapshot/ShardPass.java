@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
   private static final int MAX_SPLIT_BYTES = 2 << 20;
 
+  /** Receives a batch, its first row's index, and the count of layout rows in earlier splits. */
+  interface BatchConsumer {
+    void acceptBatch(RowBatch batch, long firstRowIndex, long skippedRowCount);
+  }
+
   /**
    * Passes the batches that start before {@code endRowIndex} to {@code consumer}, concurrently,
    * each with the index of its first row.
@@ -42,7 +47,16 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
    */
   public void readBatches(
       Storage storage, Compute compute, long endRowIndex, ObjLongConsumer<RowBatch> consumer) {
+    readBatches(
+        storage,
+        compute,
+        endRowIndex,
+        (batch, firstRowIndex, _) -> consumer.accept(batch, firstRowIndex));
+  }
+
+  void readBatches(Storage storage, Compute compute, long endRowIndex, BatchConsumer consumer) {
     long rowCount = 0;
+    long skippedRowCount = 0;
     SplitSizing sizing = new SplitSizing(compute.getThreadCount(), MAX_SPLIT_BYTES);
     try (ShardReader reader = ShardReaders.openShard(storage, file, schema, sizing);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -52,13 +66,18 @@ public record ShardPass(ShardFile file, TableSchema schema, String checksum) {
         long firstRowIndex = rowCount;
         CompletableFuture<Long> splitEnd = new CompletableFuture<>();
         if (firstRowIndex < endRowIndex) {
+          long precedingSkippedRowCount = skippedRowCount;
+          ObjLongConsumer<RowBatch> splitConsumer =
+              (batch, rowIndex) -> consumer.acceptBatch(batch, rowIndex, precedingSkippedRowCount);
           tasks.add(
-              executor.submit(() -> parseSplit(compute, split, firstRowIndex, splitEnd, consumer)));
+              executor.submit(
+                  () -> parseSplit(compute, split, firstRowIndex, splitEnd, splitConsumer)));
         } else {
           splitEnd.complete(firstRowIndex);
         }
         next = reader.readSplit();
         rowCount = Futures.await(splitEnd);
+        skippedRowCount += split.getSkippedRowCount();
         if (tasks.size() > compute.getThreadCount()) {
           var _ = Futures.await(tasks.remove());
         }

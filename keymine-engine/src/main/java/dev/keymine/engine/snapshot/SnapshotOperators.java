@@ -23,9 +23,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The worker side of {@link SnapshotBuilder}, and row look-ups. */
 public final class SnapshotOperators {
+  /** {@link CountSkippedRows} holds as many CSV splits in memory as {@link ReadRow}. */
+  private static final int COUNTED_SPLIT_CONCURRENCY = 2;
 
   private final WorkerContext context;
 
@@ -55,6 +59,7 @@ public final class SnapshotOperators {
     router.register(VerifyRanges.class, request -> request.verifyFiles(context.getStorage()));
     router.register(InferSchema.class, this::inferSchema);
     router.register(ReadRow.class, this::readRow);
+    router.register(CountSkippedRows.class, this::countSkippedRows);
   }
 
   private Acknowledgement checkFiles(VerifyFiles request) {
@@ -128,6 +133,20 @@ public final class SnapshotOperators {
             context.getStorage().withScope(request.scope()),
             request.files(),
             request.options()));
+  }
+
+  private CountSkippedRows.Result countSkippedRows(CountSkippedRows request) {
+    LongAdder skippedRowCount = new LongAdder();
+    new ShardPass(request.file(), request.schema(), request.checksum())
+        .readSplits(
+            context.getStorage(),
+            context.getCompute(request.tag()),
+            new Semaphore(COUNTED_SPLIT_CONCURRENCY),
+            split -> {
+              split.parse(_ -> {});
+              skippedRowCount.add(split.getSkippedRowCount());
+            });
+    return new CountSkippedRows.Result(skippedRowCount.sum());
   }
 
   private ReadRow.Result readRow(ReadRow request) {

@@ -52,6 +52,10 @@ final class CsvParser implements RowBatch {
   /** By row index, the entries of {@code offsets} for {@code nextFieldIndex}, unless that is -1. */
   private final int[] nextOffsets;
 
+  /** By row index, the value of {@code skippedRowCount} when the row was parsed. */
+  private final int[] skippedRowCounts;
+
+  private int skippedRowCount;
   private int nextFieldIndex = -1;
   private byte[] data = new byte[0];
   private int rowCount;
@@ -81,11 +85,13 @@ final class CsvParser implements RowBatch {
     starts = new int[batchRowCount];
     lengths = new int[batchRowCount];
     nextOffsets = new int[batchRowCount];
+    skippedRowCounts = new int[batchRowCount];
   }
 
   void parse(CsvChunker.Chunk chunk, Consumer<RowBatch> consumer) {
     data = chunk.data();
     specialBytes.setText(data);
+    skippedRowCount = 0;
     int offset = 0;
     while (offset < chunk.end()) {
       rowCount = 0;
@@ -202,7 +208,9 @@ final class CsvParser implements RowBatch {
   private void finishRecord(int start, int end, int actualFieldCount) {
     if (actualFieldCount == fieldCount) {
       if (!checksLayoutRows || !isLayoutRow(start, end)) {
-        rowCount++;
+        skippedRowCounts[rowCount++] = skippedRowCount;
+      } else {
+        skippedRowCount++;
       }
     } else if (actualFieldCount > 1 || !CsvBytes.isBlank(data, start, end)) {
       throw createFieldCountError(start, end, actualFieldCount);
@@ -280,6 +288,16 @@ final class CsvParser implements RowBatch {
   @Override
   public int getRowCount() {
     return rowCount;
+  }
+
+  /** Returns the number of layout rows that were omitted from the last chunk. */
+  int getSkippedRowCount() {
+    return skippedRowCount;
+  }
+
+  @Override
+  public int countSkippedRowsBefore(int rowIndex) {
+    return skippedRowCounts[rowIndex];
   }
 
   @Override

@@ -146,6 +146,7 @@ public final class CsvShardReader implements ShardReader {
     private final int index;
     private final Chunk chunk;
     private final Workspace workspace;
+    private int skippedRowCount;
 
     CsvSplit(int index, Chunk chunk, Workspace workspace) {
       this.index = index;
@@ -169,7 +170,13 @@ public final class CsvShardReader implements ShardReader {
       } catch (MalformedRecordException e) {
         throw findFirstError();
       }
+      skippedRowCount = workspace.parser().getSkippedRowCount();
       idleWorkspaces.add(workspace);
+    }
+
+    @Override
+    public int getSkippedRowCount() {
+      return skippedRowCount;
     }
   }
 

@@ -42,6 +42,11 @@ public interface RowBatch {
     return -1;
   }
 
+  /** Returns the number of CSV layout rows that the split omits before {@code rowIndex}. */
+  default int countSkippedRowsBefore(int rowIndex) {
+    return 0;
+  }
+
   /** Returns a supported column by its schema index. The next call may overwrite the arrays. */
   ColumnValues getColumn(int columnIndex);
 

@@ -18,6 +18,11 @@ public interface ShardReader extends AutoCloseable {
     /** Passes the rows to {@code consumer} in order, and releases the split. Call it once. */
     void parse(Consumer<RowBatch> consumer);
 
+    /** Returns the number of CSV layout rows that {@link #parse} has omitted. */
+    default int getSkippedRowCount() {
+      return 0;
+    }
+
     /** Returns this split with each batch replaced by {@code mapper}, and empty results omitted. */
     default Split mapBatches(UnaryOperator<RowBatch> mapper) {
       Split source = this;
@@ -25,6 +30,11 @@ public interface ShardReader extends AutoCloseable {
         @Override
         public int getIndex() {
           return source.getIndex();
+        }
+
+        @Override
+        public int getSkippedRowCount() {
+          return source.getSkippedRowCount();
         }
 
         @Override
