@@ -8,10 +8,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Detects the comparisons of dates that give a wrong result on their text. */
+/** Detects the comparisons of dates and times of day that give a wrong result on their text. */
 public final class DateNotations {
   public static final String CONFLICT_MESSAGE =
-      "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day, with a four-digit year";
+      "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day, with a four-digit year;"
+          + " times of day need the same fields and zone on both sides, zero-padded and in 24-hour notation";
 
   static final String YEAR = "(?:19|20)\\d\\d";
   private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
@@ -51,12 +52,16 @@ public final class DateNotations {
 
   /**
    * Returns the test for a value that must not be compared with {@code literal} as text, or null if
-   * {@code literal} is not a date.
+   * {@code literal} is neither a date nor a time of day.
    *
    * @param isOrdering whether the operator is neither equality nor inequality
    */
   public static @Nullable Predicate<String> createConflictTest(
       String columnName, String literal, IntPredicate operator, boolean isOrdering) {
+    TimeOfDay timeOfDay = TimeOfDay.parseText(literal);
+    if (timeOfDay != null) {
+      return value -> hasTimeOfDayConflict(value, timeOfDay, operator, isOrdering);
+    }
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
       return DateColumnNames.hasDateWord(columnName)
@@ -77,10 +82,7 @@ public final class DateNotations {
           startsWithFormatOf(value, literal) ? literalNotation : findNotation(value, isOrdering);
       if (notation == null) {
         // 270107 and 1799280000 may be dates too, but "unknown" is not.
-        return rejectsQuantities
-            && (isOrdering || value.length() >= 4)
-            && !SENTINEL.matcher(value).matches()
-            && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
+        return rejectsQuantities && (isOrdering || value.length() >= 4) && isQuantity(value);
       }
       if (!notation.startsWith(literalNotation) && !literalNotation.startsWith(notation)) {
         // A quarter or a week equals no period of another length, in any notation.
@@ -94,6 +96,29 @@ public final class DateNotations {
           ? !isByteOrdered(notation)
           : !value.equals(literal) && removePadding(value).equalsIgnoreCase(unpaddedLiteral);
     };
+  }
+
+  private static boolean isQuantity(String value) {
+    return !SENTINEL.matcher(value).matches()
+        && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
+  }
+
+  private static boolean hasTimeOfDayConflict(
+      String value, TimeOfDay bound, IntPredicate operator, boolean isOrdering) {
+    if (bound.hasByteOrderWith(value)) {
+      return false;
+    }
+    TimeOfDay time = TimeOfDay.parseText(value);
+    if (time == null) {
+      // 1015 and 9h30 may be times too, but the score 2:1 is not.
+      return isOrdering
+          && (value.contains(":") ? DATE.matcher(value).lookingAt() : isQuantity(value));
+    }
+    int sign = time.seconds().compareTo(bound.seconds());
+    if (sign == 0 && (!isOrdering || !bound.suffix().isEmpty())) {
+      sign = time.suffix().compareTo(bound.suffix());
+    }
+    return operator.test(sign) != operator.test(value.compareTo(bound.text()));
   }
 
   /** Tests for a time on the day of {@code literal} that compares differently as text. */
@@ -159,7 +184,7 @@ public final class DateNotations {
   }
 
   /** Avoids the regular expressions if {@code value} has its digits where {@code literal} does. */
-  private static boolean startsWithFormatOf(String value, String literal) {
+  static boolean startsWithFormatOf(String value, String literal) {
     int length = literal.length();
     if (value.length() < length
         || (value.length() > length && Character.isDigit(value.charAt(length)))) {

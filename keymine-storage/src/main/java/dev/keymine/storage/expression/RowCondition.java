@@ -173,7 +173,12 @@ public final class RowCondition {
               ? DateNotations.createConflictTest(
                   test.columnName(), literal, test.operator(), isOrdering)
               : null;
+      TimeOfDay timeOfDay = untyped ? TimeOfDay.parseText(literal) : null;
       return value -> {
+        Integer sign = timeOfDay == null ? null : timeOfDay.compareValue(decodeText(value));
+        if (sign != null) {
+          return sign;
+        }
         checkNotation(test, () -> decodeText(value), conflictTest, DateNotations.CONFLICT_MESSAGE);
         return Arrays.compareUnsigned(value, text);
       };

@@ -341,6 +341,68 @@ class ExpressionTest {
         .hasMessageStartingWith("keep_by: ");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "10:00:01;10:00:00|between '08:00' and '10:00'",
+        "14:00:00;9:30|< '10:00'",
+        "10:00:00.000;10:00:00.001|> '10:00'",
+        "10:01;10:00:00Z;n/a;10|in ('10:00')",
+        "09:59;10:00|>= '10:00:00'",
+        "9:30;9:31|<> '09:30'",
+        "9:29:59;10:00:00|> '9:30:00'",
+        "12:30 AM;1:00 PM|> '10:00'",
+        "09:00;14:00|> '1:00 pm'",
+        "09:00:00-05;11:00:00+02:00|< '10:00'",
+        "9:59;100:05|> '45:10'",
+        "1:23.45;1:23.5|> '1:23.456'"
+      })
+  void comparesCsvTimesOfDayByValue(String values, String comparison) throws IOException {
+    assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "2:1;12:30;101:99;12:3;n/a|= '12:30'",
+        "12:29;45:10;0|> '12:30'",
+        "10:00-11:00;10:00-12:00|> '10:00-11:00'",
+        "09:00-10:00;10:00-11:00|>= '10:00'",
+        "10:00-11:00;10:00|= '10:00'",
+        "00:11:22:33:44:55;00:11:23:00:00:00|>= '00:11:23'",
+        "1:02:03;3:45|= '3:45'",
+        "unknown;09:00|< '10:00'"
+      })
+  void comparesOtherValuesWithColonsAsText(String values, String comparison) throws IOException {
+    assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1:02:03", "9:30 CEST", "1015", "9h30", "2027-01-07 09:00"})
+  void refusesToOrderAmbiguousTimesOfDay(String value) throws IOException {
+    Path file = writeColumn(value);
+    assertThatThrownBy(() -> selectRows(file, "value < '10:00'"))
+        .hasMessageContaining("times of day")
+        .hasMessageNotContaining(value);
+  }
+
+  @Test
+  void refusesToMisorderTimesOfDayInParquetText() throws SQLException {
+    Path file = directory.resolve("times.parquet");
+    try (Statement statement = database.createStatement()) {
+      statement.execute(
+          "copy (select unnest(['09:30:00', '10:00:00']) as pickup) to '" + file + "'");
+    }
+    assertThat(selectRows(file, "pickup < '10:00'")).containsExactly(0);
+    assertThat(selectRows(file, "pickup = '10:00'")).isEmpty();
+    assertThatThrownBy(() -> selectRows(file, "pickup <= '10:00'"))
+        .hasMessageContaining("times of day");
+  }
+
   private static Path writeColumn(String values) throws IOException {
     return Files.writeString(
         directory.resolve("column.csv"),

@@ -1,0 +1,90 @@
+package dev.keymine.storage.expression;
+
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Text that starts like a time of day. It may also be a duration, whose two fields may be minutes
+ * and seconds.
+ *
+ * @param seconds since midnight in UTC, if the first field is the hour
+ * @param isStandard whether the notation is ISO 8601, or has AM or PM
+ * @param isByteOrdered whether text of the same format has the order of its bytes
+ * @param suffix the remaining text, such as the name of a zone or the end of a range
+ */
+record TimeOfDay(
+    String text,
+    BigDecimal seconds,
+    boolean hasThreeFields,
+    boolean isStandard,
+    boolean isByteOrdered,
+    String suffix) {
+  /** A negative offset requires seconds, because 10:00-11:00 is a range. */
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "(?<hour>\\d{1,4}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d))?(?![\\d:])"
+              + "(?:[.,](?<fraction>\\d{1,12}))?(?: ?(?<meridiem>[ap])\\.?m\\b\\.?)?"
+              + "(?: ?(?:Z|UTC|GMT|(?<sign>\\+|(?<=:\\d\\d:[\\d. ]{2,16})-)"
+              + "(?<offsetHour>[01]\\d)(?::?(?<offsetMinute>[0-5]\\d))?)\\z)?",
+          Pattern.CASE_INSENSITIVE);
+
+  static @Nullable TimeOfDay parseText(String text) {
+    Matcher fields = FORMAT.matcher(text);
+    if (!fields.lookingAt()) {
+      return null;
+    }
+    int hour = parseField(fields, "hour");
+    String fraction = fields.group("fraction");
+    String meridiem = fields.group("meridiem");
+    String offsetSign = fields.group("sign");
+    boolean hasThreeFields = fields.group("second") != null;
+    boolean isIso = fields.end("hour") == 2 && hour <= 24 && (hasThreeFields || fraction == null);
+    if (meridiem != null && hour <= 12) {
+      hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
+    }
+    int offsetMinutes = parseField(fields, "offsetHour") * 60 + parseField(fields, "offsetMinute");
+    int minutes =
+        hour * 60
+            + parseField(fields, "minute")
+            + ("-".equals(offsetSign) ? offsetMinutes : -offsetMinutes);
+    return new TimeOfDay(
+        text,
+        new BigDecimal(
+            (minutes * 60 + parseField(fields, "second"))
+                + "."
+                + Objects.requireNonNullElse(fraction, "0")),
+        hasThreeFields,
+        isIso || meridiem != null,
+        meridiem == null && offsetSign == null,
+        text.substring(fields.end()));
+  }
+
+  /**
+   * Returns the sign of {@code value} minus this time, or null if it is no time or is ambiguous.
+   */
+  @Nullable Integer compareValue(String value) {
+    if (hasByteOrderWith(value)) {
+      return value.compareTo(text);
+    }
+    TimeOfDay time = parseText(value);
+    return time != null
+            && time.suffix.equals(suffix)
+            && (time.hasThreeFields == hasThreeFields || (time.isStandard && isStandard))
+        ? time.seconds.compareTo(seconds)
+        : null;
+  }
+
+  /** Returns true if the format of {@code value} guarantees that a text comparison is correct. */
+  boolean hasByteOrderWith(String value) {
+    return isByteOrdered
+        && value.length() == text.length()
+        && DateNotations.startsWithFormatOf(value, text);
+  }
+
+  private static int parseField(Matcher fields, String groupName) {
+    return Integer.parseInt(Objects.requireNonNullElse(fields.group(groupName), "0"));
+  }
+}
