@@ -9,7 +9,9 @@ import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.ColumnValues;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.TableSchema;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of {@link JoinKey}s from batches of rows, into buffers that it reuses. */
@@ -17,15 +19,16 @@ final class KeyReader {
   /** The values of a block stay in the CPU cache. */
   static final int BLOCK_ROW_COUNT = 2048;
 
+  /** A block of tuples ends with the row that reaches this size. */
+  private static final int MAX_TUPLE_BLOCK_BYTES = 512 << 10;
+
   private final ValueBuffer converted = new ValueBuffer(BLOCK_ROW_COUNT, 0);
   private final ValueBuffer tuples = new ValueBuffer(BLOCK_ROW_COUNT, 0);
   private final int[] starts = new int[BLOCK_ROW_COUNT];
   private final int[] lengths = new int[BLOCK_ROW_COUNT];
 
-  /** For each row of the batch, the columns before the one that is being read. */
-  private ValueBuffer prefixes = new ValueBuffer(0, 0);
-
-  private ValueBuffer nextPrefixes = new ValueBuffer(0, 0);
+  /** The columns of a key before its last one. A batch decodes only one column at a time. */
+  private final List<BufferedColumn> bufferedColumns = new ArrayList<>();
 
   /** Receives the blocks of a batch in order. Each is valid only during the call. */
   interface BlockConsumer {
@@ -44,19 +47,14 @@ final class KeyReader {
       BlockConsumer consumer) {
     BitSet selected = condition == null ? null : condition.selectRows(batch);
     int lastIndex = key.columnIndexes().size() - 1;
-    prefixes.clear();
+    while (bufferedColumns.size() < lastIndex) {
+      bufferedColumns.add(new BufferedColumn());
+    }
+    BufferedColumn[] prefixColumns =
+        bufferedColumns.subList(0, lastIndex).toArray(BufferedColumn[]::new);
     for (int index = 0; index < lastIndex; index++) {
-      ValueBuffer target = nextPrefixes;
-      target.clear();
-      readColumn(
-          batch,
-          schema,
-          key,
-          index,
-          (values, firstRowIndex, rowCount) ->
-              appendTuples(values, firstRowIndex, rowCount, /* writesLength= */ true, target));
-      nextPrefixes = prefixes;
-      prefixes = target;
+      prefixColumns[index].resetRows(batch.getRowCount());
+      readColumn(batch, schema, key, index, prefixColumns[index]::appendBlock);
     }
     readColumn(
         batch,
@@ -65,18 +63,23 @@ final class KeyReader {
         lastIndex,
         (values, firstRowIndex, rowCount) -> {
           ColumnValues.Bytes block = values;
-          if (lastIndex > 0) {
-            tuples.clear();
-            appendTuples(values, firstRowIndex, rowCount, /* writesLength= */ false, tuples);
-            block = tuples.getValues();
-          }
           if (selected != null) {
             for (int i = 0; i < rowCount; i++) {
               lengths[i] = selected.get(firstRowIndex + i) ? block.lengths()[i] : -1;
             }
             block = new ColumnValues.Bytes(block.data(), block.starts(), lengths);
           }
-          consumer.acceptBlock(block, firstRowIndex, rowCount);
+          if (lastIndex == 0) {
+            consumer.acceptBlock(block, firstRowIndex, rowCount);
+            return;
+          }
+          for (int from = 0, to = 0; from < rowCount; from = to) {
+            tuples.clear();
+            for (; to < rowCount && tuples.getDataBytes() < MAX_TUPLE_BLOCK_BYTES; to++) {
+              appendTuple(prefixColumns, firstRowIndex + to, block, to);
+            }
+            consumer.acceptBlock(tuples.getValues(), firstRowIndex + from, to - from);
+          }
         });
     return selected == null ? batch.getRowCount() : selected.cardinality();
   }
@@ -111,36 +114,26 @@ final class KeyReader {
         });
   }
 
-  private void appendTuples(
-      ColumnValues.Bytes values,
-      int firstRowIndex,
-      int rowCount,
-      boolean writesLength,
-      ValueBuffer target) {
-    ColumnValues.Bytes earlier = prefixes.getValues();
-    for (int i = 0; i < rowCount; i++) {
-      int prefixLength = prefixes.getCount() == 0 ? 0 : earlier.lengths()[firstRowIndex + i];
-      int length = values.lengths()[i];
-      if (length < 0 || prefixLength < 0) {
-        target.allocate(-1);
-        continue;
+  private void appendTuple(
+      BufferedColumn[] prefixColumns, int rowIndex, ColumnValues.Bytes lastValues, int valueIndex) {
+    int lastLength = lastValues.lengths()[valueIndex];
+    int tupleLength = lastLength;
+    for (int i = 0; i < prefixColumns.length && tupleLength >= 0; i++) {
+      int length = prefixColumns[i].getLength(rowIndex);
+      tupleLength = length < 0 ? -1 : tupleLength + ByteCursor.countVarintBytes(length) + length;
+    }
+    int position = tuples.allocate(tupleLength);
+    if (tupleLength >= 0) {
+      ByteCursor cursor = new ByteCursor(tuples.getData(), position);
+      for (BufferedColumn column : prefixColumns) {
+        column.writeValue(rowIndex, cursor);
       }
-      int position =
-          target.allocate(
-              prefixLength + (writesLength ? ByteCursor.countVarintBytes(length) : 0) + length);
-      ByteCursor cursor = new ByteCursor(target.getData(), position + prefixLength);
-      if (prefixLength > 0) {
-        Words.copy(
-            earlier.data(),
-            earlier.starts()[firstRowIndex + i],
-            cursor.data,
-            position,
-            prefixLength);
-      }
-      if (writesLength) {
-        cursor.writeVarint(length);
-      }
-      Words.copy(values.data(), values.starts()[i], cursor.data, cursor.position, length);
+      Words.copy(
+          lastValues.data(),
+          lastValues.starts()[valueIndex],
+          cursor.data,
+          cursor.position,
+          lastLength);
     }
   }
 }

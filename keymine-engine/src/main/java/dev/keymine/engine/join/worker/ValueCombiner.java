@@ -47,7 +47,10 @@ final class ValueCombiner {
     this.maxBytes = maxBytes;
   }
 
-  void addValues(KeyGroup group, ColumnValues.Bytes values, int rowCount) {
+  /**
+   * Unless {@code endsBlock}, only {@link #maxBytes} ends a run, so that long tuples combine too.
+   */
+  void addValues(KeyGroup group, ColumnValues.Bytes values, int rowCount, boolean endsBlock) {
     Counts counts = countsByGroup.computeIfAbsent(group, _ -> new Counts());
     ValueTable table = counts.table;
     hasher.hashAll(values, rowCount, hashes);
@@ -63,8 +66,9 @@ final class ValueCombiner {
     }
     if (usedBytes > maxBytes) {
       flushRuns();
-    } else if (table.getSize() >= MAX_RUN_VALUE_COUNT
-        || table.getEntries().getDataBytes() >= MAX_RUN_BYTES) {
+    } else if (endsBlock
+        && (table.getSize() >= MAX_RUN_VALUE_COUNT
+            || table.getEntries().getDataBytes() >= MAX_RUN_BYTES)) {
       flushRun(group);
     }
   }

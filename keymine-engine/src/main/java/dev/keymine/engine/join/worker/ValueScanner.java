@@ -98,7 +98,13 @@ final class ValueScanner {
                 scan.schemas().get(tableIndex),
                 group.readKey(),
                 files.compileCondition(group.readKey()),
-                (values, _, rowCount) -> combiner.addValues(group, values, rowCount));
+                (values, firstRowIndex, rowCount) -> {
+                  int endRowIndex = firstRowIndex + rowCount;
+                  boolean endsBlock =
+                      endRowIndex % KeyReader.BLOCK_ROW_COUNT == 0
+                          || endRowIndex == batch.getRowCount();
+                  combiner.addValues(group, values, rowCount, endsBlock);
+                });
         group
             .keys()
             .keySet()
