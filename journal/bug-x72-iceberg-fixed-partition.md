@@ -13,3 +13,19 @@
 **Test.** `IcebergTableTest.readsAFixedPartition` covers both encodings, and values that start like a length. Its two cases with lengths failed before the fix. A table that PyIceberg wrote failed before, and lists the right values now.
 
 **Cost.** Such a manifest is decoded once or twice more, and its compressed copy stays in memory while the table is planned; not timed.
+
+## The first detection accepted a shifted read
+
+**Found by** an independent tester of the fix.
+
+**How it showed.** If PyIceberg's `fixed[N]` values started with the byte 2N, a following partition value 0 was read as NULL, and `profile` reported a false key. With the fixed field last, an intact table was refused.
+
+**Cause.** A read with lengths that ended without an error counted as proof, but some manifests are valid Avro in both encodings.
+
+**Fix.** `FixedValues` decodes the file in both, and accepts one only if the other fails, or contradicts the row counts, bounds or NULL flags in the manifest list. Otherwise it refuses the manifest, unless both give the same entries, as with NULLs alone, or all entries are deleted.
+
+**Rejected.** Refusing whenever both decode: that includes the Java library's manifest for the value `61ff`.
+
+**Test.** `IcebergTableTest.refusesAnAmbiguousFixedEncoding` and two cases of `selectsTheFixedEncodingThatMatchesTheManifestList` failed before.
+
+**Cost.** One more decoding of such a manifest, whose entries are in memory during the detection; not timed.

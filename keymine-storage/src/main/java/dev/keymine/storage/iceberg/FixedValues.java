@@ -2,7 +2,13 @@ package dev.keymine.storage.iceberg;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
@@ -12,9 +18,13 @@ import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.Encoder;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
+import org.apache.iceberg.types.Comparators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +41,91 @@ final class FixedValues {
 
   private FixedValues() {}
 
-  /** Nothing in the header of the Avro file {@code content} names the encoding. */
-  static Encoding detectEncoding(byte[] content) throws IOException {
-    try (DataFileReader<GenericRecord> reader = openReader(content, Encoding.LENGTH_PREFIXED)) {
+  /** A manifest that is valid Avro in both encodings, with different values. */
+  static final class AmbiguousEncodingException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    AmbiguousEncodingException() {
+      super(
+          "the manifest's fixed[N] partition values decode both with and without a length prefix, and the manifest list does not determine the encoding; partition the table by a binary column instead");
+    }
+  }
+
+  /**
+   * Returns the only encoding that decodes all of the Avro file {@code content}, whose header names
+   * none. If both do, one must contradict {@code manifest}, its entry in the manifest list.
+   */
+  static Encoding detectEncoding(byte[] content, @Nullable ManifestFile manifest)
+      throws IOException {
+    try (DataFileReader<GenericRecord> reader = openReader(content, Encoding.STANDARD)) {
       if (!hasFixedPartition(reader.getSchema())) {
         return Encoding.NONE;
       }
-      try {
-        reader.forEach(_ -> {});
-        return Encoding.LENGTH_PREFIXED;
-      } catch (AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException _) {
-        // A corrupt file also fails when it is read in this encoding.
-        return Encoding.STANDARD;
+    }
+    List<GenericRecord> standard = tryDecodeEntries(content, Encoding.STANDARD);
+    List<GenericRecord> prefixed = tryDecodeEntries(content, Encoding.LENGTH_PREFIXED);
+    if (standard == null && prefixed == null) {
+      throw new IOException(
+          "it decodes neither with nor without a length prefix on fixed[N] partition values");
+    }
+    if (standard == null || prefixed == null) {
+      return standard == null ? Encoding.LENGTH_PREFIXED : Encoding.STANDARD;
+    }
+    if (standard.equals(prefixed)
+        || Stream.concat(standard.stream(), prefixed.stream())
+            .noneMatch(ManifestValidation::isLiveEntry)) {
+      // NULL has only one encoding, and the values of deleted entries are never used.
+      return Encoding.LENGTH_PREFIXED;
+    }
+    if (manifest == null
+        || matchesSummary(standard, manifest) == matchesSummary(prefixed, manifest)) {
+      throw new AmbiguousEncodingException();
+    }
+    return matchesSummary(standard, manifest) ? Encoding.STANDARD : Encoding.LENGTH_PREFIXED;
+  }
+
+  /** Returns null unless the entries of each block end exactly at its last byte. */
+  private static @Nullable List<GenericRecord> tryDecodeEntries(byte[] content, Encoding encoding)
+      throws IOException {
+    try (DataFileReader<GenericRecord> reader = openReader(content, encoding)) {
+      List<GenericRecord> entries = new ArrayList<>();
+      reader.forEach(entries::add);
+      return entries;
+    } catch (AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException _) {
+      return null;
+    }
+  }
+
+  /** Checks {@code entries} against the row counts and partition summaries, which are optional. */
+  private static boolean matchesSummary(List<GenericRecord> entries, ManifestFile manifest) {
+    List<PartitionFieldSummary> summaries =
+        Objects.requireNonNullElse(manifest.partitions(), List.of());
+    long rowCount = 0;
+    for (GenericRecord entry : entries) {
+      if (ManifestValidation.isLiveEntry(entry)) {
+        GenericRecord file = (GenericRecord) entry.get("data_file");
+        GenericRecord partition = (GenericRecord) file.get("partition");
+        rowCount += (Long) file.get("record_count");
+        for (int i = 0; i < summaries.size(); i++) {
+          if (!allowsValue(summaries.get(i), partition.get(i))) {
+            return false;
+          }
+        }
       }
     }
+    return manifest.addedRowsCount() == null
+        || manifest.existingRowsCount() == null
+        || rowCount == manifest.addedRowsCount() + manifest.existingRowsCount();
+  }
+
+  private static boolean allowsValue(PartitionFieldSummary summary, @Nullable Object value) {
+    if (value instanceof GenericFixed fixed && isPlainFixed(fixed.getSchema())) {
+      ByteBuffer bytes = ByteBuffer.wrap(fixed.bytes());
+      Comparator<ByteBuffer> order = Comparators.unsignedBytes();
+      return (summary.lowerBound() == null || order.compare(summary.lowerBound(), bytes) <= 0)
+          && (summary.upperBound() == null || order.compare(bytes, summary.upperBound()) <= 0);
+    }
+    return value != null || summary.containsNull();
   }
 
   static DataFileReader<GenericRecord> openReader(byte[] content, Encoding encoding)

@@ -20,6 +20,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a snapshot whose manifest list or manifests are truncated or corrupt. Avro's reader takes
@@ -36,7 +37,8 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
 
   void checkManifests() {
     if (snapshot.manifestListLocation() != null) {
-      var _ = countRecords(getFile(snapshot.manifestListLocation()), _ -> true);
+      var _ =
+          countRecords(getFile(snapshot.manifestListLocation()), /* manifest= */ null, _ -> true);
     }
     List<ManifestFile> manifests = snapshot.allManifests(fileIo);
     Futures.runForEach(manifests, MAX_CONCURRENT_READS, this::checkManifest);
@@ -52,7 +54,7 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
     if (isListed && !hasCounts(manifest)) {
       TablePaths.checkSize(file, manifest.length());
     }
-    long liveCount = countRecords(file, ManifestValidation::isLiveEntry);
+    long liveCount = countRecords(file, manifest, ManifestValidation::isLiveEntry);
     if (isListed && hasCounts(manifest) && liveCount < countLiveFiles(manifest)) {
       TablePaths.checkSize(file, manifest.length());
       throw InputErrors.createInvalidInput(
@@ -62,7 +64,7 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
     }
   }
 
-  private static boolean isLiveEntry(GenericRecord entry) {
+  static boolean isLiveEntry(GenericRecord entry) {
     return !Objects.equals(entry.get("status"), DELETED_STATUS);
   }
 
@@ -99,10 +101,11 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
   }
 
   /** Throws {@code INVALID_INPUT} unless the last block of the Avro file is complete. */
-  private long countRecords(FileReference file, Predicate<GenericRecord> filter) {
+  private long countRecords(
+      FileReference file, @Nullable ManifestFile manifest, Predicate<GenericRecord> filter) {
     try (SeekableStream input = new SeekableStream(paths.store().openFile(file))) {
       byte[] content = input.readAllBytes();
-      FixedValues.Encoding encoding = FixedValues.detectEncoding(content);
+      FixedValues.Encoding encoding = FixedValues.detectEncoding(content, manifest);
       try (DataFileReader<GenericRecord> reader = FixedValues.openReader(content, encoding)) {
         long recordCount = 0;
         for (GenericRecord record = null; reader.hasNext(); ) {
@@ -119,6 +122,8 @@ record ManifestValidation(TablePaths paths, IcebergFileIo fileIo, Snapshot snaps
         }
         return recordCount;
       }
+    } catch (FixedValues.AmbiguousEncodingException e) {
+      throw InputErrors.createInvalidInput(file.path(), Objects.requireNonNull(e.getMessage()));
     } catch (IOException | AvroRuntimeException e) {
       throw InputErrors.createInvalidInput(
           file.path(),

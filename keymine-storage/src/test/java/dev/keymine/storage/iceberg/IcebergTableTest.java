@@ -320,13 +320,73 @@ class IcebergTableTest {
   @ParameterizedTest
   @CsvSource({"6162,true", "0241,true", "6162,false", "0241,false", "0441,false", "00ff,false"})
   void readsAFixedPartition(String hexValue, boolean hasLengthPrefix) throws Exception {
+    writeFixedPartition(hexValue, hasLengthPrefix, false, 1);
+    assertThat(readPartition("f = '" + hexValue + "'"))
+        .singleElement()
+        .asString()
+        .startsWith("2,b,");
+  }
+
+  /** Each manifest is valid Avro in both encodings. */
+  @ParameterizedTest
+  @CsvSource({"0441,false,true,1", "0441,false,false,64", "61ff,true,false,1"})
+  void selectsTheFixedEncodingThatMatchesTheManifestList(
+      String hexValue, boolean hasLengthPrefix, boolean hasSecondField, int rowCount)
+      throws Exception {
+    writeFixedPartition(hexValue, hasLengthPrefix, hasSecondField, rowCount);
+    assertThat(readPartition("f = '" + hexValue + "'" + (hasSecondField ? " AND n = 0" : "")))
+        .hasSize(rowCount);
+  }
+
+  @Test
+  void readsANullFixedPartition() throws Exception {
+    writeFixedPartition("", true, false, 1);
+    assertThat(readPartition("f IS NULL")).hasSize(1);
+  }
+
+  @Test
+  void refusesAnAmbiguousFixedEncoding() throws Exception {
+    writeFixedPartition("0441", false, true, 1);
+    byte[] content =
+        Files.readAllBytes(
+            Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path()));
+    assertThatThrownBy(() -> FixedValues.detectEncoding(content, null))
+        .hasMessageContaining("both with and without a length prefix");
+  }
+
+  @Test
+  void ignoresTheFixedEncodingOfDeletedEntries() throws Exception {
+    writeFixedPartition("61ff", true, false, 1);
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    byte[] content =
+        Files.readAllBytes(
+            Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path()));
+    assertThat(FixedValues.detectEncoding(content, null))
+        .isEqualTo(FixedValues.Encoding.LENGTH_PREFIXED);
+  }
+
+  /**
+   * An empty {@code hexValue} is NULL. If {@code hasSecondField}, the partition value {@code n} = 0
+   * follows {@code f}.
+   */
+  private void writeFixedPartition(
+      String hexValue, boolean hasLengthPrefix, boolean hasSecondField, int rowCount)
+      throws Exception {
     table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
     table.updateSchema().addColumn("f", Types.FixedType.ofLength(2)).commit();
     table.updateSpec().addField("f").commit();
+    if (hasSecondField) {
+      table.updateSchema().addColumn("n", Types.IntegerType.get()).commit();
+      table.updateSpec().addField("n").commit();
+    }
     Path file = directory.resolve("db/t/data/fixed.parquet");
-    TestTables.writeParquet(file, "SELECT 2 id, 'b' v", "");
+    TestTables.writeParquet(file, "SELECT 2 id, 'b' v FROM range(" + rowCount + ")", "");
     PartitionData partition = new PartitionData(table.spec().partitionType());
-    partition.set(0, ByteBuffer.wrap(HexFormat.of().parseHex(hexValue)));
+    if (hasSecondField) {
+      partition.set(1, 0);
+    }
+    partition.set(
+        0, hexValue.isEmpty() ? null : ByteBuffer.wrap(HexFormat.of().parseHex(hexValue)));
     table
         .newAppend()
         .appendFile(
@@ -334,21 +394,20 @@ class IcebergTableTest {
                 .withPath(file.toString())
                 .withPartition(partition)
                 .withFileSizeInBytes(Files.size(file))
-                .withRecordCount(1)
+                .withRecordCount(rowCount)
                 .build())
         .commit();
     if (!hasLengthPrefix) {
       removeLengthPrefixes(
           Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path()));
     }
-    TableOptions options =
-        new TableOptions(null, false, null, "f = '" + hexValue + "'", null, null);
+  }
+
+  private List<String> readPartition(String where) {
+    TableOptions options = new TableOptions(null, false, null, where, null, null);
     Storage storage = new Storage(DirectoryDataRoot.createConfined(directory), directory, null);
     TableSource source = TableDirectories.findSource(storage, List.of(resolveTable()));
-    assertThat(TestTables.readLines(storage, source.planTable(options)))
-        .singleElement()
-        .asString()
-        .startsWith("2,b,");
+    return TestTables.readLines(storage, source.planTable(options));
   }
 
   private static void removeLengthPrefixes(Path manifest) throws IOException {
