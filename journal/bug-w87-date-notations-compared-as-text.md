@@ -63,3 +63,15 @@ Since 2000 is a common bound on `response_time` or `bytes_per_day`, such literal
 `violations` with `ts >= 1799280000` on 5,000,000 Parquet rows took 2.7 s (2.6–3.0) against 2.3 s (2.0–3.4), as medians of three alternating runs on shared cores.
 
 **What remains.** `dt >= '07.01.27'` omits `06.12.27` if no other value causes a refusal; `PartitionFilterTest` has an expected failure. Columns with other names are not checked.
+
+## Unix milliseconds of 1970 and 1976 were refused
+
+**Found by** an independent tester of the fix. `birth_date < 1104537600000` failed on a column of Unix milliseconds.
+
+**Cause.** Values of January 1970 have the digits of Unix seconds, and some of 1976 those of `yyyyMMddHHmm`. The other units had the same mistake.
+
+**Fix.** A shorter value that is a whole quarter of an hour in the literal's unit, as every local midnight is, counts as that unit, unless its other reading overlaps the literal.
+
+**Test.** `NumericDatesTest` checks 50,000 midnights at four offsets. It failed before in all four units.
+
+**Cost.** Each value is judged alone. Other times of day in those months can still be refused. A column in another notation is compared as numbers if every conflicting value is such a multiple, as one midnight in 125 is in Unix seconds with a literal in milliseconds.

@@ -18,6 +18,7 @@ public final class NumericDates {
   private static final int YEAR_DIGIT_COUNT = 4;
   private static final int MONTH_DIGIT_COUNT = 6;
   private static final int UNIX_SECONDS_DIGIT_COUNT = 10;
+  private static final BigDecimal QUARTER_HOUR_SECONDS = BigDecimal.valueOf(900);
 
   /** 2027, 202701, 20270107, and up to the second. */
   private static final Pattern COMPACT_DATE =
@@ -71,9 +72,23 @@ public final class NumericDates {
         return false;
       }
       boolean overlaps = date.startsWith(literalDate) || literalDate.startsWith(date);
+      if (!overlaps && !literalDate.equals(literal) && isEarlyUnixDate(digits, literal)) {
+        return false;
+      }
       return operator.test(overlaps ? 0 : date.compareTo(literalDate))
           != operator.test(new BigDecimal(digits).compareTo(bound));
     };
+  }
+
+  /**
+   * Returns whether {@code digits} is a midnight before 2001 in the unit of {@code unixLiteral}, in
+   * any time zone. Some of 1970 and 1976 resemble a compact date or a time in a coarser unit.
+   */
+  private static boolean isEarlyUnixDate(String digits, String unixLiteral) {
+    BigDecimal quarterHour =
+        QUARTER_HOUR_SECONDS.movePointRight(unixLiteral.length() - UNIX_SECONDS_DIGIT_COUNT);
+    return digits.length() < unixLiteral.length()
+        && new BigDecimal(digits).remainder(quarterHour).signum() == 0;
   }
 
   /**
