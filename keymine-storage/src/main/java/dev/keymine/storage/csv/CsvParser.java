@@ -19,6 +19,7 @@ final class CsvParser implements RowBatch {
   private static final int MAX_BATCH_ROW_COUNT = 4096;
 
   private static final int DECODED = Integer.MIN_VALUE;
+  private static final byte BYTE_ORDER_MARK_FIRST_BYTE = (byte) 0xef;
 
   /** The entries of {@code offsets} that a row with too many fields may write past its end. */
   private static final int SPARE_OFFSET_COUNT = 2 * CsvBytes.BLOCK_BYTES;
@@ -217,11 +218,20 @@ final class CsvParser implements RowBatch {
     }
   }
 
-  /** Returns whether the record that was just parsed is omitted. Its last field excludes most. */
+  /** Returns whether the record that was just parsed is omitted. */
   private boolean isLayoutRow(int start, int end) {
     if (end - start < fieldCount) {
       return validation.shouldSkipEmptyRows();
     }
+    boolean isOmitted = isHeaderOrUnderline(start);
+    if (!isOmitted && data[start] == BYTE_ORDER_MARK_FIRST_BYTE) {
+      validation.checkByteOrderMark(formatField(getOffsetIndex(rowCount, 0)), start);
+    }
+    return isOmitted;
+  }
+
+  /** The record's last field excludes most records. */
+  private boolean isHeaderOrUnderline(int start) {
     if (lastName == null) {
       return false;
     }

@@ -128,6 +128,15 @@ final class RowValidation {
             .formatted(repeated ? "repeats the header" : "has only dashes"));
   }
 
+  /** Refuses the record at {@code offset} if its unquoted {@code firstField} starts a file. */
+  void checkByteOrderMark(String firstField, int offset) {
+    if (dialect.refusesAmbiguousRows() && firstField.startsWith(BYTE_ORDER_MARK)) {
+      throw new MalformedRecordException(
+          offset,
+          "the row starts with a byte order mark, as in concatenated files; pass the original files or remove the mark, or pass --layout-rows keep if it is part of the value");
+    }
+  }
+
   /** A concatenated file's byte order mark precedes its first name, and that name's quotes. */
   static boolean isHeader(List<String> fields, List<String> header) {
     return fields.size() == header.size()

@@ -131,6 +131,27 @@ class CsvOptionsTest {
     assertThat(readRows(writeFile("a,b\n1,\n,\n,x\n"), InputOptions.DEFAULT)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,a\n\uFEFF1,b\n", "1\n\uFEFF1\n", "\uFEFF\"1\",a\r\n\uFEFF\"1\",b\r\n"})
+  void refusesAByteOrderMarkAtTheStartOfALaterRow(String text) throws IOException {
+    Path file = writeFile(text);
+    assertThatThrownBy(() -> readRows(file, createHeaderlessOptions(LayoutRows.AUTO)))
+        .hasMessageContaining("line 2: the row starts with a byte order mark");
+    assertThat(readRows(file, createHeaderlessOptions(LayoutRows.KEEP))).hasSize(2);
+  }
+
+  @Test
+  void keepsAByteOrderMarkInsideARow() throws IOException {
+    Path file = writeFile("\uFEFF1,a\n\"\uFEFF1\",\uFEFFb\n\uFF21,c\n");
+    assertThat(readRows(file, createHeaderlessOptions(LayoutRows.AUTO)))
+        .containsExactly(List.of("1", "a"), List.of("\uFEFF1", "\uFEFFb"), List.of("\uFF21", "c"));
+  }
+
+  private static InputOptions createHeaderlessOptions(LayoutRows layoutRows) {
+    return new InputOptions(
+        ",", false, 0, null, Quote.AUTO, Escape.NONE, 0, null, layoutRows, TableOptions.DEFAULT);
+  }
+
   @Test
   void skipsOrKeepsLayoutRows() throws IOException {
     Path file = writeFile("id,n\n--,-\n1,-\n,\n\uFEFF\"id\",n\n2,n\n,\n");
