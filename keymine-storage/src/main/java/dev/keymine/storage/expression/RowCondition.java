@@ -24,10 +24,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Condition} on the rows of a table. Thread-safe. */
 public final class RowCondition {
+  private static final Pattern HEX_LITERAL = Pattern.compile("0x\\p{XDigit}+");
+
   private final TableSchema schema;
   private final SortedSet<Integer> columnIndexes = new TreeSet<>();
   private final Function<RowBatch, BitSet> selector;
@@ -109,7 +112,20 @@ public final class RowCondition {
     ValueType type = ValueType.parseName(column.type());
     String literal = test.literal();
     return switch (type.kind()) {
-      case NULL, TEXT, BINARY -> createTextComparator(test, ValueOrder.isUntyped(schema, column));
+      case NULL, TEXT -> createTextComparator(test, ValueOrder.isUntyped(schema, column));
+      case BINARY -> {
+        ToIntFunction<byte[]> textComparator =
+            createTextComparator(test, ValueOrder.isUntyped(schema, column));
+        if (!HEX_LITERAL.matcher(literal).matches() || literal.length() % 2 != 0) {
+          yield textComparator;
+        }
+        byte[] bound = HexFormat.of().parseHex(literal, 2, literal.length());
+        // Older writers store text, which may be hexadecimal too, without a string annotation.
+        yield value ->
+            HEX_LITERAL.matcher(decodeText(value)).matches() && !Arrays.equals(value, bound)
+                ? textComparator.applyAsInt(value)
+                : Arrays.compareUnsigned(value, bound);
+      }
       case FLOAT, DOUBLE -> {
         double bound =
             type.kind() == ValueType.Kind.FLOAT

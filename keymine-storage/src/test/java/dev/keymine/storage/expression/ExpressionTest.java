@@ -112,6 +112,16 @@ class ExpressionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0x01ff,0", "0x01FF,0", "0x4142,1", "AB,1", "0xabcd,2"})
+  void comparesBinaryValuesWithTextAndHexadecimalLiterals(String literal, int expectedIndex)
+      throws Exception {
+    Path file = directory.resolve("binary.parquet");
+    TestTables.writeParquet(
+        file, "SELECT unnest([unhex('01ff'), 'AB'::blob, '0xabcd'::blob]) b", "");
+    assertThat(selectRows(file, "b = '" + literal + "'")).containsExactly(expectedIndex);
+  }
+
   @Test
   void ordersTextTimestampsByTheirInstant() throws IOException {
     assertThat(sortRows(writeColumn("2027-01-01 09:00Z;2027-01-01T10:00+02:00;2027-1-1"), "value"))

@@ -1,0 +1,15 @@
+# W100: a condition did not match a binary value as it is listed
+
+**Found by** an independent tester of the clients, as a lead.
+
+**How it showed.** `b = '0x0102'` selected no row, although listings print that value, and so the rule passed.
+
+**Cause.** A binary column was compared with the literal's UTF-8 bytes.
+
+**Fix.** `RowCondition` decodes a literal of `0x` and pairs of hexadecimal digits. A value that is itself such text is still compared as text, since older writers store text as binary.
+
+**Test.** Three cases of `ExpressionTest.comparesBinaryValuesWithTextAndHexadecimalLiterals` failed before.
+
+**Cost.** Such a condition decodes each value as text; not timed.
+
+**Not changed.** `h = 0.1` matches no `float16` value, as in DuckDB. The column is read as `float`, and `h = 0.099975586` matches.
