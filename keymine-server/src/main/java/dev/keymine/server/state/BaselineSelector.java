@@ -335,9 +335,9 @@ public final class BaselineSelector {
   }
 
   /**
-   * Returns, for each user and limits, the latest check in which the series broke the rule under
-   * release 0.3.0, the user's own last. Omits those that precede the start of this check's limits
-   * or a pass of their own, so that their reports are not needed.
+   * Returns, for each user and limits, the last check of the latest version that broke the rule
+   * under release 0.3.0, the user's own last. Omits those that precede the start of this check's
+   * limits or a pass of their own, so that their reports are not needed.
    */
   private List<OlderFailure> listOlderFailures(Series series) {
     List<Member> earlier =
@@ -353,20 +353,24 @@ public final class BaselineSelector {
           return Math.max(start, index)
               < countEarlierVersions(earlier, SeriesName.parseName(failure.snapshotName()));
         };
-    Comparator<OlderFailure> finishOrder =
-        Comparator.comparingLong(OlderFailure::finishTimeMillis).thenComparing(OlderFailure::jobId);
+    Comparator<OlderFailure> seriesOrder =
+        Comparator.comparing(
+                (OlderFailure failure) -> SeriesName.parseName(failure.snapshotName()),
+                SeriesName::compareVersions)
+            .thenComparingLong(OlderFailure::finishTimeMillis)
+            .thenComparing(OlderFailure::jobId);
     return series.olderFailures.stream()
         .collect(
             Collectors.toMap(
                 failure -> failure.createApproval(""),
                 failure -> failure,
-                BinaryOperator.maxBy(finishOrder)))
+                BinaryOperator.maxBy(seriesOrder)))
         .values()
         .stream()
         .filter(isUnresolved)
         .sorted(
             Comparator.comparing((OlderFailure failure) -> failure.userName().equals(user.name()))
-                .thenComparing(finishOrder))
+                .thenComparing(seriesOrder))
         .toList();
   }
 

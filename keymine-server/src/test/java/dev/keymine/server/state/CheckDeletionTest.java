@@ -104,6 +104,21 @@ class CheckDeletionTest {
     assertThat(series.runCheck(Check.create(READER, 3, "10%"))).startsWith("PERMISSION_DENIED");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheLatestLossAfterARepeatedCheckOfAnEarlierVersion(boolean deletesChecks) {
+    createSnapshots(500, 100, 500, 1_000, 500, 500);
+    series.runOlderCheck(Check.create(OWNER, 2, "10%"));
+    series.runOlderCheck(Check.create(OWNER, 5, "10%"));
+    series.advanceClock();
+    series.runOlderCheck(Check.create(OWNER, 2, "10%"));
+    series.deleteOlderSnapshot(4);
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(Check.create(OWNER, 6, "10%")))
+        .startsWith("FAILED against orders-v4");
+  }
+
   @Test
   void countsAPassOfOtherLimitsAfterTheFirstOlderFailure() {
     createSnapshots(500, 100, 2_000, 1_000, 500);
