@@ -14,6 +14,7 @@ import dev.keymine.raft.peer.PeerClient;
 import dev.keymine.rpc.ByteSlice;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,18 +23,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Copies files from other members, for uploads, repairs and catching up. */
 final class FileDownloader {
   private static final int CHUNKS_IN_FLIGHT = 4;
 
+  /** A peer whose disk hangs stays reachable, but never replies to a read. */
+  private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(10);
+
   private final StoreConfig config;
   private final LocalFiles localFiles;
   private final PeerClient peers;
   private final Map<String, CompletableFuture<Boolean>> downloadsById = new ConcurrentHashMap<>();
+
+  /** Asked last unless it is the preferred source, so that it does not delay every file. */
+  private volatile @Nullable String lastTimedOutId;
+
+  private static final class ReplyTimeoutException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   FileDownloader(StoreConfig config, LocalFiles localFiles, PeerClient peers) {
     this.config = config;
@@ -84,7 +96,8 @@ final class FileDownloader {
 
   /** Verifies the copy of another member, and reads it without storing it. Fails as above. */
   FileContent openRemoteCopy(FileReference file) {
-    String firstSourceId = callAnyPeer(file, null, sourceId -> verifyCopy(file, sourceId));
+    String firstSourceId =
+        callAnyPeer(file, null, (sourceId, timeout) -> verifyCopy(file, sourceId, timeout));
     return () -> {
       AtomicReference<String> verifiedId = new AtomicReference<>(firstSourceId);
       return new RemoteFileChannel(
@@ -93,19 +106,20 @@ final class FileDownloader {
               callAnyPeer(
                   file,
                   verifiedId.get(),
-                  sourceId -> {
+                  (sourceId, timeout) -> {
                     if (!sourceId.equals(verifiedId.get())) {
-                      verifiedId.set(verifyCopy(file, sourceId));
+                      verifiedId.set(verifyCopy(file, sourceId, timeout));
                     }
-                    return awaitReply(peers.send(sourceId, new ReadFileChunk(file, offset)))
+                    return awaitReply(
+                            peers.send(sourceId, new ReadFileChunk(file, offset)), timeout)
                         .content();
                   }));
     };
   }
 
   /** Returns {@code sourceId} if it has an intact copy. */
-  private String verifyCopy(FileReference file, String sourceId) {
-    var _ = awaitReply(peers.send(sourceId, new VerifyFile(file)));
+  private String verifyCopy(FileReference file, String sourceId, Duration timeout) {
+    var _ = awaitReply(peers.send(sourceId, new VerifyFile(file)), timeout);
     return sourceId;
   }
 
@@ -115,24 +129,44 @@ final class FileDownloader {
         callAnyPeer(
             file,
             preferredSourceId,
-            sourceId ->
+            (sourceId, timeout) ->
                 localFiles.write(
                     file.id(),
-                    output -> copyChunks(file, sourceId, output),
+                    output -> copyChunks(file, sourceId, output, timeout),
                     actual -> requireEqual(file, actual)));
   }
 
-  /** Returns the result of {@code action} for the first member that has {@code file}. */
+  /**
+   * Returns the result of {@code action} for the first member that has {@code file}. If none
+   * succeeds and one has timed out, all are asked again with twice the timeout for each reply.
+   */
   private <R> R callAnyPeer(
-      FileReference file, @Nullable String preferredSourceId, Function<String, R> action) {
+      FileReference file,
+      @Nullable String preferredSourceId,
+      BiFunction<String, Duration, R> action) {
+    return callAnyPeer(file, preferredSourceId, action, FIRST_REPLY_TIMEOUT);
+  }
+
+  private <R> R callAnyPeer(
+      FileReference file,
+      @Nullable String preferredSourceId,
+      BiFunction<String, Duration, R> action,
+      Duration timeout) {
+    String timedOutId = lastTimedOutId;
     List<String> sourceIds =
         config.getPeerIds().stream()
-            .sorted(Comparator.comparing(id -> !id.equals(preferredSourceId)))
+            .sorted(
+                Comparator.comparing((String id) -> !id.equals(preferredSourceId))
+                    .thenComparing(id -> id.equals(timedOutId)))
             .toList();
     List<String> unreachableIds = new ArrayList<>();
+    boolean hasTimedOut = false;
     for (String sourceId : sourceIds) {
       try {
-        return action.apply(sourceId);
+        return action.apply(sourceId, timeout);
+      } catch (ReplyTimeoutException _) {
+        lastTimedOutId = sourceId;
+        hasTimedOut = true;
       } catch (KeymineException e) {
         switch (e.getCode()) {
           case UNAVAILABLE -> unreachableIds.add(sourceId + " (" + e.getMessage() + ")");
@@ -141,6 +175,9 @@ final class FileDownloader {
           default -> throw e;
         }
       }
+    }
+    if (hasTimedOut) {
+      return callAnyPeer(file, preferredSourceId, action, timeout.multipliedBy(2));
     }
     throw unreachableIds.isEmpty()
         ? new KeymineException(
@@ -154,7 +191,8 @@ final class FileDownloader {
                 + unreachableIds);
   }
 
-  private void copyChunks(FileReference file, String sourceId, OutputStream output)
+  private void copyChunks(
+      FileReference file, String sourceId, OutputStream output, Duration timeout)
       throws IOException {
     Deque<CompletableFuture<FileChunk>> requests = new ArrayDeque<>();
     long offset = 0;
@@ -163,14 +201,23 @@ final class FileDownloader {
         requests.addLast(peers.send(sourceId, new ReadFileChunk(file, offset)));
         offset += LocalFiles.CHUNK_BYTES;
       } else {
-        ByteSlice chunk = awaitReply(requests.removeFirst()).content();
+        ByteSlice chunk = awaitReply(requests.removeFirst(), timeout).content();
         output.write(chunk.data(), chunk.offset(), chunk.length());
       }
     }
   }
 
-  /** Reports any fault of the source as {@code UNAVAILABLE}, unless it lacks the file. */
-  private static <R> R awaitReply(CompletableFuture<R> request) {
+  /**
+   * Reports any fault of the source as {@code UNAVAILABLE}, unless it lacks the file or exceeds
+   * {@code timeout}.
+   */
+  private static <R> R awaitReply(CompletableFuture<R> request, Duration timeout) {
+    if (!Futures.await(
+        request
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS))) {
+      throw new ReplyTimeoutException();
+    }
     try {
       return Futures.await(request);
     } catch (KeymineException e) {

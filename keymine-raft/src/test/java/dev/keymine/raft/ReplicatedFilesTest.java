@@ -136,6 +136,58 @@ class ReplicatedFilesTest {
   }
 
   @Test
+  void readsAMissingFileFromAnotherPeerWhileOneIsStalled() throws IOException {
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String stalledId = cluster.getOtherIds(leaderId).getFirst();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      waitForCopies(cluster, file);
+      cluster.dropCalls(call ->
+          call.request() instanceof ReadFileChunk
+              && call.targetId().equals(stalledId)
+              && Futures.await(resumption));
+
+      assertRestoresDeletedCopy(cluster, leaderId, file);
+      resumption.complete(true);
+    } finally {
+      resumption.complete(true);
+    }
+  }
+
+  @Test
+  void readsTheLastCopyFromAPeerThatExceedsTheFirstReplyTimeout() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      String leaderId = cluster.startAll();
+      String slowId = cluster.getOtherIds(leaderId).getFirst();
+      FileReference file = commitFile(cluster, leaderId, CONTENT);
+      waitForCopies(cluster, file);
+      cluster.dropCalls(call -> {
+        if (call.request() instanceof ReadFileChunk chunk && chunk.offset() == 0) {
+          if (!call.targetId().equals(slowId)) {
+            return true;
+          }
+          Futures.sleep(Duration.ofSeconds(11));
+        }
+        return false;
+      });
+
+      assertRestoresDeletedCopy(cluster, leaderId, file);
+    }
+  }
+
+  private static void assertRestoresDeletedCopy(
+      TestCluster cluster, String memberId, FileReference file) throws IOException {
+    Files.delete(getPath(cluster, memberId, file));
+    assertThat(
+            CompletableFuture.supplyAsync(
+                () -> cluster.getStore(memberId).getFiles().getVerifiedPath(file),
+                Thread::startVirtualThread))
+        .succeedsWithin(Duration.ofSeconds(60));
+    assertThat(getPath(cluster, memberId, file)).hasBinaryContent(CONTENT);
+  }
+
+  @Test
   void commitsASmallFileWhileLargeCopiesArePending() {
     CompletableFuture<Boolean> resumption = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(root, 3)) {
