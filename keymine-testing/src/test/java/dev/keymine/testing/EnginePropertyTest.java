@@ -16,6 +16,7 @@ import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,6 +123,63 @@ class EnginePropertyTest {
                   .toList();
           checkJobs(table, drawScenario(random, 1), jobs, random, directory);
         });
+  }
+
+  /** The sample misses rare values, so checks fail, and their witnesses decide other candidates. */
+  @Test
+  void matchesReferenceOnRareValuesAtEachMaxLhs() {
+    SeedRunner.checkSeeds(
+        100,
+        root,
+        (random, directory) -> {
+          RandomTable table = createRareValueTable(random);
+          EngineScenario scenario =
+              random.nextBoolean()
+                  ? EngineScenario.drawScenario(
+                      random,
+                      EngineScenario.chooseElement(
+                          random, ShuffleMode.NARROW, ShuffleMode.CHEAPEST),
+                      1)
+                  : new EngineScenario(
+                      2,
+                      3,
+                      0,
+                      Long.SIZE,
+                      false,
+                      SearchConfig.builder()
+                          .setSampleRowCount(
+                              EngineScenario.chooseElement(
+                                  random, 4, 16, SearchConfig.DEFAULT.sampleRowCount()))
+                          .build());
+          List<Job> jobs =
+              IntStream.of(0, 1, 2, 3, ALL_LEVELS)
+                  .mapToObj(
+                      maxLhs -> new Job(table.listColumns(), maxLhs, random.nextInt(6) == 0, false))
+                  .toList();
+          checkJobs(table, scenario, jobs, random, directory);
+        });
+    assertCounted("suspect_checks", 100);
+  }
+
+  /** Each column is random or, except in a few rows, constant or a function of the previous one. */
+  private static RandomTable createRareValueTable(SplittableRandom random) {
+    int columnCount = random.nextInt(6, 13);
+    int[][] rows = new int[random.nextInt(40, 200)][columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      int kind = column == 0 ? 0 : random.nextInt(3);
+      int valueCount = EngineScenario.chooseElement(random, 2, 4, 30);
+      for (int[] row : rows) {
+        row[column] = kind == 0 ? random.nextInt(valueCount) : kind == 1 ? 0 : row[column - 1] / 2;
+      }
+      for (int count = random.nextInt(4); count > 0; count--) {
+        rows[random.nextInt(8) * 5][column]++;
+      }
+    }
+    return new RandomTable(
+        columnCount,
+        Arrays.stream(rows)
+            .map(row -> Arrays.stream(row).mapToObj(Integer::toString).toList())
+            .toList());
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the work on tables whose results are small, but whose lattices are not. */
@@ -74,6 +75,27 @@ class TableShapesTest {
         .containsExactlyInAnyOrderElementsOf(expected);
     assertThat(getCount(outcome, "enumerated_candidates")).isLessThan(200);
     assertThat(getCount(outcome, "witness_queries")).isLessThan(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10000", "1, 100000"})
+  void searchesTheWitnessesOfRareFlagsOnlyUpToMaxLhs(int maxLhs, long maxWork) throws IOException {
+    // Each flag is set on three rows, so the sampled pairs leave many flags possibly constant.
+    RandomTable table =
+        createTable(60_000, row -> new ArrayList<>(createRow(800, c -> c == 0 ? "" + row : "0")));
+    for (int column = 1; column < table.columnCount(); column++) {
+      for (int row : random.ints(3, 0, table.rows().size()).toArray()) {
+        table.rows().get(row).set(column, "1");
+      }
+    }
+
+    JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false, maxLhs);
+
+    // Level 1 has the key, which determines each flag.
+    assertThat(EngineScenario.listItems(outcome.result())).hasSize(800 * maxLhs);
+    assertThat(getCount(outcome, "suspect_checks")).isPositive();
+    assertThat(outcome.result().checkedLevel()).isEqualTo(maxLhs);
+    assertThat(getCount(outcome, "search_work")).isLessThan(maxWork);
   }
 
   @Test
@@ -154,6 +176,11 @@ class TableShapesTest {
 
   private JobOutcome runJob(RandomTable table, int workerCount, boolean nullsDistinct)
       throws IOException {
+    return runJob(table, workerCount, nullsDistinct, /* maxLhs= */ -1);
+  }
+
+  private JobOutcome runJob(RandomTable table, int workerCount, boolean nullsDistinct, int maxLhs)
+      throws IOException {
     EngineScenario scenario =
         new EngineScenario(workerCount, workerCount, 0, Long.SIZE, false, SearchConfig.DEFAULT);
     try (LocalEngine engine = scenario.startEngine(root)) {
@@ -161,7 +188,7 @@ class TableShapesTest {
           engine.runJob(
               scenario.createSnapshot(engine, table, root, random),
               new JobOptions(
-                  -1,
+                  maxLhs,
                   TIMEOUT_MILLIS,
                   List.of(),
                   List.of(),
@@ -170,7 +197,7 @@ class TableShapesTest {
                   JobOptions.Priority.NORMAL,
                   0),
               _ -> {});
-      assertThat(outcome.partialReason()).isNull();
+      assertThat(outcome.formatPartialReason()).isEqualTo(maxLhs < 0 ? null : "max_lhs");
       return outcome;
     }
   }

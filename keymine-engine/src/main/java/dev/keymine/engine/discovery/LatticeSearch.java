@@ -101,8 +101,7 @@ final class LatticeSearch implements AutoCloseable {
     nanoClock = session.config.nanoClock();
     startNanos = nanoClock.getAsLong();
     timeoutNanos = Duration.ofMillis(specification.remainingMillis()).toNanos();
-    int maxLhs = session.options.maxLhs();
-    targetLevel = maxLhs < 0 || maxLhs >= selectedColumns.length ? PairRegion.UNLIMITED : maxLhs;
+    targetLevel = SearchState.computeTargetLevel(session);
     history = new SearchHistory(session, specification, selectedColumns, targetLevel);
   }
 

@@ -117,7 +117,9 @@ final class WitnessCollector {
     }
   }
 
-  /** Returns the part that has every extension of {@code item}. Every equal pair violates a key. */
+  /**
+   * Returns the part with the needed extensions of {@code item}. Every equal pair violates a key.
+   */
   private RegionPart createPart(Item item) {
     ColumnSet path = state.space.computeClosure(item.lhs());
     ColumnSet rhs = item.isKey() ? state.cover.getRhs() : item.rhs();
@@ -127,7 +129,7 @@ final class WitnessCollector {
             state.space.getRepeatingColumns().minus(path),
             state.space.getEmptySet(),
             rhs.minus(path),
-            PairRegion.UNLIMITED),
+            state.getExtensionLimit(item)),
         item.lhs(),
         List.of());
   }

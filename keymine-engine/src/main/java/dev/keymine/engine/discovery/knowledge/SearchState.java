@@ -67,6 +67,8 @@ public final class SearchState {
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
 
   private final ClusterSession session;
+  private final boolean reduced;
+  private final int targetLevel;
   private final long memoryBytes;
   private final int maxListSize;
   private final CoverCompactor compactor;
@@ -78,7 +80,7 @@ public final class SearchState {
   /** Items that hold on all rows. */
   private final ClosureIndex verifiedItems;
 
-  /** Items all of whose violations are in the cover, which so decides every larger LHS. */
+  /** Items whose violations are in the cover, up to {@link #getExtensionLimit}. */
   private final List<Item> decidedItems = new ArrayList<>();
 
   private final Map<ColumnSet, LhsStatistics> lhsStatistics = new LinkedHashMap<>();
@@ -87,7 +89,9 @@ public final class SearchState {
   public SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
     this.session = session;
     this.space = space;
+    this.reduced = reduced;
     this.memoryBytes = memoryBytes;
+    targetLevel = computeTargetLevel(session);
     universe = space.getUniverse();
     verifiedItems = new ClosureIndex(universe, List.of());
     maxListSize = session.config.maxUnpackedSetCount();
@@ -96,6 +100,14 @@ public final class SearchState {
             reduced && session.options.keysOnly() ? getKeySet() : universe, maxListSize);
     compactor = new CoverCompactor(session, cover);
     reader = new CoverReader(session, cover, compactor);
+  }
+
+  /** Returns the deepest level that the job asks for, or {@link PairRegion#UNLIMITED}. */
+  public static int computeTargetLevel(ClusterSession session) {
+    int maxLhs = session.options.maxLhs();
+    return maxLhs < 0 || maxLhs >= session.options.selectColumns(session.snapshot.schema()).length
+        ? PairRegion.UNLIMITED
+        : maxLhs;
   }
 
   /** Runs {@code task} while no other thread uses this state. */
@@ -304,19 +316,30 @@ public final class SearchState {
    */
   public ColumnSet deriveColumns(Item candidate, ClosureIndex verified, List<Item> decided) {
     Deadlines.throwIfInterrupted();
+    int lhsSize = candidate.lhs().size();
     ColumnSet closure = candidate.lhs();
     ColumnSet previous;
     do {
       previous = verified.computeClosure(closure, candidate.rhs());
       closure = previous;
       for (Item item : decided) {
-        if (closure.containsAll(item.lhs())) {
+        if (closure.containsAll(item.lhs()) && lhsSize <= getExtensionLimit(item)) {
           closure =
               closure.union(item.isKey() ? candidate.rhs() : item.rhs().intersect(candidate.rhs()));
         }
       }
     } while (!closure.equals(previous));
     return closure;
+  }
+
+  /**
+   * Returns the largest LHS size of a candidate that the decided {@code item} may decide, and so by
+   * how many columns the search for its violations must extend its LHS. The item's own LHS is not
+   * subtracted, because a candidate may determine it without containing it.
+   */
+  public int getExtensionLimit(Item item) {
+    // The reduced state takes over no decided item of level 0, so that serves only levels 0 and 1.
+    return !reduced && item.lhs().isEmpty() ? Math.min(1, targetLevel) : targetLevel;
   }
 
   /** Returns the right-hand side of a key. */
@@ -361,7 +384,10 @@ public final class SearchState {
     }
   }
 
-  /** Records that the cover has all violations of {@code item}. Every equal pair violates a key. */
+  /**
+   * Records that the cover has all violations of {@code item}, up to {@link #getExtensionLimit}.
+   * Every equal pair violates a key.
+   */
   public void addDecided(Item item) {
     ColumnSet rhs = item.isKey() ? cover.getRhs() : item.rhs();
     decidedItems.add(item);
