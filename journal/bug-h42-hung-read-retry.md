@@ -8,7 +8,7 @@
 
 **Fix.** Each retry has its own thread, for which `ReadRetrier` waits at most 5 s. The rounds no longer run on the expiry's thread, which can wait for the lock of a hung file.
 
-**Test.** `CacheReadErrorTest.retriesOtherFilesWhileOneReadHangs`. With separate processes and a named pipe as the hung file, the job completes.
+**Test.** `CacheReadErrorTest.retriesOtherFilesWhileOneReadHangs` and `expiresIdleSegmentsWhileARetryHoldsTheLockOfItsFile`. With separate processes and a named pipe as the hung file, the job completes.
 
 **Cost.** A platform thread for each retry. Reads that take over 5 s overlap.
 

@@ -46,4 +46,7 @@ Of two checks of a snapshot that finished in one millisecond, the one deleted la
 
 **Failed attempt.** Without a pass before the first failure, a first version left out a snapshot that had passed and then failed another check. Comparing the random series with the previous build showed it (`countsAPassOfOtherLimitsAfterTheFirstOlderFailure`).
 
+**A repeated check.** A tester of the operator's tools checked an early failed night again under 0.3.0. That made it the latest failure, and hid a later loss. Failures are now ordered by version first
+(`CheckDeletionTest.keepsTheLatestLossAfterARepeatedCheckOfAnEarlierVersion`, which failed before).
+
 **Cost.** Up to 20,000 pairs of ids and 20,000 failures of 0.3.0 in the replicated state and in backups. The deletion of such a failure reads its report.
