@@ -15,6 +15,9 @@ Such a pair is refused if its results as text and as times differ. So is any pai
 **Test.** In `ExpressionTest`, 11 of the 12 cases of `comparesCsvTimesOfDayByValue` failed before the fix, as did `refusesToOrderAmbiguousTimesOfDay` and `refusesToMisorderTimesOfDayInParquetText`.
 So did four new cases of `PartitionFilterTest`. `comparesOtherValuesWithColonsAsText` (scores, ranges, MAC addresses) passes before and after. The tester's script passes.
 
+**Regression.** A tester of the fix showed that `< '10:00'` now omitted `09:00:30-05:00`, but not `09:00-05:00`, which may be a range. An offset on only one side is now ambiguous too.
+The same tester found that the narrow space which Java writes before `PM` hid it. A new case of `ExpressionTest` failed for each.
+
 **Cost.** Some conditions that were right by chance are refused, such as `> '10:00'` for minutes on `1:02:03`, and `< '10:00'` on `0930`. In CSV, `= '10:00'` selects `10:00:00` too.
 A value in another format than the literal's is matched with a regular expression: `check` with `< '10:00'` on 2,000,000 values with seconds took 4.8 s (4.6–4.9), against 1.4 s (1.2–1.4).
 These are medians of three alternating runs on a shared machine.

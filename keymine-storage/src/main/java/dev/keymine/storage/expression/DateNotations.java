@@ -42,7 +42,7 @@ public final class DateNotations {
   private static final Pattern TIME_OF_DAY =
       Pattern.compile(
           "[-T_ /.]?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?(?:(?:[-:_.m]|(?=\\d\\d))(\\d\\d?)"
-              + "(?:[.,](\\d+))?)?(?: ?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
+              + "(?:[.,](\\d+))?)?(?:\\h?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
           Pattern.CASE_INSENSITIVE);
 
   /** Numbers that stand for a missing date, and sort before or after all dates as text too. */

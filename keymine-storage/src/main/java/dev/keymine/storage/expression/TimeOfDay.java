@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * and seconds.
  *
  * @param seconds since midnight in UTC, if the first field is the hour
+ * @param hasOffset whether its zone differs from UTC
  * @param isStandard whether the notation is ISO 8601, or has AM or PM
  * @param isByteOrdered whether text of the same format has the order of its bytes
  * @param suffix the remaining text, such as the name of a zone or the end of a range
@@ -19,6 +20,8 @@ record TimeOfDay(
     String text,
     BigDecimal seconds,
     boolean hasThreeFields,
+    boolean hasZone,
+    boolean hasOffset,
     boolean isStandard,
     boolean isByteOrdered,
     String suffix) {
@@ -26,8 +29,8 @@ record TimeOfDay(
   private static final Pattern FORMAT =
       Pattern.compile(
           "(?<hour>\\d{1,4}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d))?(?![\\d:])"
-              + "(?:[.,](?<fraction>\\d{1,12}))?(?: ?(?<meridiem>[ap])\\.?m\\b\\.?)?"
-              + "(?: ?(?:Z|UTC|GMT|(?<sign>\\+|(?<=:\\d\\d:[\\d. ]{2,16})-)"
+              + "(?:[.,](?<fraction>\\d{1,12}))?(?:\\h?(?<meridiem>[ap])\\.?m\\b\\.?)?"
+              + "(?: ?(?<zone>Z|UTC|GMT|(?<sign>\\+|(?<=:\\d\\d:[\\d. ]{2,16})-)"
               + "(?<offsetHour>[01]\\d)(?::?(?<offsetMinute>[0-5]\\d))?)\\z)?",
           Pattern.CASE_INSENSITIVE);
 
@@ -57,6 +60,8 @@ record TimeOfDay(
                 + "."
                 + Objects.requireNonNullElse(fraction, "0")),
         hasThreeFields,
+        fields.group("zone") != null,
+        offsetMinutes != 0,
         isIso || meridiem != null,
         meridiem == null && offsetSign == null,
         text.substring(fields.end()));
@@ -72,6 +77,7 @@ record TimeOfDay(
     TimeOfDay time = parseText(value);
     return time != null
             && time.suffix.equals(suffix)
+            && (time.hasZone == hasZone || !(time.hasOffset || hasOffset))
             && (time.hasThreeFields == hasThreeFields || (time.isStandard && isStandard))
         ? time.seconds.compareTo(seconds)
         : null;

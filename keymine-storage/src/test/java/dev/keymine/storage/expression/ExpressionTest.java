@@ -365,7 +365,8 @@ class ExpressionTest {
         "9:29:59;10:00:00|> '9:30:00'",
         "12:30 AM;1:00 PM|> '10:00'",
         "09:00;14:00|> '1:00 pm'",
-        "09:00:00-05;11:00:00+02:00|< '10:00'",
+        "09:00:00-05;11:00:00+02:00|< '10:00Z'",
+        "7:00\u202fAM;1:00\u202fPM|>= '8:00 AM'",
         "9:59;100:05|> '45:10'",
         "1:23.45;1:23.5|> '1:23.456'"
       })
@@ -392,7 +393,8 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1:02:03", "9:30 CEST", "1015", "9h30", "2027-01-07 09:00"})
+  @ValueSource(
+      strings = {"1:02:03", "9:30 CEST", "1015", "9h30", "2027-01-07 09:00", "09:00:30-05:00"})
   void refusesToOrderAmbiguousTimesOfDay(String value) throws IOException {
     Path file = writeColumn(value);
     assertThatThrownBy(() -> selectRows(file, "value < '10:00'"))
