@@ -6,10 +6,12 @@
 
 **Cause.** That answer had replaced the timeout. Status requests, and the Python client, never had one.
 
-**Fix.** In both clients a request is repeated after 90 s of silence. Each expiry multiplies that time by four, so a slow verification of a backup still ends.
+**Fix.** In both clients a GET is repeated after 90 s of silence. Each expiry multiplies that time by four, so a slow verification of a backup still ends.
 
-**Not changed.** The creation of a snapshot, an upload, `explain` and a restore have no timeout. The first fix exempted every method but GET, although the other requests are short, and are repeated after a lost connection anyway. A repeated `snapshot create` joins its scan, but then verifies the files again, so a timeout would repeat every long scan. TCP keepalive would suit them, but `HttpURLConnection` does not expose its socket.
+**Not changed.** Other methods have no timeout. A repeated `snapshot create` joins its scan, but then verifies the files again, so a timeout would repeat every long scan. TCP keepalive would suit them, but `HttpURLConnection` does not expose its socket.
 
-**Tests.** `ScriptedCoordinatorTest.abandonsAConnectionThatIsSilentBeforeItsHeader`, `repeatsADeletionWhoseConnectionIsSilent` and `test_repeats_a_request_whose_connection_is_silent` failed before the fix. The tester's script ends after 91 s.
+**Failed attempt.** Short requests of every method got the same timeout. An independent tester showed that a grant, repeated 90 s later, then undid a revocation made in between. That is worse than the wait, so it was reverted.
+
+**Tests.** `ScriptedCoordinatorTest.abandonsAConnectionThatIsSilentBeforeItsHeader` and `test_repeats_a_request_whose_connection_is_silent` failed before the fix. The tester's script ends after 91 s.
 
 **Cost.** A backup whose verification takes over 90 s starts it again.

@@ -42,9 +42,6 @@ def start_server() -> Iterator[ServerFactory]:
             def do_GET(self) -> None:
                 self.wfile.write(respond(self.path))
 
-            def do_POST(self) -> None:
-                self.do_GET()
-
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         servers.append(server)
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -97,11 +94,10 @@ def create_slow_leader(successful_attempt: int | None) -> Responder:
     return respond
 
 
-@pytest.mark.parametrize("api_request", [LIST_JOBS, Request("POST", ("jobs",))])
 def test_repeats_a_request_whose_connection_is_silent(
-    start_server: ServerFactory, monkeypatch: pytest.MonkeyPatch, api_request: Request
+    start_server: ServerFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("keymine.transport._FIRST_RESPONSE_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr("keymine.transport._FIRST_GET_TIMEOUT_SECONDS", 0.5)
     is_first = iter([True])
     test_end = threading.Event()
 
@@ -113,25 +109,8 @@ def test_repeats_a_request_whose_connection_is_silent(
             return format_response(200, {"id": "late"})
         return CHUNKED_RESPONSE
 
-    assert create_transport(start_server(respond), 60).fetch_json(api_request) == {"id": "1"}
+    assert create_transport(start_server(respond), 60).fetch_json(LIST_JOBS) == {"id": "1"}
     test_end.set()
-
-
-def test_waits_for_a_scan_beyond_the_timeout(
-    start_server: ServerFactory, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("keymine.transport._FIRST_RESPONSE_TIMEOUT_SECONDS", 0.1)
-    paths = []
-
-    def respond(path: str) -> bytes:
-        if path == "/health":
-            return format_response(200, {"leader": True})
-        paths.append(path)
-        threading.Event().wait(0.5)
-        return CHUNKED_RESPONSE
-
-    create_transport(start_server(respond), 1).fetch_json(Request("POST", ("snapshots",)))
-    assert len(paths) == 1
 
 
 def test_does_not_count_the_leaders_work_as_retry_time(start_server: ServerFactory) -> None:

@@ -22,9 +22,9 @@ JsonObject = dict[str, Any]
 
 _PROBE_INTERVAL_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 3.0
-_FIRST_RESPONSE_TIMEOUT_SECONDS = 90.0
+_FIRST_GET_TIMEOUT_SECONDS = 90.0
 """Exceeds the longest poll. A download can take longer to start, so each expiry extends it."""
-_RESPONSE_TIMEOUT_FACTOR = 4
+_GET_TIMEOUT_FACTOR = 4
 _RETRY_DELAY_SECONDS = 0.1
 _BLOCK_BYTES = 1 << 18
 _MAX_TIMEOUT_RESTART_COUNT = 3
@@ -39,12 +39,6 @@ class Request:
     segments: tuple[str, ...]
     query: Mapping[str, object] = field(default_factory=dict)
     body: JsonObject | Path | None = None
-
-    def is_long_running(self) -> bool:
-        """Returns whether the duration grows with the size of a table or of the file ``body``."""
-        return isinstance(self.body, Path) or (
-            self.method == "POST" and self.segments == ("snapshots",)
-        )
 
     def format_target(self) -> str:
         path = "/".join(quote(segment, safe="") for segment in self.segments)
@@ -95,8 +89,8 @@ class Transport:
         deadline = None
         attempt_count = 0
         restart_count = 0
-        # A repeated scan reads its files again, so only the probes limit a long-running request.
-        timeout = None if request.is_long_running() else _FIRST_RESPONSE_TIMEOUT_SECONDS
+        # A repeated scan reads its files again, so only the probes limit other methods.
+        timeout = _FIRST_GET_TIMEOUT_SECONDS if request.method == "GET" else None
         while True:
             url = self._leader_url
             confirmed = threading.Event()
@@ -108,7 +102,7 @@ class Transport:
             except (_RetryableError, OSError, http.client.HTTPException) as error:
                 attempt_count += 1
                 if timeout and isinstance(error, TimeoutError) and confirmed.is_set():
-                    timeout *= _RESPONSE_TIMEOUT_FACTOR
+                    timeout *= _GET_TIMEOUT_FACTOR
                 # The time for which the leader has worked, as on a scan, is not retry time.
                 if confirmed.is_set() and restart_count < _MAX_TIMEOUT_RESTART_COUNT:
                     restart_count += 1

@@ -6,7 +6,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.keymine.api.cluster.BackupEntries;
-import dev.keymine.client.ApiRequest;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.common.Futures;
 import java.io.ByteArrayOutputStream;
@@ -76,41 +75,6 @@ class ScriptedCoordinatorTest {
         });
 
     assertBackupEquals(backup);
-  }
-
-  @Test
-  @Timeout(150)
-  void repeatsADeletionWhoseConnectionIsSilent() throws IOException {
-    startCoordinator(
-        "coordinator-0",
-        exchange -> {
-          if (requestCount.incrementAndGet() == 1) {
-            Futures.await(testEnd);
-          } else {
-            sendJson(exchange, 404, "{'error': {'code': 'not_found', 'message': 'No user'}}");
-          }
-        });
-
-    runCommand("user", "revoke", "ana").assertSuccess();
-    assertThat(requestCount).hasValue(2);
-  }
-
-  @Test
-  void exemptsOnlyScansAndFileTransfersFromTheTimeout() {
-    assertThat(
-            List.of(
-                ApiRequest.create("POST", "snapshots"),
-                ApiRequest.create("POST", "snapshots", "orders", "explain"),
-                ApiRequest.create("POST", "uploads").withFile(directory),
-                ApiRequest.create("POST", "restore").withFile(directory)))
-        .allMatch(ApiRequest::isLongRunning);
-    assertThat(
-            List.of(
-                ApiRequest.create("GET", "snapshots"),
-                ApiRequest.create("POST", "jobs"),
-                ApiRequest.create("POST", "snapshots", "explain", "readers"),
-                ApiRequest.create("DELETE", "snapshots", "explain")))
-        .noneMatch(ApiRequest::isLongRunning);
   }
 
   @Test

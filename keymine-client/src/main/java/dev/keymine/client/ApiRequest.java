@@ -58,12 +58,6 @@ public record ApiRequest(
         newBody.set("request_id", requestId == null ? UUID.randomUUID().toString() : requestId));
   }
 
-  /** Returns whether this is a POST whose duration grows with the size of a table or a file. */
-  public boolean isLongRunning() {
-    return method.equals("POST")
-        && (file != null || target.equals("/api/v1/snapshots") || target.endsWith("/explain"));
-  }
-
   private static String encode(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }

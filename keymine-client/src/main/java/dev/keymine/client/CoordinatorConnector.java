@@ -43,12 +43,12 @@ final class CoordinatorConnector {
   private static final int STREAM_READ_TIMEOUT_MILLIS = 60_000;
 
   /** Exceeds the longest poll. A download can take longer to start, so each expiry extends it. */
-  private static final int FIRST_RESPONSE_TIMEOUT_MILLIS = 90_000;
+  private static final int FIRST_GET_TIMEOUT_MILLIS = 90_000;
 
-  private static final int RESPONSE_TIMEOUT_FACTOR = 4;
+  private static final int GET_TIMEOUT_FACTOR = 4;
 
   private final ClientConfig config;
-  private int responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
+  private int getTimeoutMillis = FIRST_GET_TIMEOUT_MILLIS;
   private @Nullable SSLSocketFactory socketFactory;
   private boolean leaderConfirmed;
 
@@ -83,15 +83,15 @@ final class CoordinatorConnector {
 
   /**
    * Sends the request. It waits as long as the coordinator says that it is the leader, so a scan
-   * may take any time, while a paused or partitioned coordinator is abandoned within seconds. A
-   * request also has a timeout, for a connection that alone is silent. A long-running one has none,
-   * because a repeated scan reads its files again.
+   * may take any time, while a paused or partitioned coordinator is abandoned within seconds. A GET
+   * also has a timeout, for a connection that alone is silent. Other requests have none, because a
+   * repeated scan reads its files again.
    *
    * @param streamed whether to return once the header has arrived, and not the whole body
    */
   Response sendRequest(String baseUrl, ApiRequest request, boolean streamed) throws IOException {
     leaderConfirmed = false;
-    int timeoutMillis = request.isLongRunning() ? 0 : responseTimeoutMillis;
+    int timeoutMillis = request.method().equals("GET") ? getTimeoutMillis : 0;
     FutureTask<Response> response =
         new FutureTask<>(() -> exchangeMessages(baseUrl, request, streamed, timeoutMillis));
     Thread.ofPlatform().daemon().name("api-request").start(response);
@@ -109,9 +109,8 @@ final class CoordinatorConnector {
       }
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof SocketTimeoutException) {
-        responseTimeoutMillis =
-            Math.clamp(
-                (long) responseTimeoutMillis * RESPONSE_TIMEOUT_FACTOR, 0, Integer.MAX_VALUE);
+        getTimeoutMillis =
+            Math.clamp((long) getTimeoutMillis * GET_TIMEOUT_FACTOR, 0, Integer.MAX_VALUE);
       }
       if (failure.getCause() instanceof IOException cause) {
         throw cause;
