@@ -6,12 +6,13 @@
 
 **Cause.** The seed's pairs miss the rare values, so the check of the constants fails. `WitnessCollector` then searched the conflicting rows for violations of every extension, whatever the job's level.
 
-**Fix.** `SearchState.getExtensionLimit` limits that search to the job's level. For a check of level 0 the limit is at most 1 in every job, because the reduced state does not take over such a decided item. `deriveColumns` applies a decided item only to a candidate within the same limit. A baseline's signature includes `maxLhs`, so no deeper job inherits a limited cover.
+**Fix.** `SearchState.getExtensionLimit` limits that search to the job's level. `deriveColumns` applies a decided item only to a candidate within the same limit. A baseline's signature includes `maxLhs`, so no deeper job inherits a limited cover.
 
-The tester's table now takes 2.9 s at level 0, 5.5 s at level 1, 6.7 s at level 2, and 7.5 s for all levels (one run each, two threads).
+**Failed attempt.** A first version also limited the checks of level 0 to level 1 in every job. The tester's table then took 2.9 s at level 0, and 7.5 s for all levels (one run each, two threads).
+But `deliversWholeLevelsIfTheCoverIsTooLargeForTheDriver` failed, with only level 0 in one case, so that part was removed. A job without `--max-lhs` therefore searches as before, and can still be slow on such a table.
 
 **Rejected.** Subtracting the item's LHS size from the limit: a candidate may determine that LHS without containing it.
 
 **Test.** `TableShapesTest.searchesTheWitnessesOfRareFlagsOnlyUpToMaxLhs` allows 10,000 units of work at level 0, which took 162,848 before the fix. A first version, with 500 flags of one row each, passed without the fix. `EnginePropertyTest.matchesReferenceOnRareValuesAtEachMaxLhs` compares jobs of growing depth on one snapshot with the reference.
 
-**Cost.** Deeper violations of nearly constant columns enter the cover in the main search instead of at level 0. The effect on the benchmarks was not measured.
+**Cost.** None known.

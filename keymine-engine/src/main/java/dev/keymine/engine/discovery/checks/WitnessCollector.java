@@ -129,7 +129,7 @@ final class WitnessCollector {
             state.space.getRepeatingColumns().minus(path),
             state.space.getEmptySet(),
             rhs.minus(path),
-            state.getExtensionLimit(item)),
+            state.getExtensionLimit()),
         item.lhs(),
         List.of());
   }

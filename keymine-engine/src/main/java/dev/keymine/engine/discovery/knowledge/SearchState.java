@@ -67,7 +67,6 @@ public final class SearchState {
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
 
   private final ClusterSession session;
-  private final boolean reduced;
   private final int targetLevel;
   private final long memoryBytes;
   private final int maxListSize;
@@ -89,7 +88,6 @@ public final class SearchState {
   public SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
     this.session = session;
     this.space = space;
-    this.reduced = reduced;
     this.memoryBytes = memoryBytes;
     targetLevel = computeTargetLevel(session);
     universe = space.getUniverse();
@@ -323,7 +321,7 @@ public final class SearchState {
       previous = verified.computeClosure(closure, candidate.rhs());
       closure = previous;
       for (Item item : decided) {
-        if (closure.containsAll(item.lhs()) && lhsSize <= getExtensionLimit(item)) {
+        if (closure.containsAll(item.lhs()) && lhsSize <= getExtensionLimit()) {
           closure =
               closure.union(item.isKey() ? candidate.rhs() : item.rhs().intersect(candidate.rhs()));
         }
@@ -333,13 +331,12 @@ public final class SearchState {
   }
 
   /**
-   * Returns the largest LHS size of a candidate that the decided {@code item} may decide, and so by
-   * how many columns the search for its violations must extend its LHS. The item's own LHS is not
+   * Returns the largest LHS size of a candidate that a decided item may decide, and so by how many
+   * columns the search for its violations must extend its LHS. The item's own LHS is not
    * subtracted, because a candidate may determine it without containing it.
    */
-  public int getExtensionLimit(Item item) {
-    // The reduced state takes over no decided item of level 0, so that serves only levels 0 and 1.
-    return !reduced && item.lhs().isEmpty() ? Math.min(1, targetLevel) : targetLevel;
+  public int getExtensionLimit() {
+    return targetLevel;
   }
 
   /** Returns the right-hand side of a key. */
