@@ -46,6 +46,9 @@ Of two checks of a snapshot that finished in one millisecond, the one deleted la
 
 **Failed attempt.** Without a pass before the first failure, a first version left out a snapshot that had passed and then failed another check. Comparing the random series with the previous build showed it (`countsAPassOfOtherLimitsAfterTheFirstOlderFailure`).
 
+**Another regression.** Starting before the first failure let a loss pass after growth that had failed those limits and passed others, as a tester of this fix showed. The start is now before the last failure,
+at a version that did not fail them (`keepsTheLatestLossAfterGrowthThatOnlyOtherLimitsHavePassed`, which failed before).
+
 **A repeated check.** A tester of the operator's tools checked an early failed night again under 0.3.0. That made it the latest failure, and hid a later loss. Failures are now ordered by version first
 (`CheckDeletionTest.keepsTheLatestLossAfterARepeatedCheckOfAnEarlierVersion`, which failed before).
 

@@ -200,15 +200,22 @@ public final class BaselineSelector {
     int start = findLastIndex(earlier, approvals, this::hasSameLimits);
     if (start < 0) {
       // New limits start from the latest pass. Release 0.3.0 did not record that start, so limits
-      // that failed under it start from the latest pass before their first failure.
-      int end =
+      // that failed under it start before their last failure, at a version that did not fail them.
+      Set<String> failedNames =
           series.olderFailures.stream()
               .filter(failure -> hasSameLimits(failure.createApproval("")))
-              .map(failure -> SeriesName.parseName(failure.snapshotName()))
-              .min(SeriesName::compareVersions)
+              .map(OlderFailure::snapshotName)
+              .collect(Collectors.toSet());
+      int end =
+          failedNames.stream()
+              .map(SeriesName::parseName)
+              .max(SeriesName::compareVersions)
               .map(failedName -> countEarlierVersions(earlier, failedName))
               .orElse(earlier.size());
-      start = findLastIndex(earlier.subList(0, end), approvals, _ -> true);
+      do {
+        start = findLastIndex(earlier.subList(0, end), approvals, _ -> true);
+        end = start;
+      } while (start >= 0 && failedNames.contains(earlier.get(start).name()));
     }
     return Math.max(start, findLastIndex(earlier, approvals, BaselineSelector::isAcceptance));
   }

@@ -4,6 +4,8 @@ import static dev.keymine.server.state.SeriesSimulator.OWNER;
 import static dev.keymine.server.state.SeriesSimulator.READER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.api.Contract;
+import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.RuleVerdict.Status;
 import dev.keymine.server.state.SeriesSimulator.Check;
 import java.util.ArrayList;
@@ -116,6 +118,23 @@ class CheckDeletionTest {
     deleteChecksIf(deletesChecks);
 
     assertThat(series.runCheck(Check.create(OWNER, 6, "10%")))
+        .startsWith("FAILED against orders-v4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheLatestLossAfterGrowthThatOnlyOtherLimitsHavePassed(boolean deletesChecks) {
+    createSnapshots(500, 500, 1_000, 1_000, 500, 500);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("50%"), 0);
+    series.runOlderCheck(Check.create(OWNER, 2, "20%"));
+    series.runOlderCheck(new Check(OWNER, 3, bounded, Status.FAILED));
+    series.advanceClock();
+    series.runOlderCheck(Check.create(OWNER, 3, "20%"));
+    series.runOlderCheck(Check.create(OWNER, 4, "20%"));
+    series.runOlderCheck(new Check(OWNER, 5, bounded, Status.FAILED));
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(new Check(OWNER, 6, bounded, Status.FAILED)))
         .startsWith("FAILED against orders-v4");
   }
 

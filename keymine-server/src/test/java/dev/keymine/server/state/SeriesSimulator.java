@@ -61,8 +61,14 @@ final class SeriesSimulator {
   }
 
   static Contract createContract(String maxDecrease, long minRowCount) {
+    return createContract(maxDecrease, null, minRowCount);
+  }
+
+  static Contract createContract(
+      String maxDecrease, @Nullable ErrorLimit maxIncrease, long minRowCount) {
     RowCountChange rule =
-        new RowCountChange(new ErrorLimit(maxDecrease), null, null, null, RuleSettings.DEFAULT);
+        new RowCountChange(
+            new ErrorLimit(maxDecrease), maxIncrease, null, null, RuleSettings.DEFAULT);
     return new Contract(
         minRowCount, List.of(), List.of(), RuleSettings.DEFAULT, List.of(), rule, List.of());
   }
