@@ -42,8 +42,9 @@ Single runs of 1,000 processes with `--worker-heap 36m`, on 32 cores and 125 GB.
 | `planted`, 10 million rows | No | None | Exact in 507 s, of which the ranking took 171 s |
 | The same | Yes | Heavy | Still advancing when we stopped it after 25 minutes, past the 49th of about 109 shuffles |
 | `natural` seed 2027, 100,000 rows | Yes | Heavy | All 33 pivots in 20 minutes, without a stall. It then ended `out_of_memory` in the listing, as it does on four workers with that pool of 13 MiB. See [H41](bug-h41-oversized-listing-loses-levels.md) |
+| The same, with 1 GB for the driver's worker, at commit f9f93a93 | Yes | None | Complete in 623 s, with 1,968,094 keys and 178,042,215 dependencies. The checksum equals that of four workers |
 
-K23's table has therefore still not completed on 1,000 processes.
+The result does not fit a pool of 13 or 32 MiB, whatever the number of workers, so only the last run could list it.
 
 ## Tests
 
