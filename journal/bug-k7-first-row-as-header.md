@@ -16,3 +16,5 @@
 Only the meaning of the words separates them. Refusing both would refuse every table that has only text. Such a file without a header needs `--no-header`.
 
 **Test.** `AmbiguousRowsTest.refusesAFirstRowWhoseFieldsEndLikeTheValuesBelow`.
+
+**Expected failure.** `AmbiguousRowsTest.keepsAFirstRowOfOrdinaryText`.

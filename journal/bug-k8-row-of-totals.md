@@ -12,3 +12,5 @@ Dropping the row: Total is also a company, and can be the last name of a sorted 
 for subtotals, which statistical tables have as real categories.
 
 **Tests.** `AmbiguousRowsTest.refusesAFinalRowOfTotals` and `readsOtherRowsWithTheWordTotal`.
+
+**Expected failure.** `AmbiguousRowsTest.refusesAFinalRowOfTotalsWithAnUnknownLabel`.

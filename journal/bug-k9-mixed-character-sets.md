@@ -16,3 +16,5 @@ is refused if a whole line is UTF-8 by chance, as is likely in GBK; `--encoding`
 **Cost.** A file with both kinds of sequence is read twice.
 
 **Tests.** `AmbiguousRowsTest.refusesAFileWithRowsInTwoCharacterSets` and `readsUtf8WithAValueThatIsCutInsideACharacter`.
+
+**Expected failure.** `AmbiguousRowsTest.refusesLatin1BesideUtf8AsTheLastLetterOfAField`.

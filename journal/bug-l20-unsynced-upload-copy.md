@@ -15,3 +15,5 @@
 **Tests.** `UploadStoreTest`, with a sync that fails for the content, and one that fails for the directory.
 
 **Cost.** Up to two more directory syncs and a rename for each copy.
+
+**Expected failure.** `UploadStoreTest.servesNoCopyAfterAFailedSyncOfItsDirectoryAndARestart`.

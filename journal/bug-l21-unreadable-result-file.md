@@ -11,3 +11,5 @@
 **Tests.** `ReplicatedFilesTest.reportsNoLossWhileTheLastCopyIsUnreadable` failed before. `LocalFilesTest` covers the record of a failed sync.
 
 **Cost.** If the last copy stays unreadable, backups fail and an emptied coordinator does not rejoin until the job is deleted. The error names the file.
+
+**Expected failure.** `LocalFilesTest.countsNoFileAsDurableAfterAFailedDirectorySyncAndARestart`. A coordinator syncs the directory again when it starts, but that sync can succeed after the pages were dropped.

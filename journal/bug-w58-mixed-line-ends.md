@@ -12,6 +12,7 @@ LF file is still read once.
 **Rejected.** Reading such a file with both line ends. The evidence can be in the last row, and rows that another tool has appended to a MySQL export may end in a carriage return for either reason.
 
 **What remains.** `a⇥b␊1⇥x␍␊2⇥x␊` is both MySQL's export of the values `x␍` and `x`, in which `b` is a key, and an edited file with `x` twice, in which it is not. It is read as the export.
+`CsvOptionsTest.refusesMixedLineEndsThatNeitherTheHeaderNorANullShows` is an expected failure.
 
 **Test.** `CsvOptionsTest.refusesEscapedTextWithMixedLineEnds` failed in its four cases before the fix. The tester's script passes.
 

@@ -31,6 +31,7 @@ With `day=1/next -> ../day=2`, the first path gave every row `day=1`, also witho
 **Rejected.** Following no link inside a directory that is entered again. A filter would miss the second name of a partition whose subdirectories are links to other disks.
 
 **What remains.** If the first visit of a directory passes through more than 40 links, as in a long chain of `next`, the table is refused, as it was before W65.
+`PartitionAliasTest.readsALongChainOfLinksToTheNextPartition` is an expected failure, as is `readsATableToWhichLinksAddOverAMillionPaths` for the other limit.
 
 **Test.** `TableLayoutTest.readsPartitionsThatLinkToTheirSiblings`, `refusesAFilterThatSelectsOnlyOneNameOfAPartition` and `refusesAFilterThatSelectsOnlyOnePathOfAFile` failed in all five cases before the fix.
 The last two replace `selectsALinkedFileByAnyOfItsPaths` and the two ambiguous cases of `selectsAPartitionThatALinkAlsoReaches`. The tester's chain is read, and both filters are refused.
@@ -59,7 +60,7 @@ All 7 cases of `refusesAFileWithAmbiguousPartitionValues` failed. The tester's s
 
 **Cost.** Ambiguous layouts that were read under one of their paths are refused, also with `--no-partition-columns`. The links of a file are resolved once more if its paths differ in their values; not timed.
 
-**What remains.** `region=west -> region=eu` cannot be told from `region=default -> region=eu`, and is an alias.
+**What remains.** `region=west -> region=eu` cannot be told from `region=default -> region=eu`, and is an alias. `PartitionAliasTest.readsATextPartitionThatLinksToAnother` is an expected failure.
 
 ## Two layouts that this rule refused
 

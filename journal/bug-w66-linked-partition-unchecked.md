@@ -11,7 +11,7 @@ Whether the filter applies to a sink ([X44](bug-x44-unselected-streaming-partiti
 
 **Rejected.** Searching above the listed path alone. It misses a link to a linked partition, and would refuse `table/../plain`.
 
-**What remains.** Nothing marks the moved directory itself, so it is read as plain files under its new path.
+**What remains.** Nothing marks the moved directory itself, so it is read as plain files under its new path. `TableLayoutTest.refusesAnUncommittedFileUnderTheNewPathOfAMovedPartition` is an expected failure.
 
 **Test.** `TableLayoutTest.checksALinkedPartitionOfAStreamingSink`, `refusesALinkedPartitionOfATableFormat` and `acceptsTheSameNamedFilesOfADeltaTableAfterTheyBecomeLinks` failed in all seven cases before the fix. The tester's script passes.
 

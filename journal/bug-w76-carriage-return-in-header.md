@@ -11,6 +11,7 @@
 **Rejected.** Refusing a CRLF header above LF rows, which has only one reading.
 
 **What remains.** With `--no-header`, CR rows with a final LF are also MySQL's export of one row, and are read as that.
+`CsvOptionsTest.readsHeaderlessRowsThatEndInCarriageReturnsBeforeAFinalLineFeed` is an expected failure.
 
 **Test.** `CsvOptionsTest.endsTheHeaderOfEscapedTextAtACarriageReturn` and a new case of `refusesEscapedTextWithMixedLineEnds` failed before the fix. The tester's script passes.
 

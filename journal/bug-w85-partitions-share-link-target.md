@@ -44,3 +44,5 @@ The check that a manifest lists no file twice uses the same rule, since `profile
 **Cost.** A content-addressed store in which `status=current` and `status=closed` share a file is refused.
 
 **What remains.** Any other word, as in `build=prod`, is a second shard, as `env=prod` must be. `refusesADirectoryOfFileLinksWithAnUnconventionalAlias` is an expected failure.
+
+**Expected failure.** `PartitionAliasTest.readsATextPartitionThatLinksToAnother` shows the opposite case: the directory link `region=west -> region=eu` is [an alias](bug-w65-link-hides-partition.md), so its rows are omitted.

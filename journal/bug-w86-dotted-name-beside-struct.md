@@ -30,4 +30,5 @@ The first replaces an expected failure that asked the stored schema alone, which
 
 **Cost.** A job that names a struct of such a snapshot reads the start of its largest shard, and waits for it as in X33. It is also refused if the largest plain file lacks one of the fields.
 
-**What remains.** A flat Iceberg column `a.c` that the largest file of such a snapshot lacks still counts as a field, unless the table has a name mapping. This follows from the code, and has no test.
+**What remains.** A flat Iceberg column `a.c` that the largest file of such a snapshot lacks still counts as a field, unless the table has a name mapping.
+`StoredSchemaTest.refusesAStructNameThatWouldSelectAFlatIcebergColumnThatTheLargestFileLacks` is an expected failure; its control, with a column that the file has, passes.

@@ -26,3 +26,4 @@ The recovery compares the open segment with the [commit position](bug-l3-torn-ap
 ## Cost
 
 A coordinator that loses both copies counts as one of another cluster, and must be replaced. A single one gets a new id.
+`ClusterIdentityTest.rejoinsAfterBothMemberFilesAreDamaged` is an expected failure.

@@ -15,3 +15,5 @@
 **Tests.** `ScriptedCoordinatorTest.abandonsAConnectionThatIsSilentBeforeItsHeader` and `test_repeats_a_request_whose_connection_is_silent` failed before the fix. The tester's script ends after 91 s.
 
 **Cost.** A backup whose verification takes over 90 s starts it again.
+
+**Expected failure.** `ScriptedCoordinatorTest.endsAChangeWhoseConnectionIsSilent` waits 100 s for `user revoke`.

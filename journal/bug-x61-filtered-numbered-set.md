@@ -15,3 +15,5 @@
 **Test.** `TableLayoutTest.selectsPartOfANumberedSetThatIsSpreadOverPartitions` failed before the fix. The tester's command succeeds.
 
 **Cost.** The plan of an S3 listing also carries the unfiltered paths. Two partitions that have each lost exactly the other's indexes now pass under `--where`, as they do without it.
+
+**Expected failures.** `TableLayoutTest.refusesPartitionsThatHaveEachLostTheIndexOfTheOther` and `selectsPartOfOneOfSeveralEquallyNamedSets`.

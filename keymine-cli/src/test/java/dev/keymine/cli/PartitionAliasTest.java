@@ -202,6 +202,40 @@ class PartitionAliasTest {
         .isEqualTo(2);
   }
 
+  /** The layout is that of the alias {@code region=default}, whose rows must count only once. */
+  @Test
+  @ExpectedFailure(
+      bug = "W85",
+      message = "but could not find the following elements:\n  [\"k,west\"]")
+  void readsATextPartitionThatLinksToAnother() throws IOException {
+    writeFile("region=eu/a.csv", "id\nk\n");
+    writeFile("region=us/a.csv", "id\nk\n");
+    createLinks(directory, "region=west>region=eu");
+    assertRows(List.of(directory), "k,eu", "k,us", "k,west");
+  }
+
+  /** The traversal first reaches the last day through 45 links. Linux resolves at most 40. */
+  @Test
+  @ExpectedFailure(bug = "W65", message = "Too many levels of symbolic links")
+  void readsALongChainOfLinksToTheNextPartition() throws IOException {
+    for (int day = 10; day < 55; day++) {
+      writeFile("day=" + day + "/a.csv", "id\nk\n");
+      createLinks(directory, "day=%d/next>../day=%d".formatted(day, day + 1));
+    }
+    writeFile("day=55/a.csv", "id\nk\n");
+    assertThat(profile(directory)).isEqualTo("FD ->0;UCC 1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W65", message = "more than the limit of 1000000 paths")
+  void readsATableToWhichLinksAddOverAMillionPaths() throws IOException {
+    for (int index = 0; index <= 1000; index++) {
+      writeFile("data/" + index + ".csv", "id\n" + index + "\n");
+      createLinks(directory, "view" + index + ">data");
+    }
+    assertThat(profile(directory)).isEqualTo("UCC 0");
+  }
+
   @Test
   void treatsLinksEquallyInAManifestAndAPatternWithoutPartitionColumns() throws IOException {
     Path root = directory.resolve("data/worker-0");

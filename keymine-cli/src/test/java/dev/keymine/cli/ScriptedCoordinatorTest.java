@@ -8,6 +8,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.keymine.api.cluster.BackupEntries;
 import dev.keymine.client.ClientConfig;
 import dev.keymine.common.Futures;
+import dev.keymine.testsupport.Conditions;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -32,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ScriptedCoordinatorTest {
   /** Longer than the client's timeout for one read of a response body. */
   private static final Duration VERIFICATION_TIME = Duration.ofSeconds(62);
+
+  /** Longer than the client's first timeout for a GET, which is 90 s. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(100);
 
   @TempDir Path directory;
   private final List<HttpServer> servers = new ArrayList<>();
@@ -75,6 +81,28 @@ class ScriptedCoordinatorTest {
         });
 
     assertBackupEquals(backup);
+  }
+
+  /** Any exit status would do, since a repeated change could undo another user's later one. */
+  @Test
+  @ExpectedFailure(bug = "X46", message = "the command has ended")
+  void endsAChangeWhoseConnectionIsSilent() throws IOException {
+    startCoordinator(
+        "coordinator-0",
+        exchange -> {
+          if (requestCount.incrementAndGet() == 1) {
+            Futures.await(testEnd);
+          }
+          sendJson(exchange, 200, "{}");
+        });
+    FutureTask<CommandResult> command = new FutureTask<>(() -> runCommand("user", "revoke", "ana"));
+    Thread.startVirtualThread(command);
+
+    boolean hasEnded = Conditions.pollCondition(command::isDone, SILENCE_TIMEOUT);
+    testEnd.complete(true);
+    Futures.await(command);
+    assertThat(requestCount).hasPositiveValue();
+    assertThat(hasEnded).as("the command has ended").isTrue();
   }
 
   @Test

@@ -8,8 +8,12 @@ import dev.keymine.engine.LocalEngine;
 import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,13 +21,17 @@ import org.junit.jupiter.api.io.TempDir;
 class StoredSchemaTest {
   private static final Path TABLES =
       Path.of("src/test/resources/tables/dotted-names").toAbsolutePath();
+  private static final Path ICEBERG_TABLE =
+      Path.of(
+          System.getProperty("keymine.root"),
+          "keymine-storage/src/test/resources/lake/iceberg_history");
 
   @TempDir Path directory;
 
   @Test
   void refusesAStructNameThatWouldSelectAFlatColumn() {
     try (LocalEngine engine = LocalEngine.create(directory)) {
-      Snapshot snapshot = createLegacySnapshot(engine, "sibling.parquet");
+      Snapshot snapshot = createLegacySnapshot(engine, TABLES.resolve("sibling.parquet"));
       assertThatThrownBy(() -> engine.explain(snapshot, List.of("a"), null, false))
           .hasMessageContainingAll("'a.c'", "create the snapshot again");
       assertThatThrownBy(() -> engine.explain(snapshot, List.of("x.y"), "a", false))
@@ -38,9 +46,39 @@ class StoredSchemaTest {
   @Test
   void acceptsAStructNameThatSelectsOnlyFields() {
     try (LocalEngine engine = LocalEngine.create(directory)) {
-      Snapshot snapshot = createLegacySnapshot(engine, "field.parquet");
+      Snapshot snapshot = createLegacySnapshot(engine, TABLES.resolve("field.parquet"));
       assertThat(engine.explain(snapshot, List.of("a"), null, false).holds()).isTrue();
       assertThat(engine.runJob(snapshot, excludeColumn("a"), _ -> {}).partialReason()).isNull();
+    }
+  }
+
+  @Test
+  void refusesAStructNameThatWouldSelectAFlatIcebergColumn() throws IOException {
+    assertRefusesIcebergStruct("region");
+  }
+
+  /** The column {@code label} was added after the largest file was written. */
+  @Test
+  @ExpectedFailure(bug = "W86", message = "Expecting code to raise a throwable")
+  void refusesAStructNameThatWouldSelectAFlatIcebergColumnThatTheLargestFileLacks()
+      throws IOException {
+    assertRefusesIcebergStruct("label");
+  }
+
+  /** Gives the flat column {@code columnName} the prefix of the struct {@code address}. */
+  private void assertRefusesIcebergStruct(String columnName) throws IOException {
+    Path table = directory.resolve("table");
+    FileUtils.copyDirectory(ICEBERG_TABLE.toFile(), table.toFile());
+    Path metadata = table.resolve("metadata/v15.metadata.json");
+    String dottedName = "address." + columnName;
+    Files.writeString(
+        metadata,
+        Files.readString(metadata).replace('"' + columnName + '"', '"' + dottedName + '"'));
+    try (LocalEngine engine = LocalEngine.create(directory.resolve("scratch"))) {
+      Snapshot snapshot = createLegacySnapshot(engine, table);
+      assertThat(snapshot.schema().listNames()).contains(dottedName);
+      assertThatThrownBy(() -> engine.explain(snapshot, List.of("address"), "id", false))
+          .hasMessageContainingAll("'" + dottedName + "'", "create the snapshot again");
     }
   }
 
@@ -49,11 +87,14 @@ class StoredSchemaTest {
         -1, 0, List.of(), List.of(name), false, false, JobOptions.Priority.NORMAL, 0);
   }
 
-  private static Snapshot createLegacySnapshot(LocalEngine engine, String fileName) {
-    Snapshot snapshot =
-        engine.createSnapshot(
-            "t", List.of(TABLES.resolve(fileName).toString()), InputOptions.DEFAULT);
+  private static Snapshot createLegacySnapshot(LocalEngine engine, Path table) {
+    Snapshot snapshot = engine.createSnapshot("t", List.of(table.toString()), InputOptions.DEFAULT);
     return new Snapshot(
-        snapshot.id(), "t", TableSchema.ofParquet(snapshot.schema().columns()), snapshot.shards());
+        snapshot.id(),
+        "t",
+        TableSchema.ofParquet(snapshot.schema().columns()),
+        snapshot.shards(),
+        snapshot.source(),
+        List.of());
   }
 }

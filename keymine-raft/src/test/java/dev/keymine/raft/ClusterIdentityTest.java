@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.peer.MemberMessages.GetStatus;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,6 +163,27 @@ class ClusterIdentityTest {
         Files.write(file, content);
         assertState(cluster, expectedValues);
       }
+    }
+  }
+
+  /** Without the cluster's id, the directory cannot be told from one of an earlier cluster. */
+  @Test
+  @ExpectedFailure(bug = "X11", message = "holds the state of another cluster")
+  void rejoinsAfterBothMemberFilesAreDamaged() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      List<String> expectedValues = List.of(commitFile(cluster, cluster.startAll()));
+      assertState(cluster, expectedValues);
+      String id = "member-0";
+      cluster.stop(id);
+      for (String name : List.of("member", "raft/member")) {
+        Files.write(cluster.getDirectory(id).resolve(name), new byte[0]);
+      }
+      cluster.start(id);
+      ReplicatedStore store = cluster.getStore(id);
+      CompletableFuture<KeymineException> failure = store.getFailure();
+      waitUntil(id + " has stopped or joined", () -> failure.isDone() || store.isJoined());
+      assertThat(failure.getNow(null)).doesNotThrowAnyException();
+      assertState(cluster, expectedValues);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keymine.server.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keymine.api.snapshot.Upload;
 import dev.keymine.common.ErrorCode;
@@ -10,6 +11,7 @@ import dev.keymine.server.protocol.RestoreUploadFile;
 import dev.keymine.server.protocol.StoredUpload;
 import dev.keymine.server.protocol.WriteUploadChunk;
 import dev.keymine.storage.file.DirectoryDataRoot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -63,6 +65,17 @@ class UploadStoreTest {
     isSyncFailing = _ -> false;
     writeFile(UPLOAD, CONTENT, null);
     assertThat(store.resolveFile(UPLOAD.getPath())).hasContent(CONTENT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "L20", message = "Expecting code to raise a throwable")
+  void servesNoCopyAfterAFailedSyncOfItsDirectoryAndARestart() {
+    isSyncFailing = path -> path.endsWith(UPLOAD.id());
+    assertThat(catchThrowable(() -> writeFile(UPLOAD, CONTENT, null)))
+        .hasMessageContaining("Input/output");
+
+    openStore();
+    assertUnavailable();
   }
 
   @Test

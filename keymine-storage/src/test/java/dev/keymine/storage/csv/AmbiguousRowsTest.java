@@ -12,6 +12,7 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -105,6 +106,34 @@ class AmbiguousRowsTest {
   void readsUtf8WithAValueThatIsCutInsideACharacter(String value) throws IOException {
     assertThat(readRows(writeBytes("id,city,n\n1,K\u00c3\u00b6ln,5\n2," + value + ",9\n")))
         .hasSize(2);
+  }
+
+  /** Only the meaning of the words distinguishes line 1 from the header {@code city,country}. */
+  @Test
+  @ExpectedFailure(bug = "K7", message = "but was: [[\"Lima\", \"Peru\"], [\"Cusco\", \"Peru\"]]")
+  void keepsAFirstRowOfOrdinaryText() throws IOException {
+    assertThat(readRows(writeFile("Oslo,Norway\nLima,Peru\nCusco,Peru\n")))
+        .isEqualTo(
+            List.of(List.of("Oslo", "Norway"), List.of("Lima", "Peru"), List.of("Cusco", "Peru")));
+  }
+
+  /** {@code Yhteensa} is Finnish for total. A city of that name could have the same number. */
+  @Test
+  @ExpectedFailure(bug = "K8", message = "Expecting code to raise a throwable")
+  void refusesAFinalRowOfTotalsWithAnUnknownLabel() throws IOException {
+    Path file = writeFile("city,n\nOulu,5\nTurku,9\nYhteensa,14\n");
+    assertThatThrownBy(() -> readRows(file)).hasMessageContaining("row of totals");
+  }
+
+  /**
+   * One name occurs in UTF-8 and in Latin-1, and counts as two values. Its last byte in Latin-1,
+   * 0xC9, is also what remains of a UTF-8 character that a database has cut.
+   */
+  @Test
+  @ExpectedFailure(bug = "K9", message = "Expecting code to raise a throwable")
+  void refusesLatin1BesideUtf8AsTheLastLetterOfAField() throws IOException {
+    Path file = writeBytes("id,name\n1,JOS\u00c3\u0089\n2,JOS\u00c9\n");
+    assertThatThrownBy(() -> readRows(file)).hasMessageContaining("--encoding");
   }
 
   private static List<List<String>> readRows(Path file) {

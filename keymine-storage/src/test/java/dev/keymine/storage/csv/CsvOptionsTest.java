@@ -18,6 +18,7 @@ import dev.keymine.storage.spi.ShardFile;
 import dev.keymine.storage.spi.SplitSizing;
 import dev.keymine.storage.spi.TableOptions;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -282,6 +283,37 @@ class CsvOptionsTest {
     assertThatThrownBy(() -> readRows(file, options))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
         .hasMessageContaining("convert the file to one line end");
+  }
+
+  /** MySQL writes the same bytes for a table in which the first {@code x} is followed by CR. */
+  @Test
+  @ExpectedFailure(bug = "W58", message = "Expecting code to raise a throwable")
+  void refusesMixedLineEndsThatNeitherTheHeaderNorANullShows() throws IOException {
+    Path file = writeFile("a,b\n1,x\r\n2,x\n");
+    InputOptions options = createOptions(Quote.NONE, Escape.BACKSLASH, 0, null, LayoutRows.KEEP);
+    assertThatThrownBy(() -> readRows(file, options))
+        .hasMessageContaining("convert the file to one line end");
+  }
+
+  /** MySQL writes the same bytes for one row of four values, of which two contain CR. */
+  @Test
+  @ExpectedFailure(bug = "W76", message = "Expected size: 3 but was: 1")
+  void readsHeaderlessRowsThatEndInCarriageReturnsBeforeAFinalLineFeed() throws IOException {
+    InputOptions options =
+        new InputOptions(
+            ",",
+            false,
+            0,
+            null,
+            Quote.NONE,
+            Escape.BACKSLASH,
+            0,
+            null,
+            LayoutRows.KEEP,
+            TableOptions.DEFAULT);
+    assertThat(readRows(writeFile("1,x\r2,y\r3,x\n"), options))
+        .hasSize(3)
+        .containsExactly(List.of("1", "x"), List.of("2", "y"), List.of("3", "x"));
   }
 
   @Test
