@@ -13,3 +13,5 @@
 **Cost.** Such a condition decodes each value as text; not timed.
 
 **Not changed.** `h = 0.1` matches no `float16` value, as in DuckDB. The column is read as `float`, and `h = 0.099975586` matches.
+
+**The empty value.** A further tester noted that `b = '0x'` missed it, because the literal needed a digit. It now selects the empty value, and the text `0x` as before. `comparesBinaryValuesWithAnEmptyHexadecimalLiteral` failed before.

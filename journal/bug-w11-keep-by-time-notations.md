@@ -17,3 +17,19 @@ The fix is therefore still a classification: a notation with none of these marks
 **Test.** `ExpressionTest.refusesToOrderAnUnknownNotationAsBytes` (26 of its first 28 notations were ordered as bytes) and `ordersZonedTimesAndIdentifiers`.
 
 **Cost.** Text such as `12 Main Street` or `12A` can no longer be a term of `--keep-by` in a CSV table.
+
+## Versions, and a compact date with an offset
+
+**How they showed.** `--keep-by 'v desc'` kept `rev9` before `rev10`, `v1.9` before `v1.10`, and `30SEP2027UTC0100` before `01OCT2027UTC0100`.
+
+**Fix.** `RowOrdering` refuses versions with a label such as `v` or `rev` if a field's length varies among the groups' values. Padded versions are ordered as before.
+A compact date may end in a zone and an offset; it had been masked as a code.
+
+**Rejected.** Ordering by value: `v1.10` may also be a decimal. Refusing digits of varying length after any word: ids such as `C9` and `C10` are a usual second term, and SQL orders them as bytes too.
+
+**Test.** The four cases of `refusesToOrderUnpaddedVersionsAsBytes`, and two more notations, failed before the fix.
+
+**Cost.** `v1.9` beside `v2.10` is refused, although bytes order them rightly, and so are ids such as `V9` and `V10`.
+A listing of 1,000,000 rows by `ORD-` numbers took 11.1 s (11.1–11.3) against 8.8 s (8.5–11.3), as medians of three alternating runs on three shared cores.
+
+**What remains.** `draft10` precedes `draft9`. `ExpressionTest` has an expected failure for it.

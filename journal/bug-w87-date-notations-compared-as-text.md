@@ -74,4 +74,4 @@ Since 2000 is a common bound on `response_time` or `bytes_per_day`, such literal
 
 **Test.** `NumericDatesTest` checks 50,000 midnights at four offsets. It failed before in all four units.
 
-**Cost.** Each value is judged alone. Other times of day in those months can still be refused. A column in another notation is compared as numbers if every conflicting value is such a multiple, as one midnight in 125 is in Unix seconds with a literal in milliseconds.
+**Cost.** Each value is judged alone. Other times of day in those months can still be refused, for which `ExpressionTest` has an expected failure. A column in another notation is compared as numbers if every conflicting value is such a multiple, as one midnight in 125 is in Unix seconds with a literal in milliseconds.

@@ -21,3 +21,6 @@ The same tester found that the narrow space which Java writes before `PM` hid it
 **Cost.** Some conditions that were right by chance are refused, such as `> '10:00'` for minutes on `1:02:03`, and `< '10:00'` on `0930`. In CSV, `= '10:00'` selects `10:00:00` too.
 A value in another format than the literal's is matched with a regular expression: `check` with `< '10:00'` on 2,000,000 values with seconds took 4.8 s (4.6–4.9), against 1.4 s (1.2–1.4).
 These are medians of three alternating runs on a shared machine.
+
+**Package versions.** A further tester suspected that `= '1:10.1'` should not select `1:10.10`. These are equal lap times, and the manual says that durations are compared by value, so that stays.
+But `= '1:14.3.1'` also selected `1:14.30.1`, which is no time. Two fields and a fraction before a suffix such as `.1`, `-2` or `ubuntu1` are now text again. Two new cases of `comparesOtherValuesWithColonsAsText` failed before.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class DateNotations {
   public static final String CONFLICT_MESSAGE =
       "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day, with a four-digit year;"
-          + " times of day need the same fields and zone on both sides, zero-padded and in 24-hour notation";
+          + " times of day need the same fields and zone on both sides, zero-padded and in 24-hour notation, and durations the same units";
 
   static final String YEAR = "(?:19|20)\\d\\d";
   private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
@@ -48,11 +48,17 @@ public final class DateNotations {
   /** Numbers that stand for a missing date, and sort before or after all dates as text too. */
   private static final Pattern SENTINEL = Pattern.compile("0+|-\\d{1,4}|9{4,}");
 
+  /** Starts a duration in an unknown notation, such as 1 mon 03:00:00 or 10.01:00:00. */
+  private static final Pattern PERIOD_COUNT = Pattern.compile("[+-]?\\d+[ .]");
+
+  /** Starts a literal such as 2 hours, 1.5h or 9am. */
+  private static final Pattern NUMBER_WITH_UNIT = Pattern.compile("-?\\d+(?:\\.\\d+)? ?[a-zA-Z]");
+
   private DateNotations() {}
 
   /**
    * Returns the test for a value that must not be compared with {@code literal} as text, or null if
-   * {@code literal} is neither a date nor a time of day.
+   * {@code literal} cannot be a date, a time of day or a duration.
    *
    * @param isOrdering whether the operator is neither equality nor inequality
    */
@@ -64,6 +70,9 @@ public final class DateNotations {
     }
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
+      if (isOrdering && NUMBER_WITH_UNIT.matcher(literal).lookingAt()) {
+        return value -> TimeOfDay.parseText(value) != null;
+      }
       return DateColumnNames.hasDateWord(columnName)
           ? TwoDigitYears.createConflictTest(
               literal, operator, value -> DATE.matcher(value).lookingAt())
@@ -112,7 +121,9 @@ public final class DateNotations {
     if (time == null) {
       // 1015 and 9h30 may be times too, but the score 2:1 is not.
       return isOrdering
-          && (value.contains(":") ? DATE.matcher(value).lookingAt() : isQuantity(value));
+          && (value.contains(":")
+              ? DATE.matcher(value).lookingAt() || PERIOD_COUNT.matcher(value).lookingAt()
+              : isQuantity(value));
     }
     int sign = time.seconds().compareTo(bound.seconds());
     if (sign == 0 && (!isOrdering || !bound.suffix().isEmpty())) {

@@ -116,15 +116,19 @@ public final class RowCondition {
       case BINARY -> {
         ToIntFunction<byte[]> textComparator =
             createTextComparator(test, ValueOrder.isUntyped(schema, column));
-        if (!HEX_LITERAL.matcher(literal).matches() || literal.length() % 2 != 0) {
+        if (!(literal.equals("0x") || HEX_LITERAL.matcher(literal).matches())
+            || literal.length() % 2 != 0) {
           yield textComparator;
         }
         byte[] bound = HexFormat.of().parseHex(literal, 2, literal.length());
         // Older writers store text, which may be hexadecimal too, without a string annotation.
-        yield value ->
-            HEX_LITERAL.matcher(decodeText(value)).matches() && !Arrays.equals(value, bound)
-                ? textComparator.applyAsInt(value)
-                : Arrays.compareUnsigned(value, bound);
+        yield value -> {
+          String text = decodeText(value);
+          boolean isHexText = text.equals(literal) || HEX_LITERAL.matcher(text).matches();
+          return isHexText && !Arrays.equals(value, bound)
+              ? textComparator.applyAsInt(value)
+              : Arrays.compareUnsigned(value, bound);
+        };
       }
       case FLOAT, DOUBLE -> {
         double bound =

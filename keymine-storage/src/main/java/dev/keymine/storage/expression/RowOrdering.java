@@ -32,9 +32,18 @@ public final class RowOrdering {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<plain>[^\\s\",]++))(?:\\s++(?<direction>asc|desc))?(?:\\s++nulls\\s++(?<nulls>first|last))?\\s*+(?:,(?!\\z)|\\z)",
           Pattern.CASE_INSENSITIVE);
 
+  /** A version with a label, such as {@code rev9} or {@code v1.10}. */
+  private static final Pattern VERSION =
+      Pattern.compile(
+          "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)",
+          Pattern.CASE_INSENSITIVE);
+
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
   private final Map<String, String> formsByColumn = new HashMap<>();
+  private final Map<VersionField, Integer> digitCountsByField = new HashMap<>();
+
+  private record VersionField(String columnName, String label, int fieldIndex) {}
 
   private record Term(int columnIndex, ValueType type, boolean descending, boolean nullsFirst) {}
 
@@ -137,7 +146,30 @@ public final class RowOrdering {
           "'%s' has both %s and %s, which have no common order; --null-value declares text for a missing value"
               .formatted(columnName, previousForm, form));
     }
-    return number == null ? encodeBytes(value) : encodeNumber(number);
+    if (number != null) {
+      return encodeNumber(number);
+    }
+    checkVersionPadding(columnName, text);
+    return encodeBytes(value);
+  }
+
+  /** Versions have the order of their bytes if each field has one length in all of them. */
+  private void checkVersionPadding(String columnName, String text) {
+    Matcher version = VERSION.matcher(text);
+    if (!version.matches()) {
+      return;
+    }
+    String[] fields = version.group("fields").split("\\.", -1);
+    for (int i = 0; i < fields.length; i++) {
+      Integer previousDigitCount =
+          digitCountsByField.put(
+              new VersionField(columnName, version.group("label"), i), fields[i].length());
+      if (previousDigitCount != null && previousDigitCount != fields[i].length()) {
+        throw createError(
+            "'%s' has version numbers of different lengths, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
+                .formatted(columnName));
+      }
+    }
   }
 
   /** The sign, the exponent and the digits. */

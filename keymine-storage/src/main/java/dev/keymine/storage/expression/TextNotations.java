@@ -14,7 +14,8 @@ final class TextNotations {
   private static final String COMPACT_DATE =
       "(?:[a-z]*\\d{0,4}(?:st|nd|rd|th)?"
           + MONTH
-          + "(?:\\d++(?:st|nd|rd|th|at|[thms])?)*+[a-z]{0,6}|FY\\d{2,4}[a-z]*+\\d{0,2})";
+          + "(?:\\d++(?:st|nd|rd|th|at|[thms])?)*+(?:[a-z]{0,6}|(?:utc|[a-z]{1,3}t)\\d{1,4})"
+          + "|FY\\d{2,4}[a-z]*+\\d{0,2})";
 
   /** Whole values whose byte order is right: padded times, UUIDs, hashes and email addresses. */
   private static final Pattern BYTE_ORDERED =

@@ -2,13 +2,14 @@ package dev.keymine.storage.expression;
 
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Text that starts like a time of day. It may also be a duration, whose two fields may be minutes
- * and seconds.
+ * and seconds, or a duration with days or a minus sign.
  *
  * @param seconds since midnight in UTC, if the first field is the hour
  * @param hasOffset whether its zone differs from UTC
@@ -28,23 +29,41 @@ record TimeOfDay(
   /** A negative offset requires seconds, because 10:00-11:00 is a range. */
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?<hour>\\d{1,4}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d))?(?![\\d:])"
+          "(?<hour>\\d{1,4}):(?<minute>[0-5]\\d|\\d(?=:))(?::(?<second>[0-5]?\\d))?(?![\\d:])"
               + "(?:[.,](?<fraction>\\d{1,12}))?(?:\\h?(?<meridiem>[ap])\\.?m\\b\\.?)?"
               + "(?: ?(?<zone>Z|UTC|GMT|(?<sign>\\+|(?<=:\\d\\d:[\\d. ]{2,16})-)"
               + "(?<offsetHour>[01]\\d)(?::?(?<offsetMinute>[0-5]\\d))?)\\z)?",
           Pattern.CASE_INSENSITIVE);
 
+  /** The text after {@code 1:10.1} in a package version, such as {@code .2} or {@code ubuntu1}. */
+  private static final Pattern VERSION_SUFFIX = Pattern.compile("[-+.~]|[a-z]+\\d");
+
+  /** As pandas, Python and PostgreSQL write it. The days and the time each have their own sign. */
+  private static final Pattern DURATION =
+      Pattern.compile(
+          "(?:(?<days>-?\\d{1,9}) days?(?:,? (?=.)|\\z)|(?=-))"
+              + "(?:(?<sign>[+-])?(?<time>\\d{1,4}:[0-5]\\d:[0-5]\\d(?:\\.\\d{1,12})?))?",
+          Pattern.CASE_INSENSITIVE);
+
   static @Nullable TimeOfDay parseText(String text) {
     Matcher fields = FORMAT.matcher(text);
     if (!fields.lookingAt()) {
-      return null;
+      return parseDuration(text);
     }
     int hour = parseField(fields, "hour");
     String fraction = fields.group("fraction");
     String meridiem = fields.group("meridiem");
     String offsetSign = fields.group("sign");
     boolean hasThreeFields = fields.group("second") != null;
-    boolean isIso = fields.end("hour") == 2 && hour <= 24 && (hasThreeFields || fraction == null);
+    boolean isPadded = !hasThreeFields || fields.end("second") - fields.start("minute") == 5;
+    String suffix = text.substring(fields.end());
+    // PCI addresses and package versions start like times, as in 0000:00:1f.2 and 1:14.3.1.
+    if ((!isPadded && !suffix.isEmpty())
+        || (!hasThreeFields && fraction != null && VERSION_SUFFIX.matcher(suffix).lookingAt())) {
+      return null;
+    }
+    boolean isIso =
+        isPadded && fields.end("hour") == 2 && hour <= 24 && (hasThreeFields || fraction == null);
     if (meridiem != null && hour <= 12) {
       hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
     }
@@ -64,7 +83,26 @@ record TimeOfDay(
         offsetMinutes != 0,
         isIso || meridiem != null,
         meridiem == null && offsetSign == null,
-        text.substring(fields.end()));
+        suffix);
+  }
+
+  private static @Nullable TimeOfDay parseDuration(String text) {
+    Matcher fields = DURATION.matcher(text);
+    if (!fields.matches()) {
+      return null;
+    }
+    String timeText = Objects.requireNonNullElse(fields.group("time"), "0:00:00");
+    BigDecimal timeSeconds = Objects.requireNonNull(parseText(timeText)).seconds;
+    return new TimeOfDay(
+        text,
+        BigDecimal.valueOf(TimeUnit.DAYS.toSeconds(parseField(fields, "days")))
+            .add("-".equals(fields.group("sign")) ? timeSeconds.negate() : timeSeconds),
+        /* hasThreeFields= */ true,
+        /* hasZone= */ false,
+        /* hasOffset= */ false,
+        /* isStandard= */ false,
+        /* isByteOrdered= */ false,
+        /* suffix= */ "");
   }
 
   /**

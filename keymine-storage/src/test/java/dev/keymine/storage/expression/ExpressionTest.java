@@ -10,6 +10,7 @@ import dev.keymine.storage.spi.InputOptions;
 import dev.keymine.storage.spi.RowBatch;
 import dev.keymine.storage.spi.ShardReader;
 import dev.keymine.storage.spi.TableSchema;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,14 @@ class ExpressionTest {
   }
 
   @Test
+  void comparesBinaryValuesWithAnEmptyHexadecimalLiteral() throws Exception {
+    Path file = directory.resolve("empty-binary.parquet");
+    TestTables.writeParquet(file, "SELECT unnest([''::blob, unhex('01'), '0x'::blob]) b", "");
+    assertThat(selectRows(file, "b = '0x'")).containsExactly(0, 2);
+    assertThat(selectRows(file, "b > '0x01'")).containsExactly(2);
+  }
+
+  @Test
   void ordersTextTimestampsByTheirInstant() throws IOException {
     assertThat(sortRows(writeColumn("2027-01-01 09:00Z;2027-01-01T10:00+02:00;2027-1-1"), "value"))
         .containsExactly(2, 1, 0);
@@ -163,6 +172,8 @@ class ExpressionTest {
         "30okt27",
         "30SEP2027T100000",
         "30SEP2027T1000CEST",
+        "30SEP2027UTC0100",
+        "30SEP2027T1000CEST0200",
         "30DEC2027100000123456",
         "2027DEC30100000",
         "01SEP2027T100000123456789Z",
@@ -209,10 +220,27 @@ class ExpressionTest {
         "ORD-2027-000123;ORD-2027-000124;SHP-0001;batch_2027_01_07",
         "1Z999AA10123456784;3fa85f6;3fa85f64-5717-4562-b3fc-2c963f66afa6",
         "007bond@example.com;Marta;ann9@example.com;part-00001.csv",
-        "2027-Q1;2027-Q2;2027-W05"
+        "2027-Q1;2027-Q2;2027-W05",
+        "C10;C9;build 123;rev09;rev10;v1;v1.10;v2.11.3"
       })
   void ordersZonedTimesAndIdentifiers(String ascendingValues) throws IOException {
     assertThat(sortRows(writeColumn(ascendingValues), "value desc").reversed()).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rev9;rev10", "v1.9;v1.10", "Version 10;draft;Version 9", "v2;v10.0.1"})
+  void refusesToOrderUnpaddedVersionsAsBytes(String values) throws IOException {
+    Path file = writeColumn(values);
+    assertThatThrownBy(() -> sortRows(file, "value desc"))
+        .hasMessageStartingWith("keep_by: 'value' has version numbers");
+  }
+
+  /** Identifiers have the same form, and are ordered as bytes. */
+  @Test
+  @ExpectedFailure(bug = "W11", message = "to raise a throwable")
+  void refusesToOrderUnpaddedCountersAfterAnyWord() throws IOException {
+    Path file = writeColumn("draft9;draft10");
+    assertThatThrownBy(() -> sortRows(file, "value desc")).hasMessageStartingWith("keep_by: ");
   }
 
   /** Each {@code ?} is a random character of {@code alphabet}. */
@@ -339,6 +367,14 @@ class ExpressionTest {
         .hasMessageContaining("notation");
   }
 
+  /** The value is a time in July 1976, and also 7 January 2070 as {@code yyyyMMddHHmm}. */
+  @Test
+  @ExpectedFailure(bug = "W87", message = "dates are compared as numbers only in one notation")
+  void comparesEarlyUnixMillisecondsAsNumbers() throws IOException {
+    assertThat(selectRows(writeValue("created_at", "207001071000"), "created_at < 1104537600000"))
+        .containsExactly(0);
+  }
+
   private static Path writeValue(String columnName, String value) throws IOException {
     return Files.writeString(
         directory.resolve("value.csv"), "id,%s\n1,%s\n".formatted(columnName, value));
@@ -368,7 +404,18 @@ class ExpressionTest {
         "09:00:00-05;11:00:00+02:00|< '10:00Z'",
         "7:00\u202fAM;1:00\u202fPM|>= '8:00 AM'",
         "9:59;100:05|> '45:10'",
-        "1:23.45;1:23.5|> '1:23.456'"
+        "1:23.45;1:23.5|> '1:23.456'",
+        "1:10.2;1:10.10|= '1:10.1'",
+        "10:15:30;9:5:3|< '10:00:00'",
+        "9:5:3;9:30:0|> '9:5:10'",
+        "2 days 00:00:00;10 days 01:00:00|> '2 days'",
+        "10 days;9 days|< '10 days'",
+        "10 days 01:00:00;0 days 11:30:00|< '12:00:00'",
+        "-3 days +00:00:00;-1 days +23:00:00|> '-2 days +00:00:00'",
+        "-1 day, 23:00:00;2 days, 0:00:00.500000|> '11:30:00'",
+        "1 day;1 day -02:00:00|= '22:00:00'",
+        "-02:00:00;-00:30:00|> '-1 days +23:00:00'",
+        "2 days 00:00:01;2 days 00:00:00;2 days ago;3-5 days|= '2 days'"
       })
   void comparesCsvTimesOfDayByValue(String values, String comparison) throws IOException {
     assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
@@ -386,7 +433,10 @@ class ExpressionTest {
         "10:00-11:00;10:00|= '10:00'",
         "00:11:22:33:44:55;00:11:23:00:00:00|>= '00:11:23'",
         "1:02:03;3:45|= '3:45'",
-        "unknown;09:00|< '10:00'"
+        "unknown;09:00|< '10:00'",
+        "1:14.30.1;1:14.3.1|= '1:14.3.1'",
+        "1:10.10-2;1:10.1-2|= '1:10.1-2'",
+        "0000:00:02.0;0000:00:1f.2|> '0000:00:02.0'"
       })
   void comparesOtherValuesWithColonsAsText(String values, String comparison) throws IOException {
     assertThat(selectRows(writeColumn(values), "value " + comparison)).containsExactly(1);
@@ -394,12 +444,31 @@ class ExpressionTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1:02:03", "9:30 CEST", "1015", "9h30", "2027-01-07 09:00", "09:00:30-05:00"})
+      strings = {
+        "1:02:03",
+        "9:30 CEST",
+        "1015",
+        "9h30",
+        "2027-01-07 09:00",
+        "09:00:30-05:00",
+        "9:5:3",
+        "0 days 11:30:00",
+        "1 mon 2 days 03:00:00"
+      })
   void refusesToOrderAmbiguousTimesOfDay(String value) throws IOException {
     Path file = writeColumn(value);
     assertThatThrownBy(() -> selectRows(file, "value < '10:00'"))
         .hasMessageContaining("times of day")
         .hasMessageNotContaining(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2 hours", "1.5h", "1 days 02:00"})
+  void refusesToOrderDurationsByALiteralInOtherUnits(String literal) throws IOException {
+    String where = "value > '" + literal + "'";
+    assertThat(selectRows(writeColumn("0 kg;3 hours"), where)).containsExactly(1);
+    Path file = writeColumn("0 days 11:30:00");
+    assertThatThrownBy(() -> selectRows(file, where)).hasMessageContaining("durations");
   }
 
   @Test
