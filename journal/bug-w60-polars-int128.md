@@ -10,6 +10,6 @@
 
 The first fix also refused a `profile` of UUIDs, most of which have 39 digits. A profile needs only equality, and keeps the bytes.
 
-**What remains.** A Parquet file that Polars has written itself declares a binary column, and is read as one.
+**What remains.** A Parquet file that Polars has written itself declares a binary column, and is read as one. `test_arrow_tables.py` has an expected failure for it.
 
 **Test.** `test_stores_the_128_bit_integers_of_polars_as_decimals` failed before the fix. The tester's script passes.

@@ -14,6 +14,6 @@ The next tester also found Arrow's ordered dictionaries and struct fields. The f
 
 **Rejected.** Storing the codes would change listings, joins and `=`. Storing the order with the snapshot would be a new format.
 
-**What remains.** A frame that was stored with `upload`, or as a file, has a string column, and the manual says so.
+**What remains.** A frame that was stored with `upload`, or as a file, has a string column, and the manual says so. `test_category_order.py` has an expected failure for it.
 
 **Test.** `test_category_order.py`, whose refusals failed before the fix. The tester's script passes.

@@ -9,7 +9,7 @@
 | A column with a quote in its name | `keep_by` doubles the quote | The pattern accepts that |
 
 **What remains.** The tester's script still shows its case with arro3 0.8.1. That library drops the flag `ordered`, so its table has an unordered dictionary, which is ordered by its text.
-Only stale pandas metadata recalls the flag, and the client does not read that.
+Only stale pandas metadata recalls the flag, and the client does not read that. `test_category_order.py` has an expected failure on such a schema, built with pyarrow.
 
 **Tests.** Three in `test_category_order.py`, which failed before the fix.
 

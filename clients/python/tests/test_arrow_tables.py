@@ -1,4 +1,5 @@
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 import pandas
@@ -35,6 +36,17 @@ def test_compares_values_exactly(client: keymine.Client, table: Any) -> None:
     profile = client.profile(table)
     assert profile.row_count == 2
     assert set(profile.keys) == {(name,) for name in DISTINCT_VALUES}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue W60")
+def test_orders_the_128_bit_integers_of_a_polars_file(
+    client: keymine.Client, tmp_path: Path
+) -> None:
+    path = tmp_path / "versions.parquet"
+    versions = polars.Series([255, 256], dtype=polars.Int128)
+    polars.DataFrame({"id": [1, 1], "version": versions}).write_parquet(path)
+    rows = client.violations(path, ["id"], keep_by="version desc").fetch_rows(9)
+    assert [row.keep for row in rows] == [False, True]
 
 
 def test_merges_small_batches_into_row_groups(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -46,8 +46,57 @@ def test_orders_categories_that_are_in_the_order_of_their_text(client: keymine.C
 def test_refuses_to_order_the_categories_of_a_struct(client: keymine.Client) -> None:
     frame = FRAMES[-1].select("id", order=polars.struct("status"))
     for table in [frame, frame.to_arrow()]:
-        with pytest.raises(ValueError, match="'status' has ordered categories"):
+        with pytest.raises(ValueError, match="'order.status' has ordered categories"):
             client.violations(table, ["id"], keep_by="order.status")
+
+
+WIDE_FIELD_SQL = "SELECT 1 AS id, unnest([9, 10]) AS status, {'status': 5::UHUGEINT} AS item"
+CATEGORY_FIELD_FRAME = (
+    FRAMES[-1].head(2).select("id", status=polars.Series([9, 10]), item=polars.struct("status"))
+)
+
+
+@pytest.mark.parametrize(
+    "table", [duckdb.sql(WIDE_FIELD_SQL), CATEGORY_FIELD_FRAME, CATEGORY_FIELD_FRAME.to_arrow()]
+)
+def test_orders_a_column_that_is_named_like_a_refused_field(
+    client: keymine.Client, table: Any
+) -> None:
+    rows = client.violations(table, ["id"], keep_by="status desc").fetch_rows(9)
+    assert [row.values["status"] for row in rows if row.keep] == ["10"]
+    with pytest.raises(ValueError, match="Column 'item.status'"):
+        client.violations(table, ["id"], keep_by="item.status")
+    with pytest.raises(ValueError, match="Column 'item.status'"):
+        client.violations(table, ["id"], where="\"item.status\" > 'a'")
+
+
+def test_orders_a_field_that_is_named_like_a_refused_column(client: keymine.Client) -> None:
+    relation = duckdb.sql("SELECT 1 AS id, 5::UHUGEINT AS v, {'v': unnest([9, 10])} AS item")
+    rows = client.violations(relation, ["id"], keep_by="item.v desc").fetch_rows(9)
+    assert [row.values["item.v"] for row in rows if row.keep] == ["10"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Known issue W61")
+def test_refuses_to_order_the_categories_of_an_uploaded_frame(client: keymine.Client) -> None:
+    snapshot = client.upload(FRAME, "ordered-categories")
+    try:
+        with pytest.raises((ValueError, keymine.KeymineError), match="has ordered categories"):
+            client.violations(snapshot, ["id"], keep_by="status desc")
+    finally:
+        client.delete_snapshot(snapshot)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Known issue W70")
+def test_refuses_to_order_categories_that_only_pandas_metadata_orders(
+    client: keymine.Client,
+) -> None:
+    # arro3 drops the flag `ordered` of a dictionary, and keeps the schema's metadata.
+    table = pyarrow.table(FRAME)
+    unordered_type = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
+    table = table.set_column(2, "status", pyarrow.array(STATES, unordered_type))
+    assert table.schema.pandas_metadata["columns"][2]["metadata"]["ordered"]
+    with pytest.raises(ValueError, match="has ordered categories"):
+        client.violations(table, ["id"], keep_by="status desc")
 
 
 class StreamWithoutSchema:

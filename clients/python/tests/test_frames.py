@@ -122,6 +122,11 @@ def test_keeps_the_type_of_uniform_objects() -> None:
     assert read_columns(pandas.DataFrame(expected)) == expected
 
 
+def test_keeps_a_named_range_index() -> None:
+    frame = pandas.DataFrame({"value": [7, 7]}, index=pandas.RangeIndex(4, 0, -2, name="id"))
+    assert read_columns(frame) == {"id": [4, 2], "value": [7, 7]}
+
+
 def test_keeps_an_index_level_that_is_named_like_a_column() -> None:
     frame = pandas.DataFrame({"id": [7, 7]}, index=pandas.Index([1, 2], name="id"))
     assert read_columns(frame) == {"id_index": [1, 2], "id": [7, 7]}

@@ -43,7 +43,7 @@ def list_ordered_fields(fields: Any) -> list[str]:
     names = []
     for field in fields:
         if pyarrow.types.is_struct(field.type):
-            names += list_ordered_fields(field.type)
+            names += [f"{field.name}.{path}" for path in list_ordered_fields(field.type)]
         elif pyarrow.types.is_dictionary(field.type) and field.type.ordered:
             names.append(field.name)
     return names

@@ -7,8 +7,8 @@ from typing import Any
 from keymine import duckdb_relations
 from keymine.tables import ArrowStream, DuckDbRelation, PandasFrame, PolarsFrame
 
-_CONDITION = r"""(?<!\w){0}"?\s*(<(?!>)|>|between\b)"""
-_PATTERNS_BY_OPTION = {"keep_by": r"(?<!\w){0}(?!\w)", "where": _CONDITION}
+_CONDITION = r"""(?<![\w.]){0}"?\s*(<(?!>)|>|between\b)"""
+_PATTERNS_BY_OPTION = {"keep_by": r"(?<![\w.]){0}(?!\w)", "where": _CONDITION}
 
 
 def check_category_order(table: object, options: Mapping[str, object]) -> None:

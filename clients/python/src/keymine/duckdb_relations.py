@@ -82,6 +82,7 @@ def _list_fields(relation: Any) -> Iterator[tuple[str, Any]]:
 def _flatten_structs(fields: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
     for name, field_type in fields:
         if field_type.id == "struct":
-            yield from _flatten_structs(_list_children(field_type))
+            children = _list_children(field_type)
+            yield from _flatten_structs((f"{name}.{key}", child) for key, child in children)
         else:
             yield name, field_type

@@ -45,7 +45,7 @@ def list_reordered_fields(types_by_name: Any) -> list[str]:
     names = []
     for name, field_type in types_by_name.items():
         if isinstance(field_type, polars.Struct):
-            names += list_reordered_fields(field_type.to_schema())
+            names += [f"{name}.{path}" for path in list_reordered_fields(field_type.to_schema())]
         elif isinstance(field_type, polars.Enum) and not field_type.categories.is_sorted():
             names.append(name)
     return names
