@@ -81,10 +81,13 @@ def test_keeps_nanoseconds_in_structs(origin: Any) -> None:
     }
 
 
-@pytest.mark.parametrize("expression", ["cutoff", "{'cutoff': cutoff} AS depot"])
-def test_refuses_duckdb_times_with_an_offset(expression: str) -> None:
+@pytest.mark.parametrize(
+    ("expression", "expected_name"),
+    [("cutoff", "cutoff"), ("{'cutoff': cutoff} AS depot", "depot.cutoff")],
+)
+def test_refuses_duckdb_times_with_an_offset(expression: str, expected_name: str) -> None:
     relation = duckdb.sql("SELECT '10:00:00+01'::TIMETZ AS cutoff").select(expression)
-    with pytest.raises(ValueError, match="'cutoff' is a TIMETZ"):
+    with pytest.raises(ValueError, match=f"'{expected_name}' is a TIMETZ"):
         read_columns(relation)
 
 
