@@ -81,10 +81,13 @@ def test_keeps_nanoseconds_in_structs(origin: Any) -> None:
     }
 
 
-@pytest.mark.parametrize("expression", ["cutoff", "{'cutoff': cutoff} AS depot"])
-def test_refuses_duckdb_times_with_an_offset(expression: str) -> None:
+@pytest.mark.parametrize(
+    ("expression", "expected_name"),
+    [("cutoff", "cutoff"), ("{'cutoff': cutoff} AS depot", "depot.cutoff")],
+)
+def test_refuses_duckdb_times_with_an_offset(expression: str, expected_name: str) -> None:
     relation = duckdb.sql("SELECT '10:00:00+01'::TIMETZ AS cutoff").select(expression)
-    with pytest.raises(ValueError, match="'cutoff' is a TIMETZ"):
+    with pytest.raises(ValueError, match=f"'{expected_name}' is a TIMETZ"):
         read_columns(relation)
 
 
@@ -120,6 +123,11 @@ def test_stores_categories_of_intervals_as_text() -> None:
 def test_keeps_the_type_of_uniform_objects() -> None:
     expected = {"day": [date(2026, 3, 1), None], "price": [Decimal("1.0"), Decimal("1.00")]}
     assert read_columns(pandas.DataFrame(expected)) == expected
+
+
+def test_keeps_a_named_range_index() -> None:
+    frame = pandas.DataFrame({"value": [7, 7]}, index=pandas.RangeIndex(4, 0, -2, name="id"))
+    assert read_columns(frame) == {"id": [4, 2], "value": [7, 7]}
 
 
 def test_keeps_an_index_level_that_is_named_like_a_column() -> None:
