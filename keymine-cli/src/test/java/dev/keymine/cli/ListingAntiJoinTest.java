@@ -33,6 +33,18 @@ class ListingAntiJoinTest {
     assertThat(listRemainingIds("id\n1\n\n2\n1\n3\n")).containsExactly(1, 2, 3);
   }
 
+  /** Unless the query sets them, DuckDB detects the quote {@code '} or the comment {@code #}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,city\n1,'s-Hertogenbosch\n2,Forli'\n1,Oslo\n3,Bern\n",
+        "id,city\n1,Oslo\n#,\n2,Rome\n1,Oslo\n3,Bern\n",
+        "id,city\n1,Oslo\n#4,Bonn\n2,Rome\n1,Oslo\n3,Bern\n"
+      })
+  void readsTheRowsInTheDialectOfTheListing(String content) throws Exception {
+    assertThat(listRemainingIds(content)).containsExactly(1, 2, 3);
+  }
+
   @Test
   void countsSplitsThatHaveOnlyLayoutRows() throws Exception {
     StringBuilder content = new StringBuilder("id,city\n");
