@@ -115,6 +115,33 @@ def test_stores_wide_duckdb_integers_as_text(type_name: str) -> None:
     assert read_columns(relation) == {"id": [text], "parent.id": [text], "parent.count": [1]}
 
 
+def test_stores_the_lossless_arrow_types_of_duckdb_as_the_default_ones() -> None:
+    connection = duckdb.connect(config={"arrow_lossless_conversion": True})
+    relation = connection.sql(
+        "SELECT total, total > 9 AS large, if(total > 0, {'total': total}, NULL) AS parent"
+        " FROM (VALUES (-9::HUGEINT), (256), (NULL)) totals(total)"
+    )
+    for table in (relation, relation.to_arrow_table()):
+        columns = read_columns(table)
+        assert columns == {
+            "total": [-9, 256, None],
+            "large": [False, True, None],
+            "parent.total": [None, 256, None],
+        }
+        assert columns["large"][1] is True
+    with pytest.raises(ValueError, match=r"Column 'parent\.even' .* corrupts booleans"):
+        read_columns(connection.sql("SELECT {'even': range % 2 = 0} AS parent FROM range(9)"))
+
+
+@pytest.mark.parametrize("type_name", ["UHUGEINT", "BIGNUM"])
+def test_refuses_the_internal_bytes_of_a_wide_duckdb_integer(type_name: str) -> None:
+    connection = duckdb.connect(config={"arrow_lossless_conversion": True})
+    relation = connection.sql(f"SELECT 256::{type_name} AS id")
+    assert read_columns(relation) == {"id": ["256"]}
+    with pytest.raises(ValueError, match=r"Column 'id' .* internal bytes"):
+        read_columns(relation.to_arrow_table())
+
+
 def test_stores_categories_of_intervals_as_text() -> None:
     frame = pandas.DataFrame({"band": pandas.cut([1, 5, 2, 99], [0, 2, 9])})
     assert read_columns(frame) == {"band": ["(0, 2]", "(2, 9]", "(0, 2]", None]}

@@ -7,6 +7,7 @@ from typing import Any
 import pyarrow
 import pyarrow.parquet
 
+from keymine.arrow_extensions import convert_reader
 from keymine.columns import check_column_names, create_column_error
 
 _ROW_GROUP_BYTES = 64 << 20
@@ -25,6 +26,7 @@ def write_stream(stream: Any, path: Path) -> None:
     check_column_names(reader.schema.names)
     for field in reader.schema:
         check_field(field)
+    reader = convert_reader(reader)
     with pyarrow.parquet.ParquetWriter(path, reader.schema) as writer:
         batches = []
         byte_count = 0
