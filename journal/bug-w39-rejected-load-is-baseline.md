@@ -19,3 +19,7 @@ One function derives a pass from a job, also for the checks of 0.3.0. Of the sna
 **Tests.** `RowCountChangeTest`: `ignoresALoadThatFailedAnotherRule`, `ignoresALoadWhoseCheckDidNotFinish`, `ignoresALoadThatFailedBeforeTheRuleWasAdded`, `ignoresAReplacedLoad`.
 
 **Cost.** While another rule fails night after night, the baseline stays at the last load that passed, so growth in that time is not followed. `severity: warn` on that rule, or an acceptance, moves it.
+
+**No fix is possible for that cost.** The series knows only row counts and verdicts. Growth while another rule fails, followed by a loss, has the same ones as bad rows that were added and then removed, at once or over many nights.
+`ignoresALoadThatFailedAnotherRule` and the documentation require the latter to pass. If the other rule still fails on the night of the loss, so does the check, but the baseline is fixed before that is known.
+`RowCountChangeTest.reportsALossAfterGrowthWhileAnotherRuleFails` is expected to fail.

@@ -13,6 +13,22 @@ a failed replacement displaced no snapshot at all, so a deleted load that had ne
 
 The next tester found that only the latest check counted, and only if it failed. Any stored check does now, also a warning of this rule (`keepsThePassOfALoadWhoseReplacementOnceBrokeTheRule`).
 
-**What remains.** A replacement beyond the limits, without a stored check, counts as a correction.
-
 **Test.** `RowCountChangeTest.keepsThePassOfALoadThatIsCreatedAgain` failed in both cases before the fix. The tester's script passes.
+
+## A replacement without a check
+
+**How it showed.** Nights of 100 and 200 rows passed `max_decrease: 10%`. The second was loaded again with 5, 80 or 150 rows, and not checked. A third night of 100 rows passed against the first. After a check of the second load, it failed.
+
+**Cause.** Every unchecked replacement beyond the limits of the old load counted as a correction. It removed the pass, and had none of its own.
+
+**Fix.** The replacement is compared with the baseline that its own check would have had. Beyond those limits it is no correction, and the old pass stays. Within them it inherits the pass.
+
+**Wrong guess.** Keeping the old pass in the first case seemed enough. The run with 150 rows showed that both loads of a night can be far above the next night, which still passed.
+
+**Rejected.** Keeping the old pass after 150 rows too: a growing table whose doubled load was corrected would fail every later night.
+
+**Not a fault.** After a second load of 100 rows, a third night of 100 passes. That is the history of a doubled load and its correction, which must raise no alert (`ignoresAReplacedLoad`), and a check of the second load gives the same verdict.
+
+**Test.** `RowCountChangeTest.comparesAnUncheckedReplacementWithTheVersionBeforeIt` failed in five of six cases before the fix, three of them by the verdict.
+
+**Cost.** A submit selects one more baseline for each passed load that was replaced beyond its limits. An unchecked correction can be the baseline, although another rule might have failed it.

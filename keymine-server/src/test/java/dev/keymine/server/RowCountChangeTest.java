@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keymine.api.cluster.User;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -242,6 +243,45 @@ class RowCountChangeTest {
         .isEqualTo("failed " + series + "-2027-01-02");
   }
 
+  /** The second night has passed with 200 rows, after 100 in the first. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 100, failed, 200",
+    "89, 100, failed, 200",
+    "100, 100, passed, 100",
+    "150, 100, failed, 150",
+    "150, 150, passed, 150",
+    "400, 200, passed, 200"
+  })
+  void comparesAnUncheckedReplacementWithTheVersionBeforeIt(
+      int reloadedRowCount, int nextRowCount, String verdict, int baselineRowCount)
+      throws Exception {
+    String series = "reloaded-%d-to-%d-rows".formatted(reloadedRowCount, nextRowCount);
+    checkNewSnapshot(series + "-2027-01-01", 100, DECREASE_CONTRACT);
+    checkNewSnapshot(series + "-2027-01-02", 200, DECREASE_CONTRACT);
+    deleteObject("/snapshots/" + series + "-2027-01-02");
+    createSnapshot(series + "-2027-01-02", reloadedRowCount);
+    createSnapshot(series + "-2027-01-03", nextRowCount);
+
+    // The first check records its baseline as a pass, which must not change the second.
+    for (int i = 0; i < 2; i++) {
+      String job = runCheck(series + "-2027-01-03", DECREASE_CONTRACT, nightly);
+      assertThat(describeCheck(job)).isEqualTo(verdict + " " + series + "-2027-01-02");
+      assertThat(api.getJson(job + "/report").at("/checks/0/previous_row_count").asInt())
+          .isEqualTo(baselineRowCount);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W39", message = "the verdict on the loss")
+  void reportsALossAfterGrowthWhileAnotherRuleFails() throws Exception {
+    checkNewSnapshot("failing-2027-01-01", 160, DECREASE_CONTRACT);
+    checkNewSnapshot("failing-2027-01-02", 200, COMBINED_CONTRACT);
+    assertThat(checkNewSnapshot("failing-2027-01-03", 160, COMBINED_CONTRACT))
+        .as("the verdict on the loss")
+        .isEqualTo("failed failing-2027-01-02");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"warn", "fail"})
   void keepsThePassOfALoadWhoseReplacementOnceBrokeTheRule(String severity) throws Exception {
@@ -386,6 +426,41 @@ class RowCountChangeTest {
   }
 
   @Test
+  void usesTheCurrentReadersOfASnapshotThatWasDeletedAndRestored(@TempDir Path clusterDirectory)
+      throws Exception {
+    TestApi original = api;
+    try (TestApi emptied = new TestApi(new TestCluster(clusterDirectory, 1, 1))) {
+      api = emptied;
+      String admin = api.getCluster().getAdminToken();
+      String reader = addUser("ben");
+      for (String name : List.of("payroll-v1", "payroll-v2")) {
+        createSnapshot(name, 10, admin);
+        changeReaders(name, "add", admin);
+      }
+      String job = runCheck("payroll-v2", CONTRACT, admin);
+      ByteArrayOutputStream backup = new ByteArrayOutputStream();
+      api.getCluster().getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+      for (String path :
+          List.of(job, "/snapshots/payroll-v1", "/snapshots/payroll-v2", "/users/ben")) {
+        deleteObject(path);
+      }
+      TestApi.requireBody(api.sendBytes("POST", "/restore", backup.toByteArray(), admin));
+      assertThat(api.getText(job + "/report", reader)).contains("payroll-v1");
+
+      changeReaders("payroll-v1", "remove", admin);
+
+      assertThat(
+              List.of(
+                  api.sendJson("GET", job + "/report", "", reader),
+                  sendCheck("payroll-v2", CONTRACT, reader)))
+          .extracting(HttpResponse::statusCode)
+          .containsExactly(403, 403);
+    } finally {
+      api = original;
+    }
+  }
+
+  @Test
   void omitsTheMetricsOfAFormerReader() throws Exception {
     createSnapshot("metered", 10);
     changeReaders("metered", "add");
@@ -454,9 +529,13 @@ class RowCountChangeTest {
   }
 
   private static void changeReaders(String name, String operation) throws Exception {
+    changeReaders(name, operation, nightly);
+  }
+
+  private static void changeReaders(String name, String operation, String token) throws Exception {
     TestApi.requireBody(
         api.sendJson(
-            "POST", "/snapshots/" + name + "/readers", "{'" + operation + "': ['ben']}", nightly));
+            "POST", "/snapshots/" + name + "/readers", "{'" + operation + "': ['ben']}", token));
   }
 
   private static void deleteObject(String path) throws Exception {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,8 +127,9 @@ public final class BaselineSelector {
         approvals.add(failure.createApproval(lost.id()));
       }
     }
-    List<Member> earlier = listEarlierSnapshots(members, approvals, series.rejectedIds);
+    List<Member> earlier = listEarlierSnapshots(members, approvals, series);
     checkUnambiguous(series.members, earlier.isEmpty());
+    checkRestored(earlier, approvals, series);
     return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series);
   }
 
@@ -164,8 +166,13 @@ public final class BaselineSelector {
     checks.stream()
         .flatMap(job -> Stream.ofNullable(Approval.findApproval(job)))
         .forEach(approvals::add);
+    // A restore can add a deleted snapshot again, whose recorded readers are then outdated.
+    Set<String> existingIds = existing.stream().map(Member::id).collect(Collectors.toSet());
     List<Member> members =
-        Stream.concat(history.deletedSnapshots().stream(), existing.stream())
+        Stream.concat(
+                history.deletedSnapshots().stream()
+                    .filter(each -> !existingIds.contains(each.id())),
+                existing.stream())
             .filter(member -> member.access().owner().equals(current.access().owner()))
             .toList();
     Set<String> rejectedIds =
@@ -227,13 +234,20 @@ public final class BaselineSelector {
             .filter(Outcome::failed)
             .map(Outcome::snapshotId)
             .collect(Collectors.toSet());
-    Set<String> approvedIds =
-        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
-    Predicate<Member> isApproved = member -> approvedIds.contains(member.id());
-    checkRestored(earlier.stream().skip(Math.max(start, 0)).filter(isApproved.negate()), series);
+    Predicate<Member> isApproved = createApprovalFilter(approvals);
     Stream<Member> candidates;
     if (start >= 0) {
-      candidates = earlier.stream().skip(start).filter(isApproved);
+      // A replacement that has displaced every pass of its name inherits the pass.
+      Set<String> correctedNames =
+          series.members.stream()
+              .filter(isApproved)
+              .map(Member::name)
+              .collect(Collectors.toCollection(HashSet::new));
+      earlier.stream().filter(isApproved).map(Member::name).forEach(correctedNames::remove);
+      candidates =
+          earlier.stream()
+              .skip(start)
+              .filter(isApproved.or(member -> correctedNames.contains(member.name())));
     } else {
       // No snapshot had passed the rule when these limits were first used.
       boolean hasOnlyFailures = earlier.stream().map(Member::id).allMatch(failedIds::contains);
@@ -249,24 +263,32 @@ public final class BaselineSelector {
   }
 
   /**
-   * Throws {@code CONFLICT} if the checks of one of {@code members} may be in an unfinished
+   * Throws {@code CONFLICT} if the checks of one of {@code earlier} may be in an unfinished
    * restore. One that release 0.3.0 began does not block the submit.
    */
-  private void checkRestored(Stream<Member> members, Series series) {
+  private void checkRestored(List<Member> earlier, List<Approval> approvals, Series series) {
     String backupId = series.unfinishedRestoreId;
     if (backupId == null) {
       return;
     }
     Set<String> checkedIds =
         series.outcomes.stream().map(Outcome::snapshotId).collect(Collectors.toSet());
-    if (members.anyMatch(
-        member -> member.mayPrecedeUpgrade() && !checkedIds.contains(member.id()))) {
+    if (earlier.stream()
+        .skip(Math.max(findStartIndex(earlier, approvals, series), 0))
+        .filter(createApprovalFilter(approvals).negate())
+        .anyMatch(member -> member.mayPrecedeUpgrade() && !checkedIds.contains(member.id()))) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
           ("row_count_change: the restore of backup %s is unfinished, so checks before '%s' may be"
                   + " missing. Repeat 'backup restore', or pass --previous-snapshot or --previous-rows")
               .formatted(backupId, current.name()));
     }
+  }
+
+  private static Predicate<Member> createApprovalFilter(List<Approval> approvals) {
+    Set<String> approvedIds =
+        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
+    return member -> approvedIds.contains(member.id());
   }
 
   private boolean isApprover(String userName) {
@@ -287,40 +309,66 @@ public final class BaselineSelector {
    * @param members with the latest snapshot of each name last
    */
   private List<Member> listEarlierSnapshots(
-      List<Member> members, List<Approval> approvals, Set<String> rejectedIds) {
+      List<Member> members, List<Approval> approvals, Series series) {
     record Entry(Member member, SeriesName name) {}
-    // A snapshot replaces the deleted one of its name. That one's pass still counts if the new one
-    // is within the limits of it, or has failed any check. Without a version, it succeeds that one.
     boolean hasVersion = !name.version().isEmpty();
-    Set<String> approvedIds =
-        approvals.stream().map(Approval::snapshotId).collect(Collectors.toSet());
     Map<String, Member> membersById = new LinkedHashMap<>();
     Map<String, Member> latestByName = new HashMap<>();
     for (Member member : members) {
       membersById.merge(member.id(), member, Member::mergeReaders);
       latestByName.put(member.name(), member);
     }
-    Predicate<Member> isRetained =
-        member -> {
-          Member latest = Objects.requireNonNull(latestByName.get(member.name()));
-          return latest.id().equals(member.id())
-              || (approvedIds.contains(member.id())
-                  && (rejectedIds.contains(latest.id())
-                      || rule.allowsChange(member.rowCount(), latest.rowCount())));
-        };
-    return membersById.values().stream()
-        .filter(member -> !hasVersion || isRetained.test(member))
-        .map(member -> new Entry(member, SeriesName.parseName(member.name())))
-        .filter(entry -> entry.name.hasSameSeries(name))
-        .filter(entry ->
-            hasVersion
-                ? entry.name.compareVersions(name) < 0
-                : !entry.member.id().equals(current.id()))
-        .sorted(
-            Comparator.comparing(Entry::name, SeriesName::compareVersions)
-                .thenComparingLong(entry -> entry.member.createTimeMillis()))
-        .map(Entry::member)
-        .toList();
+    List<Member> ordered =
+        membersById.values().stream()
+            .map(member -> new Entry(member, SeriesName.parseName(member.name())))
+            .filter(entry -> entry.name.hasSameSeries(name))
+            .filter(entry ->
+                hasVersion
+                    ? entry.name.compareVersions(name) < 0
+                    : !entry.member.id().equals(current.id()))
+            .sorted(
+                Comparator.comparing(Entry::name, SeriesName::compareVersions)
+                    .thenComparingLong(entry -> entry.member.createTimeMillis()))
+            .map(Entry::member)
+            .toList();
+    // A snapshot replaces the deleted one of its name. Without a version, it succeeds that one.
+    if (!hasVersion) {
+      return ordered;
+    }
+    Predicate<Member> isApproved = createApprovalFilter(approvals);
+    List<Member> earlier = new ArrayList<>();
+    for (Member member : ordered) {
+      Member latest = Objects.requireNonNull(latestByName.get(member.name()));
+      if (latest.id().equals(member.id())
+          || (isApproved.test(member)
+              && !isCorrection(member, latest, earlier, approvals, series))) {
+        earlier.add(member);
+      }
+    }
+    return earlier;
+  }
+
+  /**
+   * Returns whether {@code replacement} displaces the pass of {@code replaced}: it is beyond the
+   * limits of that snapshot, has failed no check, and is within the limits of its own baseline.
+   *
+   * @param earlier the series up to {@code replaced}
+   */
+  private boolean isCorrection(
+      Member replaced,
+      Member replacement,
+      List<Member> earlier,
+      List<Approval> approvals,
+      Series series) {
+    if (series.rejectedIds.contains(replacement.id())
+        || rule.allowsChange(replaced.rowCount(), replacement.rowCount())) {
+      return false;
+    }
+    int end = countEarlierVersions(earlier, SeriesName.parseName(replacement.name()));
+    return end == 0
+        || rule.allowsChange(
+            selectSnapshot(earlier.subList(0, end), approvals, series).rowCount(),
+            replacement.rowCount());
   }
 
   /**
@@ -347,8 +395,7 @@ public final class BaselineSelector {
    * limits or a pass of their own, so that their reports are not needed.
    */
   private List<OlderFailure> listOlderFailures(Series series) {
-    List<Member> earlier =
-        listEarlierSnapshots(series.members, series.approvals, series.rejectedIds);
+    List<Member> earlier = listEarlierSnapshots(series.members, series.approvals, series);
     int start = findStartIndex(earlier, series.approvals, series);
     Predicate<OlderFailure> isUnresolved =
         failure -> {

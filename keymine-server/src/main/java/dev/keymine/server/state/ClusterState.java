@@ -294,14 +294,15 @@ public final class ClusterState implements ReplicatedState {
 
   /**
    * Returns who may read the snapshot that {@code job} compares its row count with, or null if it
-   * has recorded none.
+   * has recorded none. If a restore has added a deleted one again, its current readers count.
    */
   public synchronized @Nullable SnapshotAccess findBaselineAccess(JobSubmission job) {
     SnapshotBinding binding = job.baseline() == null ? null : job.baseline().snapshot();
     if (binding == null) {
       return null;
     }
-    SeriesHistory.Member deleted = seriesHistory.findDeletedSnapshot(binding.id());
+    SeriesHistory.Member deleted =
+        findSnapshot(binding) == null ? seriesHistory.findDeletedSnapshot(binding.id()) : null;
     return deleted == null ? getAccess(job, binding) : deleted.access();
   }
 
