@@ -13,3 +13,5 @@
 **Test.** `ProfiledKeysTest.keepsTheKeysOfADeepProfileAfterAShallowOneOfMoreColumns` failed before the fix.
 
 **Cost.** A submission reads several results for a snapshot that has no complete profile of all columns.
+
+**Disproved lead.** The keys of several profiles might have been cut at the limit of 1,000. The driver checks the sum: on real processes, 999 given keys and one profiled key found the reference, and 1,000 and one failed with `limit_exceeded`.

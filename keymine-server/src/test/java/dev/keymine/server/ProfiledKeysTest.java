@@ -62,6 +62,25 @@ class ProfiledKeysTest {
     }
   }
 
+  @Test
+  void failsAQueuedSearchThatTookItsKeysFromAFaultyRelease() throws Exception {
+    try (TestApi api = new ReleaseFixture("queued-foreign-keys").startCoordinator(directory)) {
+      List<String> searches = api.listJobPaths().subList(3, 6);
+      api.getCluster().startWorker("worker-0");
+
+      JsonNode job = api.getJson(searches.getFirst() + "?wait_millis=30000");
+
+      assertThat(job.get("state").asText()).isEqualTo("failed");
+      assertThat(job.get("message").asText()).contains("snapshot 'rates'", "submit");
+      api.awaitCompletion(searches.get(1));
+      api.awaitCompletion(searches.get(2));
+      runJob(api, "rates", "{}");
+      String search = runJob(api, "orders", "{'foreign_keys': {'tables': ['rates']}}");
+      assertThat(api.getText(search + "/report?format=sql", api.getCluster().getAdminToken()))
+          .contains("(\"zone\", \"band\")");
+    }
+  }
+
   private static void createSnapshot(TestApi api, String name, CharSequence rows) throws Exception {
     Path dataRoot = Files.createDirectories(api.getCluster().getDataRoot("worker-0"));
     Files.writeString(dataRoot.resolve(name + ".csv"), rows);

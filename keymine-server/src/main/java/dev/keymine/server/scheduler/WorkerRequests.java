@@ -1,7 +1,10 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.api.JobType;
 import dev.keymine.api.PartialReason;
+import dev.keymine.api.RuleTask;
+import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -26,6 +29,8 @@ import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobExecution;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
+import dev.keymine.server.state.JobTable;
+import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Snapshot;
 import java.lang.System.Logger.Level;
@@ -131,6 +136,7 @@ public final class WorkerRequests {
     JobRecord job = getRunningJob(request.driver());
     driverUploads.recordLocations(job);
     JobSubmission submission = job.submission();
+    checkProfiledKeys(submission);
     JobOptions options = submission.options();
     Snapshot snapshot = state.getSnapshot(submission.snapshotName()).snapshot();
     List<Snapshot> referenced =
@@ -149,6 +155,34 @@ public final class WorkerRequests {
         PreviousSnapshots.listSnapshotIds(state, submission, snapshot),
         /* savesBaseline= */ true,
         referenced);
+  }
+
+  /**
+   * Throws {@code CONFLICT} for a search for foreign keys whose keys a faulty release may have read
+   * from its profiles. The result would have the current version, and so no warning.
+   */
+  private void checkProfiledKeys(JobSubmission submission) {
+    RuleTask task = submission.options().task();
+    RuleTask.Inclusions inclusions = task == null ? null : task.inclusions();
+    if (inclusions == null
+        || !inclusions.search().usesProfiles()
+        || !StoredResult.isFaultyVersion(submission.version())) {
+      return;
+    }
+    List<String> snapshotIds =
+        submission.listSnapshots().stream().map(SnapshotBinding::id).toList();
+    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
+      StoredResult result = job.findFinalResult();
+      if (job.submission().options().getType() == JobType.PROFILE
+          && snapshotIds.contains(job.submission().snapshotId())
+          && result != null
+          && result.findFaultWarning() != null) {
+        throw new KeymineException(
+            ErrorCode.CONFLICT,
+            "A release with known faults queued this search with the keys of its profiles of snapshot '%s', so keys may be missing. Profile that snapshot and submit the search again, or pass --no-profile-keys"
+                .formatted(job.submission().snapshotName()));
+      }
+    }
   }
 
   public Acknowledgement deliverResult(DeliverResult request) {

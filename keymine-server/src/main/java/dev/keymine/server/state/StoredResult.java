@@ -26,15 +26,19 @@ public record StoredResult(
 
   /** Returns a warning if the release that computed this result had faults that made some wrong. */
   public @Nullable String findFaultWarning() {
-    String release = version == null ? null : Version.getRelease(version);
-    if (Version.haveSameSources(version, Version.CURRENT)
-        || (release != null && !FAULTY_RELEASES.contains(release))) {
+    if (!isFaultyVersion(version)) {
       return null;
     }
-    return (release == null ? "A release before 0.3.0" : "Release " + release)
+    return (version == null ? "A release before 0.3.0" : "Release " + Version.getRelease(version))
         + " computed this result, and had faults that could make it wrong."
         + " 'Results to compute again' in the changelog lists the cases."
         + " If one may apply, create the snapshot and submit the job again.";
+  }
+
+  /** {@code version} is null before release 0.3.0. */
+  public static boolean isFaultyVersion(@Nullable String version) {
+    return !Version.haveSameSources(version, Version.CURRENT)
+        && (version == null || FAULTY_RELEASES.contains(Version.getRelease(version)));
   }
 
   /** Returns whether the result depends only on the snapshot and the options. */
