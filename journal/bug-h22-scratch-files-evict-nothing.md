@@ -25,3 +25,5 @@ The limits of a result and of a listing evict when they are reached, but not if 
 ## Cost
 
 A job with large scratch files can evict other snapshots' columns, which their next job encodes again. A result that turns out to fit no disk does so too, since its size is unknown while it grows.
+
+**Test of the remainder.** `FullDiskEvictionTest.evictsIdleCacheForAnUpload` is expected to fail.

@@ -15,3 +15,5 @@ although the procedure restores before the workers start.
 **Tests.** `BackupTest.namesTheUploadsAndUnfinishedJobsThatABackupOmits`, `RecoveryProceduresTest.restoresABackupWithItsUploads`.
 
 **Cost.** Two more fields in the manifest.
+
+**Test of the remainder.** `BackupTest.includesUploadedFiles` is expected to fail.

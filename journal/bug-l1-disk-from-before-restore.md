@@ -51,3 +51,5 @@ formats cover a single coordinator. Both of the tester's scripts passed three ti
 
 The directory has format version 2, which 0.3.0 refuses. After the upgrade, a copy from before it no longer works as an old disk of one coordinator: that
 coordinator exits, and must start empty. If the others restart meanwhile, they wait for it as for one that is down.
+
+**Test of the remainder.** `ClusterIdentityTest.refusesDiskOfEarlierClusterAtTheFirstStartAfterTheUpgrade` is expected to fail.

@@ -14,3 +14,5 @@ makes its check after the read barrier, so that a deposed leader cannot refuse a
 **Cost.** A script that names a revoked reader for each new snapshot exits with 2.
 
 **Limits.** Existing snapshots keep such readers. A revoked name also stays a reader, because revoking and adding a user is how a token is replaced.
+
+**Test of the remainder.** `UserIsolationTest.grantsNothingToANewUserWithTheNameOfARevokedReader` is expected to fail.

@@ -18,3 +18,5 @@ Three cases of `UnfinishedRestoreTest` failed before. On real processes (one run
 
 If that restore cannot be repeated, such a series needs one pass with `--previous-snapshot`. A missing check is not noticed if another check of its snapshot was restored,
 and a series of which no snapshot was restored starts again, with `SKIPPED`.
+
+**Test of the remainder.** `UnfinishedRestoreTest.refusesASeriesOfWhichOnlyAnotherCheckIsRestored` is expected to fail.

@@ -14,3 +14,5 @@ backup, which those who write to a pipe may lack. The tester's script used a pip
 **Tests.** `ScriptedCoordinatorTest.startsABackupAgainAfterItsDownloadWasCut` failed before.
 
 **Cost.** The new leader verifies the results twice: for the attempt to resume, and for the new backup.
+
+**Test of the remainder.** `ScriptedCoordinatorTest.startsABackupIntoAPipeAgainAfterItsDownloadWasCut` is expected to fail.

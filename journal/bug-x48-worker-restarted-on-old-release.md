@@ -13,3 +13,5 @@
 **Remainder.** A tester of this fix still got the refusal for under a second, until the leader had declared the worker dead. A repeated request succeeds. No fix was tried.
 
 **Cost.** One more round trip for each request to a dead worker. `cluster workers` still lists a dead worker with the version that it last reported.
+
+**Test of the remainder.** `WorkerDirectoryTest.treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce` is expected to fail.

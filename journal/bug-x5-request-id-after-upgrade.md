@@ -16,3 +16,5 @@ mapper reads fields. A listing without `--nulls` gained the flag `refusesNullKey
 **Test.** `StoredRequestIdTest` repeats requests on backups that 0.2.0 and 0.3.0 wrote. The two cases of 0.2.0 failed. A new input option that changes the digest will fail it too.
 
 **Cost.** None.
+
+**Test of the remainder.** `StoredRequestIdTest.repeatsTheCreationOfASnapshotOfTheFirstRelease` is expected to fail.

@@ -13,3 +13,5 @@
 **Test.** `BackupTest.refusesANewSnapshotUntilARestoreHasFinished`.
 
 **Cost.** The refusal comes after the scan.
+
+**Test of the remainder.** `ClusterStateTest.restoresASnapshotWhoseNameAConcurrentCreationUses` is expected to fail.

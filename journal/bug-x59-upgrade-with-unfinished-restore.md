@@ -14,3 +14,5 @@ So that L9 does not return, a backup's manifest names the unfinished restore, an
 **Tests.** `ClusterStateTest.blocksNothingForARestoreThatAnEarlierReleaseBegan` and `BackupFileTest.keepsTheBackupWhoseRestoreIsUnfinished` failed before. The tester's script passes (one run).
 
 **Cost.** If 0.3.0 began the restore, `row_count_change` needs a refusal of its own ([W63](bug-w63-check-during-restore.md)). The repetition still fails once a name of the backup is taken.
+
+**Test of the remainder.** `UnfinishedRestoreTest.refusesASeriesOfWhichNothingIsRestored` is expected to fail.

@@ -15,3 +15,5 @@ answers "restored before; nothing changes", as the repetition after a lost respo
 **Test.** `BackupTest.restoresABackupAgainIntoAnEmptiedCluster`.
 
 **Cost.** None known.
+
+**Test of the remainder.** `BackupTest.restoresABackupAgainIntoAPartlyEmptiedCluster` is expected to fail.

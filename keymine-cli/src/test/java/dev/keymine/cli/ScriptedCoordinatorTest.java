@@ -125,18 +125,29 @@ class ScriptedCoordinatorTest {
   @Test
   void startsABackupAgainAfterItsDownloadWasCut() throws IOException {
     byte[] laterBackup = createBackup(2);
-    startCoordinator(
-        "coordinator-0",
-        exchange -> {
-          if (requestCount.incrementAndGet() == 1) {
-            sendFirstHalf(exchange, createBackup(1));
-            throw new IOException("The server closes the connection after this exception");
-          } else {
-            sendResponse(exchange, 200, laterBackup);
-          }
-        });
+    startCoordinatorWithCutDownload(laterBackup);
 
     assertBackupEquals(laterBackup);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X27", message = "the resumed download differs")
+  void startsABackupIntoAPipeAgainAfterItsDownloadWasCut() throws Exception {
+    byte[] laterBackup = createBackup(2);
+    startCoordinatorWithCutDownload(laterBackup);
+    Path pipe = directory.resolve("pipe");
+    Path file = directory.resolve("backup.zip");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process reader =
+        new ProcessBuilder("cat", pipe.toString()).redirectOutput(file.toFile()).start();
+    try {
+      runCommand("backup", "create", pipe).assertSuccess();
+
+      assertThat(reader.waitFor()).isZero();
+      assertThat(file).hasBinaryContent(laterBackup);
+    } finally {
+      reader.destroy();
+    }
   }
 
   @Test
@@ -160,6 +171,19 @@ class ScriptedCoordinatorTest {
     Path file = directory.resolve("backup.zip");
     runCommand("backup", "create", file).assertSuccess();
     assertThat(file).hasBinaryContent(expected);
+  }
+
+  private void startCoordinatorWithCutDownload(byte[] laterBackup) throws IOException {
+    startCoordinator(
+        "coordinator-0",
+        exchange -> {
+          if (requestCount.incrementAndGet() == 1) {
+            sendFirstHalf(exchange, createBackup(1));
+            throw new IOException("The server closes the connection after this exception");
+          } else {
+            sendResponse(exchange, 200, laterBackup);
+          }
+        });
   }
 
   private void startCoordinator(String id, HttpHandler handler) throws IOException {

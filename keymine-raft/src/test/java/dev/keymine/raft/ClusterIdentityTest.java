@@ -4,11 +4,13 @@ import static dev.keymine.raft.TestCluster.assertFailsWith;
 import static dev.keymine.testsupport.Conditions.pollCondition;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
 import dev.keymine.raft.peer.MemberMessages.GetStatus;
 import dev.keymine.testsupport.ExpectedFailure;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +71,28 @@ class ClusterIdentityTest {
       cluster.stop(id);
       cluster.wipeDisk(id);
       assertState(cluster, expectedValues);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "L1", message = "the member file of the earlier cluster")
+  void refusesDiskOfEarlierClusterAtTheFirstStartAfterTheUpgrade() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      replaceCluster(cluster, List.of("member-2"));
+      cluster.stop(cluster.getMemberIds());
+      cluster.restoreDisk("member-2");
+      for (String id : cluster.getMemberIds()) {
+        cluster.convertToFirstFormat(id);
+      }
+      cluster.getMemberIds().forEach(cluster::start);
+      // Whether that member then catches up depends on which log wins the election.
+      File file = cluster.getDirectory("member-2").resolve("member").toFile();
+      waitUntil(() ->
+          cluster.getStore("member-2").getFailure().isDone()
+              || contentOf(file).contains(" cluster="));
+      assertThat(contentOf(file))
+          .as("the member file of the earlier cluster")
+          .doesNotContain(" cluster=");
     }
   }
 

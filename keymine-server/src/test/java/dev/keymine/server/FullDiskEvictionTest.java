@@ -1,17 +1,27 @@
 package dev.keymine.server;
 
+import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keymine.api.cluster.User;
+import dev.keymine.api.snapshot.UploadRequest;
+import dev.keymine.server.service.ClusterService;
+import dev.keymine.storage.spi.InputOptions;
+import dev.keymine.testsupport.ExpectedFailure;
 import dev.keymine.testsupport.SmallDisk;
+import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +35,16 @@ class FullDiskEvictionTest {
   @ValueSource(classes = {Listing.class, Join.class, LargeResult.class, OversizedListing.class})
   void evictsIdleCacheForAJobThatThenFits(Class<?> mainClass, @TempDir Path directory)
       throws Exception {
+    runOnSmallDisk(mainClass, directory);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H22", message = "bytes of free disk space")
+  void evictsIdleCacheForAnUpload(@TempDir Path directory) throws Exception {
+    runOnSmallDisk(Upload.class, directory);
+  }
+
+  private static void runOnSmallDisk(Class<?> mainClass, Path directory) throws Exception {
     Path disk = Files.createDirectory(directory.resolve("disk"));
     Files.createSymbolicLink(
         Files.createDirectory(directory.resolve("state")).resolve(WORKER_ID), disk);
@@ -90,6 +110,43 @@ class FullDiskEvictionTest {
     }
   }
 
+  /** Its 4 MB are less than the idle cache. */
+  static final class Upload {
+    private Upload() {}
+
+    public static void main(String[] arguments) throws Exception {
+      Path disk = Path.of(arguments[0]);
+      byte[] content = ("id\n" + "1\n".repeat(2_000_000)).getBytes(StandardCharsets.UTF_8);
+      UploadRequest request =
+          new UploadRequest(
+              "rows",
+              "rows.csv",
+              content.length,
+              UploadRequest.DEFAULT_LIFETIME.toMillis(),
+              InputOptions.DEFAULT,
+              List.of(),
+              null);
+      int exitStatus = 1;
+      try (TestApi api = new TestApi(new TestCluster(disk.getParent(), 1, 1))) {
+        fillCache(api, disk);
+        fillDisk(disk);
+        ClusterService service = api.getCluster().getLeader();
+        waitUntil(() -> service.listWorkers().getFirst().report().diskFreeBytes() < content.length);
+
+        service.uploadFile(User.ADMIN, request, new ByteArrayInputStream(content), () -> false);
+        exitStatus = 0;
+      } catch (AssertionError | Exception e) {
+        System.getLogger("test").log(System.Logger.Level.ERROR, "The case failed", e);
+      }
+      System.exit(exitStatus);
+    }
+  }
+
+  private static void fillDisk(Path disk) {
+    assertThatIOException()
+        .isThrownBy(() -> Files.write(disk.resolve("filler"), new byte[DISK_MEBIBYTES << 20]));
+  }
+
   private static void runOnFullDisk(Path disk, String table, String options, String expectedOutcome)
       throws Exception {
     int exitStatus = 1;
@@ -97,8 +154,7 @@ class FullDiskEvictionTest {
       fillCache(api, disk);
       createSnapshot(api, "active", table);
       assertThat(runJob(api, "active", "{'max_lhs': 1}")).isIn("complete null", "partial max_lhs");
-      assertThatIOException()
-          .isThrownBy(() -> Files.write(disk.resolve("filler"), new byte[DISK_MEBIBYTES << 20]));
+      fillDisk(disk);
       long cachedBytes = measureCachedBytes(disk);
 
       assertThat(runJob(api, "active", options)).isEqualTo(expectedOutcome);

@@ -2,9 +2,11 @@ package dev.keymine.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,22 @@ class StoredRequestIdTest {
     assertThat(api.listJobPaths()).containsExactly(path);
     assertThat(api.sendJson("POST", "/jobs", body.formatted("id"), token).statusCode())
         .isEqualTo(409);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X5", message = "Snapshot 'orders' already exists")
+  void repeatsTheCreationOfASnapshotOfTheFirstRelease() throws Exception {
+    api = new ReleaseFixture("request-id-of-first-release").startCoordinator(directory);
+    api.getCluster().startWorker("worker-0");
+    api.getCluster().waitForLiveWorkers(1);
+    String body =
+        "{'name': 'orders', 'path': 'orders.csv', 'expect_shards': 1, 'request_id': 'snapshot'}";
+
+    String response =
+        TestApi.requireBody(
+            api.sendJson("POST", "/snapshots", body, api.getCluster().getAdminToken()));
+
+    assertThat(TestApi.MAPPER.readTree(response)).isEqualTo(api.getJson("/snapshots/orders"));
   }
 
   private void restoreBackup(String release) throws Exception {

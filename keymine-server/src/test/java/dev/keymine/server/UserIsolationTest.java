@@ -2,6 +2,7 @@ package dev.keymine.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -130,6 +131,22 @@ class UserIsolationTest {
     TestApi.requireBody(api.sendJson("DELETE", "/users/fay", "", api.getCluster().getAdminToken()));
     assertThat(TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly)))
         .contains(snapshotId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "S6", message = "the status for the new user")
+  void grantsNothingToANewUserWithTheNameOfARevokedReader() throws Exception {
+    writeFile("reviews/0.csv", "grade\n1\n");
+    addUser("{'name': 'gil'}");
+    String body = "{'name': 'reviews', 'path': 'reviews', 'expect_shards': 1, 'readers': ['gil']}";
+    TestApi.requireBody(api.sendJson("POST", "/snapshots", body, nightly));
+    TestApi.requireBody(api.sendJson("DELETE", "/users/gil", "", api.getCluster().getAdminToken()));
+
+    String token = addUser("{'name': 'gil'}");
+
+    assertThat(api.sendJson("GET", "/snapshots/reviews", "", token).statusCode())
+        .as("the status for the new user")
+        .isEqualTo(403);
   }
 
   @Test

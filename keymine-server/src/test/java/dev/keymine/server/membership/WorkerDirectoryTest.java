@@ -3,11 +3,17 @@ package dev.keymine.server.membership;
 import static dev.keymine.server.Fixtures.createWorker;
 import static dev.keymine.testsupport.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keymine.api.JobOptions;
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
+import dev.keymine.rpc.Request;
+import dev.keymine.rpc.Transport;
 import dev.keymine.server.Fixtures;
 import dev.keymine.server.membership.WorkerDirectory.Liveness;
 import dev.keymine.server.protocol.Heartbeat;
+import dev.keymine.server.protocol.IdentifyWorker;
 import dev.keymine.server.protocol.MembershipDelta;
 import dev.keymine.server.protocol.MembershipVersion;
 import dev.keymine.server.protocol.WorkerRegistration;
@@ -16,7 +22,9 @@ import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
 import dev.keymine.server.state.WorkerRecord;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -72,6 +80,27 @@ class WorkerDirectoryTest {
     assertThat(directory.listUnreachableShards(snapshot)).containsExactly("s0");
     sendHeartbeat(directory, 0, null);
     assertThat(directory.findShardWorkers(snapshot)).containsExactly("worker-0");
+  }
+
+  /** An old release has started at the worker's address, and its last heartbeat is not overdue. */
+  @Test
+  @ExpectedFailure(bug = "X48", message = "defines IdentifyWorker differently")
+  void treatsAWorkerThatRestartedOnAnOldReleaseAsDownAtOnce() {
+    WorkerDirectory directory = new WorkerDirectory("cluster", 1, List.of(), _ -> false, () -> {});
+    sendHeartbeat(directory, 0, null);
+    Transport outdated =
+        new Transport() {
+          @Override
+          public <R> CompletableFuture<R> send(String nodeId, Request<R> request) {
+            return CompletableFuture.failedFuture(
+                new KeymineException(
+                    ErrorCode.INVALID_ARGUMENT, "The sender defines IdentifyWorker differently"));
+          }
+        };
+
+    assertThatThrownBy(() ->
+            new VersionCheckedTransport(outdated, directory).call("worker-0", new IdentifyWorker()))
+        .hasMessageContaining("worker-0 is down");
   }
 
   /** Sends the heartbeat of a worker that receives replies, and ends its long poll early. */

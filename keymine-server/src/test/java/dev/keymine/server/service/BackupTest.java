@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -304,6 +305,37 @@ class BackupTest {
     assertThat(catchThrowable(() -> target.getLeader().authenticate(token)))
         .as("the revoked token is refused")
         .isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X69", message = "the restored snapshots")
+  void restoresABackupAgainIntoAPartlyEmptiedCluster() throws IOException {
+    byte[] backup = createBackup(source);
+    restoreBackup(backup);
+    target.getLeader().deleteSnapshot(User.ADMIN, "third", null);
+
+    restoreBackup(backup);
+
+    assertThat(target.getLeader().listSnapshots(User.ADMIN))
+        .extracting(view -> view.snapshot().name())
+        .as("the restored snapshots")
+        .containsExactly("first", "second", "third");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K22", message = "the entries of the backup")
+  void includesUploadedFiles() throws IOException {
+    List<String> entryNames = new ArrayList<>();
+    try (ZipInputStream archive =
+        new ZipInputStream(new ByteArrayInputStream(createBackup(source)))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        entryNames.add(entry.getName());
+      }
+    }
+
+    assertThat(entryNames)
+        .as("the entries of the backup")
+        .anyMatch(name -> name.endsWith("first.csv"));
   }
 
   /** Returns the job's id. The random column names exceed every buffer of a backup. */

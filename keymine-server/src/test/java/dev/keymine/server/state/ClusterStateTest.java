@@ -22,6 +22,7 @@ import dev.keymine.server.state.JobExecution.WithdrawalCause;
 import dev.keymine.storage.spi.Shard;
 import dev.keymine.storage.spi.ShardLocation;
 import dev.keymine.storage.spi.Snapshot;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +51,28 @@ class ClusterStateTest {
   @BeforeEach
   void addSnapshot() {
     apply(createAddSnapshot());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X54", message = "Snapshot 'orders' already exists")
+  void restoresASnapshotWhoseNameAConcurrentCreationUses() {
+    apply(new Command.DeleteSnapshot(User.ADMIN, "orders"));
+    SnapshotRecord created =
+        new SnapshotRecord(new SnapshotView(SNAPSHOT, "ben", List.of(), 0), "concurrent");
+    // The restore begins between the admission of the snapshot and its command.
+    var _ =
+        new StateQuota(state, Integer.MAX_VALUE)
+            .admitSnapshot(
+                created,
+                () -> {
+                  apply(new Command.BeginRestore("backup-1"));
+                  state.applyCommand(StateCodec.encodeValue(new Command.AddSnapshot(created)));
+                  return "";
+                });
+
+    apply(createAddSnapshot());
+
+    assertThat(state.getSnapshot("orders").owner()).isEqualTo("ana");
   }
 
   @Test

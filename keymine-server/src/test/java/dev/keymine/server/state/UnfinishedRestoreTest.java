@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.server.state.SeriesSimulator.Check;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,26 @@ class UnfinishedRestoreTest {
     series.createSnapshot(3, 500, CURRENT_SHAPES);
 
     assertThat(series.runCheck(THIRD_CHECK)).startsWith("PASSED against orders-v2");
+  }
+
+  /** The restore has yet to add the check in which version 2 passed the limit of 10%. */
+  @Test
+  @ExpectedFailure(bug = "W63", message = "PASSED against orders-v1")
+  void refusesASeriesOfWhichOnlyAnotherCheckIsRestored() {
+    createOlderSnapshots();
+    series.runOlderCheck(Check.create(OWNER, 1, "10%").withPrevious(null, 500L));
+    series.runOlderCheck(Check.create(OWNER, 2, "10%").withPrevious(null, 5_000L));
+
+    assertThat(series.runCheck(THIRD_CHECK)).doesNotStartWith("PASSED");
+  }
+
+  /** The restore has yet to add the earlier versions. */
+  @Test
+  @ExpectedFailure(bug = "X59", message = "SKIPPED against null")
+  void refusesASeriesOfWhichNothingIsRestored() {
+    series.createSnapshot(3, 500, CURRENT_SHAPES);
+
+    assertThat(series.runCheck(THIRD_CHECK)).startsWith("CONFLICT");
   }
 
   private void createOlderSnapshots() {
