@@ -33,16 +33,25 @@ final class ScanStore implements JobRegistry.Resource {
     final Map<Integer, Long> valueRowCounts = new ConcurrentHashMap<>();
     final Map<Integer, Long> nullRowCounts = new ConcurrentHashMap<>();
 
-    void addRun(int keyIndex, long rowCount, long nullCount, byte[] records) {
+    /** Returns the offset of {@code records} in the file, unless they are empty. */
+    long addRun(int keyIndex, long rowCount, long nullCount, byte[] records) {
+      long offset = 0;
       try {
         if (records.length > 0) {
-          runs.add(new Run(file.appendBytes(records), records.length));
+          offset = file.appendBytes(records);
+          runs.add(new Run(offset, records.length));
         }
       } catch (IOException e) {
         throw createWriteError(e);
       }
       valueRowCounts.merge(keyIndex, rowCount, Long::sum);
       nullRowCounts.merge(keyIndex, nullCount, Long::sum);
+      return offset;
+    }
+
+    /** Reads a part of a run, and fails as {@link #readRun} does. */
+    ByteSlice readBytes(Run range) {
+      return readRun(range);
     }
 
     /** Throws {@code STATE_LOST} unless the runs of each key account for {@code rowCount} rows. */

@@ -27,6 +27,7 @@ final class ValueCombiner {
   private final IdentityHashMap<KeyGroup, Counts> countsByGroup = new IdentityHashMap<>();
   private final int[] hashes = new int[KeyReader.BLOCK_ROW_COUNT];
   private final int[] indexes = new int[KeyReader.BLOCK_ROW_COUNT];
+  private final LongValueIndex longValues;
   private byte[] records = {};
   private long usedBytes;
 
@@ -45,6 +46,7 @@ final class ValueCombiner {
     this.shard = shard;
     this.hasher = hasher;
     this.maxBytes = maxBytes;
+    longValues = new LongValueIndex(shard, hasher, maxBytes / 2);
   }
 
   /**
@@ -64,8 +66,8 @@ final class ValueCombiner {
     for (int i = 0; i < rowCount; i++) {
       counts.rowCounts[indexes[i]]++;
     }
-    if (usedBytes > maxBytes) {
-      flushRuns();
+    if (usedBytes + longValues.getSizeBytes() > maxBytes) {
+      flushTables();
     } else if (endsBlock
         && (table.getSize() >= MAX_RUN_VALUE_COUNT
             || table.getEntries().getDataBytes() >= MAX_RUN_BYTES)) {
@@ -74,6 +76,11 @@ final class ValueCombiner {
   }
 
   void flushRuns() {
+    flushTables();
+    longValues.flushRows();
+  }
+
+  private void flushTables() {
     List.copyOf(countsByGroup.keySet()).forEach(this::flushRun);
   }
 
@@ -97,16 +104,29 @@ final class ValueCombiner {
       records = new byte[capacityBytes + capacityBytes / 8];
     }
     ByteCursor output = new ByteCursor(records, 0);
+    // The end of each value's record, or 0 if it has none.
+    int[] recordEnds = new int[entries.getCount()];
     long rowCount = 0;
     long nullCount = 0;
     for (int index = 0; index < entries.getCount(); index++) {
       if (values.lengths()[index] < 0) {
         nullCount += rowCounts[index];
-      } else {
+      } else if (!longValues.tryAddRows(keyIndex, values, index, rowCounts[index])) {
         ValueRecords.writeRecord(keyIndex, rowCounts[index], values, index, output);
+        recordEnds[index] = output.position;
         rowCount += rowCounts[index];
       }
     }
-    shard.addRun(keyIndex, rowCount, nullCount, Arrays.copyOf(records, output.position));
+    long offset =
+        shard.addRun(keyIndex, rowCount, nullCount, Arrays.copyOf(records, output.position));
+    for (int index = 0; index < recordEnds.length; index++) {
+      if (recordEnds[index] > 0) {
+        longValues.addValue(
+            keyIndex, values, index, offset + recordEnds[index] - values.lengths()[index]);
+      }
+    }
+    if (longValues.isFull()) {
+      longValues.flushRows();
+    }
   }
 }

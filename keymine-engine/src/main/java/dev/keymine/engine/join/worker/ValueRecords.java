@@ -34,11 +34,15 @@ final class ValueRecords {
   static void writeRecord(
       int keyIndex, long rowCount, ColumnValues.Bytes values, int valueIndex, ByteCursor output) {
     int length = values.lengths()[valueIndex];
-    output.writeVarint(keyIndex);
-    output.writeVarint(rowCount);
-    output.writeVarint(length);
+    writeHeader(keyIndex, rowCount, length, output);
     Words.copy(values.data(), values.starts()[valueIndex], output.data, output.position, length);
     output.position += length;
+  }
+
+  static void writeHeader(int keyIndex, long rowCount, int valueLength, ByteCursor output) {
+    output.writeVarint(keyIndex);
+    output.writeVarint(rowCount);
+    output.writeVarint(valueLength);
   }
 
   /** Replaces the records with a copy of those in {@code slices}. */
