@@ -3,6 +3,7 @@ package dev.keymine.engine.join.driver;
 import dev.keymine.engine.driver.ClusterSession;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.parquet.ValueType;
 import dev.keymine.storage.spi.Snapshot;
@@ -19,7 +20,7 @@ final class ColumnOverlaps {
 
   private final List<CountOverlaps.KeyCounts> counts;
 
-  ColumnOverlaps(ClusterSession session, List<Snapshot> tables) {
+  ColumnOverlaps(ClusterSession session, List<Snapshot> tables, MemoryAccount memory) {
     for (Snapshot table : tables) {
       List<SearchedColumn> columns = new ArrayList<>();
       for (int index = 0; index < table.schema().columns().size(); index++) {
@@ -52,27 +53,7 @@ final class ColumnOverlaps {
         }
       }
     }
-    counts = countOverlaps(session, tables, keys);
-  }
-
-  /** Shuffles {@code keys}, and returns the counts of each. */
-  static List<CountOverlaps.KeyCounts> countOverlaps(
-      ClusterSession session, List<Snapshot> tables, List<JoinKey> keys) {
-    if (keys.isEmpty()) {
-      return List.of();
-    }
-    ValueShuffle shuffle = new ValueShuffle(session, tables, keys);
-    List<CountOverlaps.KeyCounts> counts =
-        shuffle
-            .reduceValues(
-                values -> new CountOverlaps(session.tag, values),
-                CountOverlaps.Reply.createEmpty(keys.size()),
-                CountOverlaps.Reply::merge)
-            .keys();
-    for (int key = 0; key < keys.size(); key++) {
-      shuffle.checkRowCount(key, counts.get(key).rowCount());
-    }
-    return counts;
+    counts = OverlapCollector.countOverlaps(session, tables, keys, memory);
   }
 
   Stream<SearchedColumn> streamColumns() {

@@ -12,6 +12,7 @@ import dev.keymine.engine.driver.FileLocator;
 import dev.keymine.engine.driver.ShapeCollector;
 import dev.keymine.engine.join.protocol.CountOverlaps;
 import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.engine.runtime.MemoryAccount;
 import dev.keymine.lattice.ColumnShape;
 import dev.keymine.storage.expression.ValueDomain;
 import dev.keymine.storage.spi.Snapshot;
@@ -74,7 +75,12 @@ public final class ForeignKeyFinder {
   }
 
   public ForeignKeyReport findInclusions() {
-    ColumnOverlaps overlaps = new ColumnOverlaps(session, tables);
+    try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
+      return findInclusions(new ColumnOverlaps(session, tables, memory));
+    }
+  }
+
+  private ForeignKeyReport findInclusions(ColumnOverlaps overlaps) {
     List<Overlap> inclusions = new ArrayList<>();
     for (SearchedColumn referenced : overlaps.streamColumns().toList()) {
       for (int table = 0; table < tables.size(); table++) {
@@ -155,7 +161,10 @@ public final class ForeignKeyFinder {
                 Stream.of(pair.createKey(pair.columns), pair.createKey(pair.referencedColumns)))
             .distinct()
             .toList();
-    List<CountOverlaps.KeyCounts> counts = ColumnOverlaps.countOverlaps(session, tables, keys);
+    List<CountOverlaps.KeyCounts> counts;
+    try (MemoryAccount memory = new MemoryAccount(session.context.getMemory(session.tag))) {
+      counts = OverlapCollector.countOverlaps(session, tables, keys, memory);
+    }
     List<Overlap> overlaps = new ArrayList<>();
     for (TuplePair pair : pairs) {
       CountOverlaps.KeyCounts own = counts.get(keys.indexOf(pair.createKey(pair.columns)));

@@ -34,9 +34,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -97,6 +99,11 @@ final class ValueShuffle {
    * possibly in several waves, so it must apply a wave's outcome only after its last request.
    */
   void shuffleValues(Consumer<Wave> reduce) {
+    shuffleValues(() -> Integer.MAX_VALUE, reduce);
+  }
+
+  /** The same; {@code getMaxReducerCount} is called after the files have been read. */
+  void shuffleValues(IntSupplier getMaxReducerCount, Consumer<Wave> reduce) {
     Set<String> senderIds = ConcurrentHashMap.newKeySet();
     Thread renewal = session.leases.startRenewing(senderIds);
     try {
@@ -112,7 +119,10 @@ final class ValueShuffle {
       session.table.awaitEncoding();
       double totalBytes = (double) sumReceipts(CombineValues.Reply::recordBytes);
       Shuffler shuffler = new Shuffler(session, () -> {});
-      int reducerCount = shuffler.chooseReducerCount(totalBytes / TYPICAL_RECORD_BYTES, totalBytes);
+      int reducerCount =
+          Math.min(
+              getMaxReducerCount.getAsInt(),
+              shuffler.chooseReducerCount(totalBytes / TYPICAL_RECORD_BYTES, totalBytes));
       // A heavy value has few records, so the buckets have equal sizes.
       double[] bucketBytes = new double[shuffler.chooseBucketCount(totalBytes, reducerCount)];
       Arrays.fill(bucketBytes, totalBytes / bucketBytes.length);
@@ -149,6 +159,13 @@ final class ValueShuffle {
   /** Returns, after the shuffle, the rows that the condition of a key selects. */
   long countSelectedRows(int keyIndex) {
     return sumReceipts(receipt -> receipt.selectedRowCounts()[keyIndex]);
+  }
+
+  /** Returns, after the files have been read, the number of keys that have a value. */
+  long countNonEmptyKeys() {
+    return IntStream.range(0, keys.size())
+        .filter(key -> sumReceipts(receipt -> receipt.valueRowCounts()[key]) > 0)
+        .count();
   }
 
   /** Throws unless the reducers have counted as many rows of a key as the senders have. */

@@ -1,14 +1,36 @@
 package dev.keymine.engine.join.protocol;
 
+import dev.keymine.common.ErrorCode;
+import dev.keymine.common.KeymineException;
 import dev.keymine.engine.job.JobTag;
 import dev.keymine.rpc.Request;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Makes a reducer count the values that each key shares with each other key. */
-public record CountOverlaps(JobTag tag, ReceivedValues values)
+/**
+ * Makes a reducer count the values that each key shares with each other key.
+ *
+ * @param maxMatchBytes the limit of {@link Reply#countMatchBytes}
+ */
+public record CountOverlaps(JobTag tag, ReceivedValues values, long maxMatchBytes)
     implements Request<CountOverlaps.Reply> {
+  /** Returns the size of the match counts if {@code matchedKeyCount} keys have a match. */
+  public static long computeMatchBytes(long matchedKeyCount, int keyCount) {
+    return 2L * Long.BYTES * matchedKeyCount * keyCount;
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} if {@code matchBytes} exceeds {@code maxMatchBytes}. */
+  public static void checkMatchBytes(long matchBytes, long maxMatchBytes) {
+    if (matchBytes > maxMatchBytes) {
+      throw new KeymineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The counts of the pairs of columns with common values exceed maxMatchBytes=%d, a quarter of the smallest worker's memory; search fewer tables together, or use a larger heap"
+              .formatted(maxMatchBytes));
+    }
+  }
+
   /** The counts of each key. */
   public record Reply(List<KeyCounts> keys) {
     public static Reply createEmpty(int keyCount) {
@@ -18,6 +40,12 @@ public record CountOverlaps(JobTag tag, ReceivedValues values)
               new KeyCounts(0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE, new long[0], new long[0])));
     }
 
+    public long countMatchBytes() {
+      return computeMatchBytes(
+          keys.stream().filter(key -> key.matchedRowCounts.length > 0).count(), keys.size());
+    }
+
+    /** Overwrites the arrays of this reply. The result may share arrays with both replies. */
     public Reply merge(Reply other) {
       return new Reply(
           IntStream.range(0, keys.size())
@@ -61,7 +89,8 @@ public record CountOverlaps(JobTag tag, ReceivedValues values)
       if (first.length == 0 || second.length == 0) {
         return first.length == 0 ? second : first;
       }
-      return IntStream.range(0, first.length).mapToLong(i -> first[i] + second[i]).toArray();
+      Arrays.setAll(first, i -> first[i] + second[i]);
+      return first;
     }
   }
 }

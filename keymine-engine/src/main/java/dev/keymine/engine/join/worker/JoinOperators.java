@@ -26,8 +26,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The worker's side of joins. */
 public record JoinOperators(WorkerContext context) {
@@ -141,12 +143,29 @@ public record JoinOperators(WorkerContext context) {
   }
 
   private CountOverlaps.Reply countOverlaps(CountOverlaps request) {
+    int keyCount = request.values().keyCount();
+    // Threads share their match counts unless each can have its own.
+    int copyCount =
+        Math.clamp(
+            request.maxMatchBytes() / CountOverlaps.computeMatchBytes(keyCount, keyCount),
+            1,
+            context.config().threadCount());
     try (MemoryAccount memory = new MemoryAccount(context.getMemory(request.tag()))) {
-      return new ValueGrouper(context, request.tag(), request.values())
-          .groupValues(() -> new OverlapCounter(request.values().keyCount(), memory)).stream()
-              .map(OverlapCounter::getCounts)
-              .reduce(CountOverlaps.Reply::merge)
-              .orElseThrow();
+      List<MatchCounts> matches =
+          Stream.generate(() -> new MatchCounts(keyCount, request.maxMatchBytes(), memory))
+              .limit(copyCount)
+              .toList();
+      AtomicInteger counterCount = new AtomicInteger();
+      List<OverlapCounter> counters =
+          new ValueGrouper(context, request.tag(), request.values())
+              .groupValues(() ->
+                  new OverlapCounter(
+                      keyCount, matches.get(counterCount.getAndIncrement() % copyCount)));
+      return Stream.concat(
+              counters.stream().map(OverlapCounter::getCounts),
+              matches.stream().map(MatchCounts::getCounts))
+          .reduce(CountOverlaps.Reply::merge)
+          .orElseThrow();
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.keymine.engine.join.worker;
 
 import dev.keymine.engine.join.protocol.CountOverlaps;
-import dev.keymine.engine.runtime.MemoryAccount;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -11,7 +10,7 @@ final class OverlapCounter implements Consumer<ValueGroup> {
   private static final int MAX_DIGIT_COUNT = 18;
 
   private final Key[] keys;
-  private final MemoryAccount memory;
+  private final MatchCounts matches;
 
   private static final class Key {
     long rowCount;
@@ -19,12 +18,10 @@ final class OverlapCounter implements Consumer<ValueGroup> {
     long integerCount;
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    long[] matchedRowCounts = {};
-    long[] matchedValueCounts = {};
   }
 
-  OverlapCounter(int keyCount, MemoryAccount memory) {
-    this.memory = memory;
+  OverlapCounter(int keyCount, MatchCounts matches) {
+    this.matches = matches;
     keys = Stream.generate(Key::new).limit(keyCount).toArray(Key[]::new);
   }
 
@@ -42,20 +39,8 @@ final class OverlapCounter implements Consumer<ValueGroup> {
         key.maximum = Math.max(key.maximum, integer);
       }
       if (group.keyCount > 1) {
-        addMatches(key, rowCount, group);
+        matches.addMatches(group.keyIndexes[i], group);
       }
-    }
-  }
-
-  private void addMatches(Key key, long rowCount, ValueGroup group) {
-    if (key.matchedRowCounts.length == 0) {
-      memory.reserve(2L * Long.BYTES * keys.length);
-      key.matchedRowCounts = new long[keys.length];
-      key.matchedValueCounts = new long[keys.length];
-    }
-    for (int i = 0; i < group.keyCount; i++) {
-      key.matchedRowCounts[group.keyIndexes[i]] += rowCount;
-      key.matchedValueCounts[group.keyIndexes[i]]++;
     }
   }
 
@@ -75,6 +60,7 @@ final class OverlapCounter implements Consumer<ValueGroup> {
     return signLength == 0 ? value : -value;
   }
 
+  /** Returns the counts without those of {@link #matches}, which other threads may share. */
   CountOverlaps.Reply getCounts() {
     return new CountOverlaps.Reply(
         Stream.of(keys)
@@ -85,8 +71,8 @@ final class OverlapCounter implements Consumer<ValueGroup> {
                     key.integerCount,
                     key.minimum,
                     key.maximum,
-                    key.matchedRowCounts,
-                    key.matchedValueCounts))
+                    new long[0],
+                    new long[0]))
             .toList());
   }
 }

@@ -1,0 +1,79 @@
+package dev.keymine.engine.join.driver;
+
+import dev.keymine.engine.driver.ClusterSession;
+import dev.keymine.engine.join.protocol.CountOverlaps;
+import dev.keymine.engine.join.protocol.JoinKey;
+import dev.keymine.engine.runtime.MemoryAccount;
+import dev.keymine.engine.shuffle.driver.Wave;
+import dev.keymine.storage.spi.Snapshot;
+import java.util.List;
+
+/** Sums the replies to {@link CountOverlaps}, whose size is quadratic in the number of keys. */
+final class OverlapCollector {
+  /**
+   * The sum, the replies of a wave, and the counters of a reducer each take at most this fraction
+   * of a memory pool. One worker can have all three, and the wave's records.
+   */
+  private static final long POOL_DIVISOR = 4;
+
+  private final ClusterSession session;
+  private final ValueShuffle shuffle;
+  private final int keyCount;
+  private final MemoryAccount memory;
+  private CountOverlaps.Reply total;
+
+  private OverlapCollector(
+      ClusterSession session, List<Snapshot> tables, List<JoinKey> keys, MemoryAccount memory) {
+    this.session = session;
+    this.memory = memory;
+    shuffle = new ValueShuffle(session, tables, keys);
+    keyCount = keys.size();
+    total = CountOverlaps.Reply.createEmpty(keyCount);
+  }
+
+  /** Shuffles {@code keys}, and returns the counts of each, which {@code memory} has reserved. */
+  static List<CountOverlaps.KeyCounts> countOverlaps(
+      ClusterSession session, List<Snapshot> tables, List<JoinKey> keys, MemoryAccount memory) {
+    return keys.isEmpty()
+        ? List.of()
+        : new OverlapCollector(session, tables, keys, memory).collectCounts();
+  }
+
+  private List<CountOverlaps.KeyCounts> collectCounts() {
+    shuffle.shuffleValues(
+        () -> Math.clamp(getMaxMatchBytes() / computeMaxReplyBytes(), 1, Integer.MAX_VALUE),
+        this::addWave);
+    for (int key = 0; key < keyCount; key++) {
+      shuffle.checkRowCount(key, total.keys().get(key).rowCount());
+    }
+    return total.keys();
+  }
+
+  private void addWave(Wave wave) {
+    long maxMatchBytes = getMaxMatchBytes();
+    long previousBytes = total.countMatchBytes();
+    long replyBytes = Math.min(maxMatchBytes, wave.getReducerCount() * computeMaxReplyBytes());
+    memory.reserve(replyBytes);
+    try {
+      // This order leaves the arrays of the total unchanged, in case the wave is repeated.
+      total =
+          wave
+              .callAllReducers(
+                  part -> new CountOverlaps(session.tag, shuffle.getValues(part), maxMatchBytes))
+              .stream()
+              .reduce(CountOverlaps.Reply.createEmpty(keyCount), CountOverlaps.Reply::merge)
+              .merge(total);
+    } finally {
+      memory.release(replyBytes - (total.countMatchBytes() - previousBytes));
+    }
+    CountOverlaps.checkMatchBytes(total.countMatchBytes(), maxMatchBytes);
+  }
+
+  private long getMaxMatchBytes() {
+    return session.workers.getMinMemoryBytes() / POOL_DIVISOR;
+  }
+
+  private long computeMaxReplyBytes() {
+    return CountOverlaps.computeMatchBytes(Math.max(1, shuffle.countNonEmptyKeys()), keyCount);
+  }
+}
