@@ -151,7 +151,7 @@ Beside the first five rows, a small job was submitted every 4 s. All of those co
 **The margin on 64 MB is small.** The two failures above began at 55-56 MiB. The bounds are estimates, and omit the buffers of scans and the lists of shards that drivers and controllers keep.
 
 **Tests.** All five scenarios of `HeapLimitTest` fail without these fixes. The expected failure passes unchanged, but it covers only the reservations of caches.
-No test covers the freed step results and scratch stores, or how jobs share the scans.
+`RunRetentionTest` covers the freed step results and scratch stores, and `ScanLimiterTest` how jobs share the scans. Each of the three tests fails without its part of the fix.
 
 **Cost.**
 
@@ -160,3 +160,18 @@ No test covers the freed step results and scratch stores, or how jobs share the 
 - Workers below 256 MB scan fewer files at once: three on 64 MB.
 - A snapshot whose adoption was refused is encoded again, which the column limit may refuse.
 - A job that does not fit beside the files of earlier jobs still retries until those have been idle for a minute. On 64 MB, four tables of 12 text files took 62-67 s after one of 240.
+
+## The remainder on 64 MB
+
+Three workers of 64 MB ran pairs of jobs on 630 replicated Parquet files of 40 typed columns, under kills, wiped caches and pauses. In 13 rounds, two heap dumps were written for an `OutOfMemoryError`.
+No worker was seen to exit. The jobs of the first such round ended; the second was the last round, and was stopped with one job running.
+
+| Failed allocation | Reachable | Cache index and blocks | Also on the heap |
+|---|---|---|---|
+| A growing dictionary table | 50 MiB | 20 MiB | Staged shards, the requests of a step, and a driver's sample |
+| A column of the driver's sample | 53 MiB | 33 MiB, in 10,677 files | The driver's measurement of that sample |
+
+The suspected buffers of the Parquet reader were not among the large objects of either dump, and the estimate of the index was about right. The bound of 30 MiB and the 16 MiB of an idle worker leave about 5 MiB of the old generation.
+A driver's search and the requests in flight can take more, and no bound includes them.
+
+**Not fixed.** A lower bound would refuse tables that complete today. There is no expected failure, since the error depends on the timing of faults and collections.
