@@ -35,3 +35,4 @@ Single runs with real processes, each on its own ext4 image:
 | All seven disks are frozen for 75 s during a job | The job is complete 1 s after they resume, with every node up |
 
 **Cost.** One write of 4 KiB a second on each node. A worker whose disk blocks for over 60 s loses its drivers and its running encoding, even if the disk then recovers. A disk on which only syncs hang is not detected.
+That has no expected failure: the tests can block only a file that is opened again by a known name, and none can make a sync hang.

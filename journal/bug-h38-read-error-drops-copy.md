@@ -19,3 +19,4 @@ Both caches also deleted a file whose trailer or size was unreadable at the star
 **Cost.** An unreadable file keeps its disk space until it is replaced or evicted.
 
 **Limit.** A full cache or disk evicts an unreadable shard, or a file that has been unreadable since the start, even if a held job waits for it. Otherwise a bad sector could leave no room for the new encoding.
+`CacheReadErrorTest.keepsAnUnreadableShardThatAJobNeedsInAFullCache` is the expected failure.

@@ -14,3 +14,4 @@
 **Cost.** One read of 4 KiB a second. A job whose drivers all fail ends 14 s later. A job that needs a shard of such a worker waits for its disk even if it would read nothing from it: one took 14.4 s instead of 2.6 s.
 
 **Limit.** If a fault spares the probe, lasts over 14 s, and no other worker has a slot for the driver, the job still fails. A new leader does not know where earlier drivers failed.
+`DiskFaultTest.outlastsReadErrorsThatSpareTheProbeFileOfTheOnlyHost` is the expected failure.

@@ -13,3 +13,5 @@
 **Cost.** A platform thread for each retry. Reads that take over 5 s overlap.
 
 **Limits.** While 64 reads of one cache hang, it starts no other. Deleting or evicting a hung file still waits for its read.
+
+**Expected failure.** `CacheReadErrorTest.dropsASnapshotWhileARetryHoldsTheLockOfItsFile`.

@@ -13,3 +13,4 @@
 **Test.** `ReplicatedFilesTest.readsAMissingFileFromAnotherPeerWhileOneIsStalled` failed before the fix. `readsTheLastCopyFromAPeerThatExceedsTheFirstReplyTimeout` covers the doubling.
 
 **Cost.** A download starts again after a timeout. A read still waits while the only copy is on a disk that hangs.
+That has no expected failure: no other copy could answer, and silence must not count as a loss.

@@ -23,3 +23,5 @@ that the modes of the probe files were not corrected at the start.
 
 **Other languages.** The next tester showed that under `de_DE.UTF-8` the C library translates those messages, so the disk counted as healthy. The launcher now sets `LC_MESSAGES=C`, and keeps the locale's encoding
 (`LocaleTest.getsTheSystemsMessagesInEnglish`). A JVM that is started without the launcher needs that variable too.
+
+**Expected failure.** `DiskFaultTest.usesTheReplicaOfAWorkerWhoseWriteErrorsSpareItsProbeFile`, for an error that spares the probe file.

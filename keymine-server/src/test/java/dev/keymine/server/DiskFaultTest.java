@@ -20,6 +20,7 @@ import dev.keymine.rpc.RequestRouter;
 import dev.keymine.rpc.socket.SocketTransport;
 import dev.keymine.server.node.WorkerNode;
 import dev.keymine.server.service.ClusterService;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -80,6 +82,45 @@ class DiskFaultTest {
       api.getCluster().waitForLiveWorkers(1);
       Files.delete(getProbeFile());
       api.getCluster().waitForLiveWorkers(2);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X47", message = "\"disk_full\"")
+  void usesTheReplicaOfAWorkerWhoseWriteErrorsSpareItsProbeFile() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      api.getCluster().getLeader().setWorkerDraining(User.ADMIN, "worker-1", true);
+      Path cacheDirectory = directory.resolve("state/worker-1/encoding");
+      Files.deleteIfExists(cacheDirectory);
+      Files.createFile(cacheDirectory);
+
+      api.awaitCompletion(submitJob(api));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H39", message = "\"driver_lost\"")
+  void outlastsReadErrorsThatSpareTheProbeFileOfTheOnlyHost() throws Exception {
+    try (TestApi api = startCluster();
+        WorkerNode _ = startMonitoredWorker(api, WorkerNode.DISK_TIMEOUT)) {
+      createReplicatedSnapshot(api);
+      api.getCluster().getLeader().setWorkerDraining(User.ADMIN, "worker-0", true);
+      AtomicInteger driverCount = new AtomicInteger();
+      api.getCluster()
+          .setRunner((context, specification, listener) -> {
+            // The fault lasts for five drivers, which take at least 14 s.
+            if (driverCount.incrementAndGet() <= 5) {
+              throw new KeymineException(ErrorCode.STATE_LOST, "Input/output error");
+            }
+            return DiscoveryJob.runJob(context, specification, listener);
+          });
+      String jobPath = submitJob(api);
+      var _ = api.getJson(jobPath + "?wait_millis=30000");
+      var _ = api.getJson(jobPath + "?wait_millis=30000");
+
+      api.awaitCompletion(jobPath);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.keymine.common.KeymineException;
 import dev.keymine.engine.encoding.EncodedShard;
 import dev.keymine.engine.runtime.EngineConfig;
 import dev.keymine.engine.runtime.MemoryPool;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -200,6 +201,38 @@ class CacheReadErrorTest {
       assertThat(CompletableFuture.runAsync(segments::expireIdle))
           .succeedsWithin(Duration.ofSeconds(20));
     }
+  }
+
+  /** A read holds the lock of its file, and the cache holds its own while it deletes the file. */
+  @Test
+  @ExpectedFailure(bug = "H42", message = "the deletion is not blocked")
+  void dropsASnapshotWhileARetryHoldsTheLockOfItsFile() throws InterruptedException {
+    BlockStore store = blocks.createPersistentStore(0);
+    shards.addFile(SHARD_KEY, CacheDescriptorsTest.createColumnFile(store));
+    Thread deletion = new Thread(() -> shards.dropSnapshot(SHARD_KEY.snapshotId()));
+    try {
+      synchronized (store.getFile()) {
+        deletion.start();
+        assertThat(deletion.join(Duration.ofSeconds(3))).as("the deletion is not blocked").isTrue();
+      }
+    } finally {
+      deletion.join();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "H38", message = "the cache has not deleted it")
+  void keepsAnUnreadableShardThatAJobNeedsInAFullCache() throws IOException {
+    Path file = addFile(FileKind.SHARD);
+    injectFault(file, FAILING_FILE);
+    assertReadFails(FileKind.SHARD);
+    shards.retainColumns(SHARD_KEY.snapshotId(), VERSION::equals, /* supersedesOthers= */ false);
+
+    var _ = shards.evictOne();
+
+    removeFault(file);
+    retryFailedReads();
+    assertReadable(FileKind.SHARD);
   }
 
   private Path addFile(FileKind kind) {
