@@ -12,3 +12,16 @@ DuckDB's own row count fell by that of the listing, so the manual's check passed
 **Test.** The three cases of `ListingAntiJoinTest.readsTheRowsInTheDialectOfTheListing` run the query of the page, and failed before the fix.
 
 **Cost.** None.
+
+## Four more differences between the readers
+
+**Found by** an independent tester of the fix, who ran the queries on about 70 layouts.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The Parquet query turned `0.4` into `0`, and dropped a column | DuckDB casts every file to the first one's schema | `union_by_name` |
+| After a CSV file of 0 bytes, the row before each listed one was removed | The other files' headers became rows | The same. The join also compares the key, so that a shift removes no row of another group |
+| `""` became NULL | DuckDB's default | `allow_quoted_nulls = false` |
+| A column `file_row` or `ordinality` replaced the position | The query's own names | Names that start with `keymine_` |
+
+Five new cases of `ListingAntiJoinTest` failed before. The queries still depend on a second reader, so the manual keeps its check of the row count.

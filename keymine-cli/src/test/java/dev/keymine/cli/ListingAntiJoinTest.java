@@ -12,12 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the anti-join of docs/rules.md on the listings of CSV files. */
+/** Runs the anti-joins of docs/rules.md on the listings of CSV and Parquet files. */
 class ListingAntiJoinTest {
   @TempDir Path directory;
 
@@ -74,41 +75,83 @@ class ListingAntiJoinTest {
         .startsWith("_group,_shard,_row,_keep,id,___row,__row,__KEEP,___keep\n");
   }
 
-  /** The file is in a partition directory, so that its batches are projected. */
+  @ParameterizedTest
+  @ValueSource(strings = {"file_row,city", "ordinality,city"})
+  void numbersTheRowsDespiteColumnsWithCommonNames(String columnNames) throws Exception {
+    assertThat(listRemainingIds("id," + columnNames + "\n1,9,a\n2,3,b\n1,1,c\n3,2,d\n"))
+        .containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void readsTheHeadersAfterAnEmptyFile() throws Exception {
+    Files.writeString(createPartition().resolve("0.csv"), "");
+    assertThat(listRemainingIds("id,city\n1,Oslo\n2,Rome\n1,Oslo\n3,Bern\n"))
+        .containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void keepsEmptyStrings() throws Exception {
+    Files.writeString(createPartition().resolve("a.csv"), "id,city\n1,\"\"\n2,\n1,Oslo\n");
+    assertThat(listRemainingValues("-- For CSV files", "city", "--header"))
+        .containsExactlyInAnyOrder("", null);
+  }
+
+  @Test
+  void keepsTheValuesOfParquetFilesWithWiderTypes() throws Exception {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          COPY (SELECT 1 AS id, 7 AS weight) TO '%1$s/a.parquet';
+          COPY (FROM (VALUES (1, 8::DOUBLE), (2, 0.4)) t(id, weight)) TO '%1$s/b.parquet'
+          """
+              .formatted(createPartition()));
+    }
+    assertThat(listRemainingValues("-- DuckDB, for Parquet files", "weight"))
+        .containsExactlyInAnyOrder("7.0", "0.4");
+  }
+
+  /** The files are in a partition directory, so that their batches are projected. */
+  private Path createPartition() throws Exception {
+    return Files.createDirectories(directory.resolve("shipments/day=1"));
+  }
+
   private List<Integer> listRemainingIds(String content) throws Exception {
-    Path table = directory.resolve("shipments");
-    Path partition = Files.createDirectories(table.resolve("day=1"));
-    Files.writeString(partition.resolve("a.csv"), content);
+    Files.writeString(createPartition().resolve("a.csv"), content);
+    return listRemainingValues(
+            "-- For CSV files", "id", "--header", "--skip-lines=0", "--layout-rows=skip")
+        .stream()
+        .filter(id -> id != null && id.matches("\\d+"))
+        .map(Integer::valueOf)
+        .sorted()
+        .toList();
+  }
+
+  /** Runs the query of the manual that starts with {@code comment}. */
+  private List<@Nullable String> listRemainingValues(
+      String comment, String columnName, String... options) throws Exception {
     Path listing = directory.resolve("stale.parquet");
-    CommandResult.runCommand(
-            Map.of(),
-            "violations",
-            table,
-            "--header",
-            "--skip-lines=0",
-            "--layout-rows=skip",
-            "--lhs=id",
-            "--minority-only",
-            "--output",
-            listing)
-        .assertSuccess();
+    List<Object> arguments =
+        new ArrayList<>(List.of("violations", directory.resolve("shipments"), "--lhs=id"));
+    arguments.addAll(List.of("--minority-only", "--output", listing));
+    arguments.addAll(List.of(options));
+    CommandResult.runCommand(Map.of(), arguments.toArray()).assertSuccess();
     String manual = Files.readString(Path.of(System.getProperty("keymine.root"), "docs/rules.md"));
-    int queryOffset = manual.indexOf("-- For CSV files");
+    int queryOffset = manual.indexOf(comment);
     String query =
         manual
             .substring(queryOffset, manual.indexOf(';', queryOffset))
-            .replace("shipments/", partition + "/")
+            .replace("shipment_id", "id")
+            .replace("shipments/", createPartition() + "/")
             .replace("stale.parquet", listing.toString());
-    List<Integer> ids = new ArrayList<>();
+    List<@Nullable String> values = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(query)) {
       while (rows.next()) {
-        if (rows.getString("id") instanceof String id && id.matches("\\d+")) {
-          ids.add(Integer.valueOf(id));
-        }
+        values.add(rows.getString(columnName));
       }
     }
-    return ids.stream().sorted().toList();
+    return values;
   }
 }
