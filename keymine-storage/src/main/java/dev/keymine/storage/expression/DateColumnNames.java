@@ -10,6 +10,7 @@ final class DateColumnNames {
   private static final String PERIOD = "month|day|period";
 
   private static final Pattern DATE_WORD = compileWords(DATE + "|" + PERIOD, WORD_END);
+  private static final Pattern YEAR_WORD = compileWords("year|yr|y+", WORD_END);
   private static final Pattern TIME_WORD = compileWords("ts|time(?:stamp)?|hour|at$", WORD_END);
   private static final Pattern DATE_NAME =
       compileWords("(?:" + DATE + "|^(?:" + PERIOD + "))(?:[_ ]?(?:key|id))?", "$");
@@ -20,6 +21,10 @@ final class DateColumnNames {
   /** Also true for a measure such as {@code bytes_per_day}. */
   static boolean hasDateWord(String columnName) {
     return DATE_WORD.matcher(columnName).find();
+  }
+
+  static boolean hasYearWord(String columnName) {
+    return YEAR_WORD.matcher(columnName).find();
   }
 
   /** Also true for a duration or a time of day. */

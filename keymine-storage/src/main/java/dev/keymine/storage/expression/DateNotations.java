@@ -1,18 +1,22 @@
 package dev.keymine.storage.expression;
 
 import java.math.BigDecimal;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Detects the comparisons of dates and times of day that give a wrong result on their text. */
 public final class DateNotations {
   public static final String CONFLICT_MESSAGE =
       "dates are compared as text only in one notation, and ordered only if it is zero-padded year, month, day, with a four-digit year;"
-          + " times of day need the same fields and zone on both sides, zero-padded and in 24-hour notation, and durations the same units";
+          + " times of day need the same fields and zone on both sides, zero-padded and in 24-hour notation, and durations the same units and digit counts";
 
   static final String YEAR = "(?:19|20)\\d\\d";
   private static final String MONTH_NUMBER = "(?:0?[1-9]|1[0-2])";
@@ -41,9 +45,23 @@ public final class DateNotations {
   /** The time of day after a date: T10-00-00, _9, _0930 or 1:00 PM. */
   private static final Pattern TIME_OF_DAY =
       Pattern.compile(
-          "[-T_ /.]?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?(?:(?:[-:_.m]|(?=\\d\\d))(\\d\\d?)"
-              + "(?:[.,](\\d+))?)?(?:\\h?([ap])m)?(?=(?:[hmsz]|utc)?(?![\\da-z]))",
+          "(?:[-T_ /.]|, )?(\\d\\d?)(?:(?:[-:_.h]|(?=\\d\\d))(\\d\\d?))?"
+              // In 08:00-05:00 and T0800-05, the hyphen starts an offset.
+              + "(?:(?:[:_.m]|(?<!:\\d\\d|T\\d{4})-|(?=\\d\\d))(\\d\\d?)(?:[.,](\\d+))?)?"
+              + "(?:"
+              + TimeOfDay.MERIDIEM
+              + ")?(?=(?:[hmsz]|utc|gmt)?(?![\\da-z]))",
           Pattern.CASE_INSENSITIVE);
+
+  /** A time after which a hyphen starts an offset, and no range or sequence number. */
+  private static final Pattern TIME_BEFORE_OFFSET =
+      Pattern.compile("T\\d\\d:?\\d\\d[\\d:.,]*|.*:\\d\\d:.*");
+
+  /** Offsets differ by at most 26 hours. */
+  private static final int MAX_ZONE_DIFFERENCE_DAYS = 2;
+
+  private static final Pattern YEAR_FIRST_DATE =
+      Pattern.compile("(\\d{4})(\\D?)(\\d\\d)(\\D?)(\\d\\d)");
 
   /** Numbers that stand for a missing date, and sort before or after all dates as text too. */
   private static final Pattern SENTINEL = Pattern.compile("0+|-\\d{1,4}|9{4,}");
@@ -70,6 +88,10 @@ public final class DateNotations {
     }
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
+      BigDecimal boundSeconds = UnitNotations.parseSeconds(literal);
+      if (boundSeconds != null) {
+        return value -> hasUnitConflict(value, literal, boundSeconds, operator, isOrdering);
+      }
       if (isOrdering && NUMBER_WITH_UNIT.matcher(literal).lookingAt()) {
         return value -> TimeOfDay.parseText(value) != null;
       }
@@ -112,27 +134,58 @@ public final class DateNotations {
         && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
   }
 
+  /** Under equality, labels such as {@code 1 day} and {@code 24 hours} are different text. */
+  private static boolean hasUnitConflict(
+      String value,
+      String literal,
+      BigDecimal boundSeconds,
+      IntPredicate operator,
+      boolean isOrdering) {
+    if (!isOrdering) {
+      TimeOfDay time = value.contains(":") ? TimeOfDay.parseText(value) : null;
+      return time != null && time.seconds().compareTo(boundSeconds) == 0;
+    }
+    BigDecimal seconds = UnitNotations.parseSeconds(value);
+    return TimeOfDay.parseText(value) != null
+        || (seconds != null
+            && differsAsText(operator, seconds.compareTo(boundSeconds), value, literal));
+  }
+
+  /** {@code sign} is that of {@code value} minus {@code literal} as times. */
+  private static boolean differsAsText(
+      IntPredicate operator, int sign, String value, String literal) {
+    return operator.test(sign) != operator.test(value.compareTo(literal));
+  }
+
   private static boolean hasTimeOfDayConflict(
       String value, TimeOfDay bound, IntPredicate operator, boolean isOrdering) {
     if (bound.hasByteOrderWith(value)) {
       return false;
     }
     TimeOfDay time = TimeOfDay.parseText(value);
+    if (time == null && !isOrdering) {
+      BigDecimal seconds = bound.text().contains(":") ? UnitNotations.parseSeconds(value) : null;
+      return seconds != null && seconds.compareTo(bound.seconds()) == 0;
+    }
     if (time == null) {
       // 1015 and 9h30 may be times too, but the score 2:1 is not.
-      return isOrdering
-          && (value.contains(":")
-              ? DATE.matcher(value).lookingAt() || PERIOD_COUNT.matcher(value).lookingAt()
-              : isQuantity(value));
+      return value.contains(":")
+          ? DATE.matcher(value).lookingAt() || PERIOD_COUNT.matcher(value).lookingAt()
+          : isQuantity(value);
     }
-    int sign = time.seconds().compareTo(bound.seconds());
-    if (sign == 0 && (!isOrdering || !bound.suffix().isEmpty())) {
+    Integer offsetDifference = time.parseZone().subtractOffset(bound.parseZone());
+    if (offsetDifference == null) {
+      return isOrdering;
+    }
+    int sign =
+        time.seconds().subtract(BigDecimal.valueOf(offsetDifference)).compareTo(bound.seconds());
+    if (sign == 0 && offsetDifference == 0 && (!isOrdering || !bound.suffix().isEmpty())) {
       sign = time.suffix().compareTo(bound.suffix());
     }
-    return operator.test(sign) != operator.test(value.compareTo(bound.text()));
+    return differsAsText(operator, sign, value, bound.text());
   }
 
-  /** Tests for a time on the day of {@code literal} that compares differently as text. */
+  /** Tests for a time near the day of {@code literal} that compares differently as text. */
   private static Predicate<String> createTimeConflictTest(
       String literal, IntPredicate operator, boolean isOrdering) {
     Timestamp bound = parseTimestamp(literal);
@@ -140,6 +193,8 @@ public final class DateNotations {
       return _ -> false;
     }
     boolean hasSuffix = literal.length() > bound.date().length() + bound.time().length();
+    ZoneSuffix boundZone = bound.zone();
+    Map<String, Integer> dayDifferences = listNearbyDates(bound.date());
     return value -> {
       if (value.equals(bound.date())) {
         // A bare date is midnight, but precedes every time of its day as text.
@@ -147,13 +202,28 @@ public final class DateNotations {
             && bound.packedTime().signum() == 0
             && operator.test(0) != operator.test(-1);
       }
-      Timestamp timestamp = value.startsWith(bound.date()) ? parseTimestamp(value) : null;
-      if (timestamp == null || !timestamp.date().equals(bound.date())) {
+      String date = value.substring(0, Math.min(value.length(), bound.date().length()));
+      Integer dayDifference = dayDifferences.get(date);
+      Timestamp timestamp = dayDifference == null ? null : parseTimestamp(value);
+      if (dayDifference == null || timestamp == null || !timestamp.date().equals(date)) {
+        return false;
+      }
+      ZoneSuffix zone = timestamp.zone();
+      if (zone != null && boundZone != null && (zone.isCertain() || boundZone.isCertain())) {
+        Integer offsetDifference = zone.subtractOffset(boundZone);
+        if (offsetDifference == null) {
+          return isOrdering;
+        }
+        long shiftSeconds = TimeUnit.DAYS.toSeconds(dayDifference) - offsetDifference;
+        BigDecimal seconds = timestamp.seconds().add(BigDecimal.valueOf(shiftSeconds));
+        return differsAsText(operator, seconds.compareTo(bound.seconds()), value, literal);
+      }
+      if (dayDifference != 0) {
         return false;
       }
       int sign = timestamp.packedTime().compareTo(bound.packedTime());
       if (sign == 0 && isOrdering && !hasSuffix) {
-        return operator.test(0) != operator.test(value.compareTo(literal));
+        return differsAsText(operator, 0, value, literal);
       }
       return sign == 0
           ? !timestamp.time().startsWith(bound.time()) && !bound.time().startsWith(timestamp.time())
@@ -161,8 +231,39 @@ public final class DateNotations {
     };
   }
 
-  /** {@code packedTime} has the decimal digits HHMMSS, and the fraction of the second. */
-  private record Timestamp(String date, String time, BigDecimal packedTime) {}
+  /**
+   * Maps the dates whose times can precede and follow those of {@code date}, in its notation, to
+   * their difference from it in days.
+   */
+  private static Map<String, Integer> listNearbyDates(String date) {
+    Matcher fields = YEAR_FIRST_DATE.matcher(date);
+    TimeRange day = fields.matches() ? TimeRange.parseText(fields.replaceFirst("$1-$3-$5")) : null;
+    if (day == null) {
+      return Map.of(date, 0);
+    }
+    String template = fields.replaceFirst("\\$1$2\\$3$4\\$5");
+    return IntStream.rangeClosed(-MAX_ZONE_DIFFERENCE_DAYS, MAX_ZONE_DIFFERENCE_DAYS)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                days ->
+                    YEAR_FIRST_DATE
+                        .matcher(day.start().toLocalDate().plusDays(days).toString())
+                        .replaceFirst(template),
+                days -> days));
+  }
+
+  /**
+   * @param packedTime the decimal digits HHMMSS, and the fraction of the second
+   * @param seconds since midnight in {@code zone}
+   * @param zone null if other text follows the time
+   */
+  private record Timestamp(
+      String date,
+      String time,
+      BigDecimal packedTime,
+      BigDecimal seconds,
+      @Nullable ZoneSuffix zone) {}
 
   /** Returns null unless {@code text} starts with a date and a time of day. */
   private static @Nullable Timestamp parseTimestamp(String text) {
@@ -171,17 +272,17 @@ public final class DateNotations {
     if (!date.lookingAt() || !time.region(date.end(), text.length()).lookingAt()) {
       return null;
     }
-    int hour = parseField(time, 1);
-    if (time.group(5) != null) {
-      hour = hour % 12 + (time.group(5).equalsIgnoreCase("p") ? 12 : 0);
-    }
+    int hour = TimeOfDay.convertHour(parseField(time, 1), time.group("meridiem"));
+    int minute = parseField(time, 2);
+    BigDecimal second =
+        new BigDecimal(parseField(time, 3) + "." + Objects.requireNonNullElse(time.group(4), "0"));
     return new Timestamp(
         date.group(),
         time.group(),
-        new BigDecimal(
-            (hour * 10_000 + parseField(time, 2) * 100 + parseField(time, 3))
-                + "."
-                + Objects.requireNonNullElse(time.group(4), "0")));
+        second.add(BigDecimal.valueOf(hour * 10_000L + minute * 100L)),
+        second.add(BigDecimal.valueOf(hour * 3600L + minute * 60L)),
+        ZoneSuffix.parseText(
+            text.substring(time.end()), !TIME_BEFORE_OFFSET.matcher(time.group()).matches()));
   }
 
   private static int parseField(Matcher time, int groupIndex) {

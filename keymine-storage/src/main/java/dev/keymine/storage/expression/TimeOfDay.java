@@ -26,11 +26,16 @@ record TimeOfDay(
     boolean isStandard,
     boolean isByteOrdered,
     String suffix) {
+  /** AM, pm, p.m. or p. m. */
+  static final String MERIDIEM = "\\h?(?<meridiem>[ap])(?:\\.\\h?)?m(?![a-z\\d])\\.?";
+
   /** A negative offset requires seconds, because 10:00-11:00 is a range. */
   private static final Pattern FORMAT =
       Pattern.compile(
           "(?<hour>\\d{1,4}):(?<minute>[0-5]\\d|\\d(?=:))(?::(?<second>[0-5]?\\d))?(?![\\d:])"
-              + "(?:[.,](?<fraction>\\d{1,12}))?(?:\\h?(?<meridiem>[ap])\\.?m\\b\\.?)?"
+              + "(?:[.,](?<fraction>\\d{1,12}))?(?:"
+              + MERIDIEM
+              + ")?"
               + "(?: ?(?<zone>Z|UTC|GMT|(?<sign>\\+|(?<=:\\d\\d:[\\d. ]{2,16})-)"
               + "(?<offsetHour>[01]\\d)(?::?(?<offsetMinute>[0-5]\\d))?)\\z)?",
           Pattern.CASE_INSENSITIVE);
@@ -64,12 +69,9 @@ record TimeOfDay(
     }
     boolean isIso =
         isPadded && fields.end("hour") == 2 && hour <= 24 && (hasThreeFields || fraction == null);
-    if (meridiem != null && hour <= 12) {
-      hour = hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
-    }
     int offsetMinutes = parseField(fields, "offsetHour") * 60 + parseField(fields, "offsetMinute");
     int minutes =
-        hour * 60
+        convertHour(hour, meridiem) * 60
             + parseField(fields, "minute")
             + ("-".equals(offsetSign) ? offsetMinutes : -offsetMinutes);
     return new TimeOfDay(
@@ -84,6 +86,21 @@ record TimeOfDay(
         isIso || meridiem != null,
         meridiem == null && offsetSign == null,
         suffix);
+  }
+
+  /** Returns {@code hour} in 24-hour notation; {@code meridiem} is the letter A or P, or null. */
+  static int convertHour(int hour, @Nullable String meridiem) {
+    return meridiem == null || hour > 12
+        ? hour
+        : hour % 12 + (meridiem.equalsIgnoreCase("p") ? 12 : 0);
+  }
+
+  /** Returns the zone in which {@link #seconds} counts. */
+  ZoneSuffix parseZone() {
+    return hasZone
+        ? ZoneSuffix.UTC
+        : Objects.requireNonNullElse(
+            ZoneSuffix.parseText(suffix, /* mayBeRange= */ true), ZoneSuffix.NONE);
   }
 
   private static @Nullable TimeOfDay parseDuration(String text) {

@@ -19,13 +19,19 @@ public record TimeRange(OffsetDateTime start, ChronoUnit unit) {
           "(?<year>\\d{4})(-(?<month>\\d\\d?)(-(?<day>\\d\\d?)([-T ](?<hour>\\d\\d?)"
               + "((?<minutes>:[\\d:.]+)(?<offset>Z|[+-][\\d:]+)?)?)?)?)?");
 
+  /** The zone after a time of day, as BigQuery, Snowflake and SQL Server export it. */
+  private static final Pattern SEPARATE_ZONE =
+      Pattern.compile("(?<=:[\\d.]{2,12}) (?:UTC|GMT|Z|(?<offset>[+-][\\d:]++))\\z");
+
   /**
    * Parses a prefix of an ISO 8601 timestamp, or Iceberg's {@code 2026-03-01-05}. The default
-   * offset is UTC. Returns null for any other {@code text}.
+   * offset is UTC. A space may precede the offset, or {@code UTC}. Returns null for any other
+   * {@code text}.
    */
   public static @Nullable TimeRange parseText(String text) {
     Matcher fields = FORMAT.matcher(text);
-    if (!fields.matches()) {
+    if (!fields.matches()
+        && !fields.reset(SEPARATE_ZONE.matcher(text).replaceFirst("${offset}")).matches()) {
       return null;
     }
     try {
@@ -61,6 +67,28 @@ public record TimeRange(OffsetDateTime start, ChronoUnit unit) {
 
   public boolean hasDay() {
     return unit.compareTo(ChronoUnit.DAYS) <= 0;
+  }
+
+  /**
+   * Returns whether this and {@code other} are codes such as 4000 and 4000-01: they start with one
+   * number that is no likely year, and at least one has no day.
+   */
+  public boolean isCodeBeside(TimeRange other) {
+    return start.getYear() == other.start.getYear()
+        && !(hasDay() && other.hasDay())
+        && !Integer.toString(start.getYear()).matches(DateNotations.YEAR);
+  }
+
+  /**
+   * Returns whether this and {@code other} may be either a year and a month or codes, such as 2000
+   * and 2000-01 in a column whose {@code columnName} has no word for a date.
+   */
+  public boolean mayBeCodeBeside(TimeRange other, String columnName) {
+    return !hasDay()
+        && !other.hasDay()
+        && unit != other.unit
+        && !DateColumnNames.hasDateWord(columnName)
+        && !DateColumnNames.hasYearWord(columnName);
   }
 
   public int compareStarts(TimeRange other) {

@@ -15,10 +15,6 @@ final class ValueOrder {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,3})?");
 
-  /** The zone after a time of day, as BigQuery, Snowflake and SQL Server export it. */
-  private static final Pattern SEPARATE_ZONE =
-      Pattern.compile("(?<=:[\\d.]{2,12}) (?:UTC|GMT|Z|(?<offset>[+-][\\d:]++))\\z");
-
   private ValueOrder() {}
 
   /**
@@ -40,9 +36,6 @@ final class ValueOrder {
    */
   static @Nullable BigDecimal parseEpochSeconds(String text) {
     TimeRange range = TimeRange.parseText(text);
-    if (range == null) {
-      range = TimeRange.parseText(SEPARATE_ZONE.matcher(text).replaceFirst("${offset}"));
-    }
     return range == null || !range.hasDay()
         ? null
         : addNanos(range.start().toEpochSecond(), range.start().getNano());

@@ -63,9 +63,21 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
       return acceptsText;
     }
     TimeRange range = TimeRange.parseText(text);
-    boolean isTime =
-        range != null && (TimeRange.parseText(literal) != null || (isOrdering() && range.hasDay()));
-    return isTime ? acceptsPeriod(text) : acceptsAsText(text);
+    TimeRange bound = TimeRange.parseText(literal);
+    if (range == null || bound == null) {
+      boolean ordersDate = range != null && isOrdering() && range.hasDay();
+      return ordersDate ? acceptsPeriod(text) : acceptsAsText(text);
+    }
+    if (range.isCodeBeside(bound)) {
+      return acceptsTyped("text", text);
+    }
+    boolean acceptsTime = acceptsPeriod(text);
+    if (range.mayBeCodeBeside(bound, columnName) && acceptsTime != acceptsTyped("text", text)) {
+      throw createError(
+          text,
+          "they compare differently as text and as times, and may be codes or a year and a month");
+    }
+    return acceptsTime;
   }
 
   private boolean acceptsAsText(String text) {

@@ -484,6 +484,34 @@ class ExpressionTest {
         .hasMessageContaining("times of day");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "10:00-05:00|> '12:00:00Z'",
+        "0 days 02:00:00|= '2 hours'",
+        "5:00 PM|<> '5 PM'",
+        "2027-01-07 01:00 p.m.|>= '2027-01-07 10:00 a.m.'",
+        "2027-01-07 08:00:00-05|>= '2027-01-07 10:00 AM'"
+      })
+  void refusesCsvTimesThatCompareDifferentlyAsText(String value, String comparison)
+      throws IOException {
+    Path file = writeColumn(value);
+    assertThatThrownBy(() -> selectRows(file, "value " + comparison))
+        .hasMessageContaining("times of day")
+        .hasMessageNotContaining(value);
+  }
+
+  @Test
+  void refusesToIgnoreOffsetsInParquetText() throws Exception {
+    Path file = directory.resolve("offsets.parquet");
+    TestTables.writeParquet(file, "SELECT '2027-01-07T08:00:00-05:00' loaded", "");
+    assertThat(selectRows(file, "loaded >= '2027-01-07T07:00:00-05:00'")).containsExactly(0);
+    assertThatThrownBy(() -> selectRows(file, "loaded >= '2027-01-07T10:00:00Z'"))
+        .hasMessageContaining("zone");
+  }
+
   private static Path writeColumn(String values) throws IOException {
     return Files.writeString(
         directory.resolve("column.csv"),

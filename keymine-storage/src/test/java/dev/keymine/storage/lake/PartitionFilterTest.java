@@ -173,6 +173,19 @@ class PartitionFilterTest {
         "10 days|dt > '2 days'",
         "9:5:3|dt < '10:00:00'",
         "01:00 PM|dt > '10:00 AM'",
+        "10 PM|dt >= '5 PM'",
+        "5pm|dt = '17:00'",
+        "10:00-05:00|dt = '15:00Z'",
+        "13:00Z|dt > '10:00-05:00'",
+        "10:00 EST|dt > '11:00 CET'",
+        "10 hours|dt > '2 hours'",
+        "10 mons|dt > '2 mons'",
+        "01:30:00|dt != '1h30m'",
+        "01:30:00|dt = 'PT1H30M'",
+        "2027/01/07, 1:00 p.m.|dt >= '2027/01/07, 9:00 a.m.'",
+        "2027/01/06 22:00:00 -0500|dt >= '2027/01/07 01:00:00 UTC'",
+        "20270107T080000-0500|dt >= '20270107T100000Z'",
+        "2027-10-31 02:10 CET|dt > '2027-10-31 02:30 CEST'",
         "31-12-2026|dt >= '07-01-2027'"
       })
   void refusesToCompareDateNotationsAsText(String text, String where) {
@@ -219,6 +232,13 @@ class PartitionFilterTest {
         "1899123123|dt < 2000010100",
         "1999123123|dt < 2000010100",
         "0000-00-00|dt < '2027-01-07'",
+        "2 days|dt != '2 hours' AND dt != '48 hours'",
+        "03:00:00|dt != '2 hours' AND dt != '5 PM'",
+        "5PM|dt > '1AA' AND dt = '5PM'",
+        "10D|dt < '2D'",
+        "4000-01|dt != '4000' AND dt > '4000' AND dt != '4000-1' AND dt = '4000-01'",
+        "4000-02|dt != '4000'",
+        "4000|dt != '4000-01' AND dt < '4000-01'",
         "1234-567|dt != '1234-05'",
         "1.10.12|dt != '1.2.10'"
       })
@@ -226,6 +246,67 @@ class PartitionFilterTest {
     PartitionFilter.Partition partition =
         _ -> new PartitionFilter.Value(PartitionFilter.Value.UNTYPED, text);
     assertThat(new PartitionFilter(where).acceptsFile("f", partition)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "2027-01-07T08:00:00-05:00|dt >= '2027-01-07T10:00:00Z'",
+        "2027-01-07T08:00-05:00|dt >= '2027-01-07T10:00+01:00'",
+        "2027-01-01T00:30:00+01:00|dt >= '2026-12-31T23:45:00+00:00'",
+        "2027-01-07T08:00:00-05:00|dt = '2027-01-07T13:00:00Z'",
+        "2027-01-07T10:00:00.000Z|dt >= '2027-01-07T10:00:00Z'",
+        "2027-01-07T10:00:00+00:00|dt >= '2027-01-07T10:00:00Z'"
+      })
+  void refusesToIgnoreZonesInATextPartition(String text, String where) {
+    assertThatThrownBy(() -> acceptsText(text, where)).hasMessageContaining("zone");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "2027-01-07T00:30:00+01:00|dt >= '2027-01-07' AND dt < '2027-01-07T01:00:00+01:00'",
+        "2027-01-07T11:00:00-05:00|dt >= '2027-01-07T10:00:00Z' AND dt != '2027-01-07T11:00:00Z'",
+        "2027-01-07T10:00:00Z|dt >= '2027-01-07T10:00' AND dt <= '2027-01-07T10:00:00Z'",
+        "2027-01-07 09:00-10:00|dt < '2027-01-07 10:00' AND dt < '2027-01-07 10:00-11:00'",
+        "2027-01-07 09:00 CET|dt < '2027-01-07 10:00' AND dt < '2027-06-01 00:00 CEST'",
+        "2027-01-07T10:00:00Z|dt != '2027-01-07T10:00:00Z_retry' AND dt != '2027-01-07T10:00:00-0'",
+        "20270107_0900-05|dt < '20270107_1000-01'"
+      })
+  void comparesZonedTimesAsTextIfTheResultIsEqual(String text, String where) {
+    assertThat(acceptsText(text, where)).isTrue();
+  }
+
+  /** The values may also be night shifts. */
+  @Test
+  @ExpectedFailure(bug = "W102", message = "to raise a throwable")
+  void refusesToIgnoreNegativeOffsetsThatResembleRanges() {
+    assertThatThrownBy(() -> acceptsText("10:00-08:00", "dt > '11:00-05:00'"))
+        .hasMessageContaining("zone");
+  }
+
+  private static boolean acceptsText(String text, String where) {
+    return new PartitionFilter(where)
+        .acceptsFile("f", _ -> new PartitionFilter.Value("text", text));
+  }
+
+  @Test
+  void parsesAZoneAfterASpace() {
+    assertThat(acceptsDirectory("2027-01-07 11:00:00", "dt = '2027-01-07 13:00:00 +02:00'"))
+        .isTrue();
+    assertThat(acceptsDirectory("2027-01-07 11:00:00 UTC", "dt = '2027-01-07 11:00'")).isTrue();
+  }
+
+  @Test
+  void refusesCodesThatResembleAYearAndItsFirstMonth() {
+    assertThatThrownBy(() -> acceptsDirectory("2000-01", "account != '2000'"))
+        .hasMessageContaining("as text and as times");
+    assertThat(acceptsDirectory("2000-01", "account >= '2000'")).isTrue();
+    assertThat(acceptsDirectory("2000", "year >= '2000-01' AND y >= '2000-01-01'")).isTrue();
   }
 
   @ParameterizedTest
