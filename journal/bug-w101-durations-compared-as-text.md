@@ -16,4 +16,4 @@ Ordering is also refused for `1 mon 03:00:00` with a time as the literal, and fo
 
 **Cost.** `violations` with `> '2 days'` on 1,000,000 durations took 7.1 s (6.1–7.4) against 3.3 s (2.8–3.3), as medians of three alternating runs on three shared cores.
 
-**What remains.** If neither side is in one of these notations, as with `1 mon` and `'10 mons'`, they are compared as text, like any other quantity with a unit.
+**What remains.** [W103](bug-w103-time-units-compared-as-text.md) covers `1 mon` with `'10 mons'`. If neither side is in a known notation, they are compared as text, like any other quantity with a unit.
