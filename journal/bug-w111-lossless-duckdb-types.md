@@ -14,4 +14,6 @@ The new schema first came from `RecordBatch.from_pylist([])`, which fails on ext
 
 **Tests.** `test_stores_the_lossless_arrow_types_of_duckdb_as_the_default_ones` and `test_refuses_the_internal_bytes_of_a_wide_duckdb_integer` failed before the fix.
 
-**Cost.** A profile of an Arrow table with those bytes, which was right, is refused too. The fix needs a pyarrow that knows these extension types; it was not tried with an older one.
+The next tester found that `TIMETZ` has such bytes too, and that the refusal also hit a `profile`, which had been right. `test_allows_internal_bytes_of_duckdb_only_in_a_profile` failed for both.
+
+**Cost.** A valid `bool8` in a struct is refused, since an Arrow table does not name its producer. The fix needs a pyarrow that knows these extension types; it was not tried with an older one.

@@ -138,8 +138,22 @@ def test_refuses_the_internal_bytes_of_a_wide_duckdb_integer(type_name: str) -> 
     connection = duckdb.connect(config={"arrow_lossless_conversion": True})
     relation = connection.sql(f"SELECT 256::{type_name} AS id")
     assert read_columns(relation) == {"id": ["256"]}
-    with pytest.raises(ValueError, match=r"Column 'id' .* internal bytes"):
-        read_columns(relation.to_arrow_table())
+    with (
+        pytest.raises(ValueError, match=r"Column 'id' .* internal bytes"),
+        open_table_file(relation.to_arrow_table()),
+    ):
+        pass
+
+
+@pytest.mark.parametrize(
+    "values", ["(255::BIGNUM), (256)", "('09:00:00+02'::TIMETZ), ('10:00:00')"]
+)
+def test_allows_internal_bytes_of_duckdb_only_in_a_profile(values: str) -> None:
+    connection = duckdb.connect(config={"arrow_lossless_conversion": True})
+    table = connection.sql(f"FROM (VALUES {values}) t(id)").to_arrow_table()
+    assert len(set(read_columns(table)["id"])) == 2
+    with pytest.raises(ValueError, match="internal bytes"), open_table_file(table):
+        pass
 
 
 def test_stores_categories_of_intervals_as_text() -> None:

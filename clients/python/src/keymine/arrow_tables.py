@@ -20,13 +20,13 @@ def open_reader(stream: Any) -> Any:
         raise TypeError(f"Expected a table, not {type(stream)}: {error}") from error
 
 
-def write_stream(stream: Any, path: Path) -> None:
+def write_stream(stream: Any, path: Path, *, allow_repr: bool) -> None:
     """Writes an object that has ``__arrow_c_stream__``, one row group at a time."""
     reader = open_reader(stream)
     check_column_names(reader.schema.names)
     for field in reader.schema:
         check_field(field)
-    reader = convert_reader(reader)
+    reader = convert_reader(reader, allow_repr)
     with pyarrow.parquet.ParquetWriter(path, reader.schema) as writer:
         batches = []
         byte_count = 0

@@ -25,7 +25,7 @@ def write_frame(frame: Any, path: Path, *, allow_repr: bool) -> None:
     arrays = {
         name: create_array(name, column, allow_repr) for name, column in list_columns(frame).items()
     }
-    write_stream(pyarrow.table(arrays), path)
+    write_stream(pyarrow.table(arrays), path, allow_repr=allow_repr)
 
 
 def create_array(name: str, column: Any, allow_repr: bool) -> Any:

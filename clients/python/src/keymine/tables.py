@@ -102,7 +102,7 @@ def _write_parquet(table: object, path: Path, allow_repr: bool) -> None:
 
         if isinstance(table, DuckDbRelation):
             table = duckdb_relations.create_stream(table)
-        arrow_tables.write_stream(table, path)
+        arrow_tables.write_stream(table, path, allow_repr=allow_repr)
     else:
         raise TypeError(
             "Expected a pandas or Polars frame, an Arrow table, a path or a Snapshot,"
