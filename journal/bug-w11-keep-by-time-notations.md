@@ -32,4 +32,7 @@ A compact date may end in a zone and an offset; it had been masked as a code.
 **Cost.** `v1.9` beside `v2.10` is refused, although bytes order them rightly, and so are ids such as `V9` and `V10`.
 A listing of 1,000,000 rows by `ORD-` numbers took 11.1 s (11.1–11.3) against 8.8 s (8.5–11.3), as medians of three alternating runs on three shared cores.
 
+The next tester passed that check with `rev10a`, `v1.10.0-rc1` and `V10` beside `v9`. It now allows a letter after a version, or any text after a dotted one, and refuses labels that differ in case.
+Any text after `v9` was rejected, because random ids start so. `TextColumnOrderingTest` has the three cases.
+
 **What remains.** `draft10` precedes `draft9`. `ExpressionTest` has an expected failure for it.

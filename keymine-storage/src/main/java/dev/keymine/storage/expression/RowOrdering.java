@@ -9,10 +9,14 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ASC} or {@code DESC} and {@code NULLS FIRST} or {@code NULLS LAST}. By default NULL is last.
  *
  * <p>Untyped text is ordered as numbers or as ISO 8601 times if it has that form. A column that
- * mixes forms, or has another notation, is refused. Not thread-safe.
+ * mixes forms, or has another notation, is refused. Typed text is ordered as bytes, except for
+ * times. Not thread-safe.
  */
 public final class RowOrdering {
   private static final int MAX_LENGTH = 4096;
@@ -32,16 +37,21 @@ public final class RowOrdering {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"|(?<plain>[^\\s\",]++))(?:\\s++(?<direction>asc|desc))?(?:\\s++nulls\\s++(?<nulls>first|last))?\\s*+(?:,(?!\\z)|\\z)",
           Pattern.CASE_INSENSITIVE);
 
-  /** A version with a label, such as {@code rev9} or {@code v1.10}. */
+  /** A version with a label, such as {@code rev9a} or {@code v1.10-rc1}. */
   private static final Pattern VERSION =
       Pattern.compile(
-          "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)",
+          "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)"
+              // A random code can start like v9, but not like v1.9.
+              + "(?:[a-z]|(?<=\\.\\d{1,9}).*+)?",
           Pattern.CASE_INSENSITIVE);
+
+  private static final DateTimeFormatter SORTABLE_TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS").withZone(ZoneOffset.UTC);
 
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
   private final Map<String, String> formsByColumn = new HashMap<>();
-  private final Map<VersionField, Integer> digitCountsByField = new HashMap<>();
+  private final Map<VersionField, String> formatsByField = new HashMap<>();
 
   private record VersionField(String columnName, String label, int fieldIndex) {}
 
@@ -115,10 +125,11 @@ public final class RowOrdering {
   private byte[] encodeValue(Term term, byte[] value) {
     TableColumn column = schema.columns().get(term.columnIndex);
     return switch (term.type.kind()) {
-      case TEXT, BINARY, UUID ->
+      case TEXT ->
           ValueOrder.isUntyped(schema, column)
               ? encodeUntypedText(column.name(), value)
-              : encodeBytes(value);
+              : encodeTypedText(column.name(), value);
+      case BINARY, UUID -> encodeBytes(value);
       case FLOAT, DOUBLE -> {
         // The addition makes -0.0 equal to 0.0.
         long bits = Double.doubleToLongBits(ValueOrder.convertToDouble(term.type, value) + 0.0);
@@ -135,9 +146,7 @@ public final class RowOrdering {
     boolean isNumber = ValueOrder.isNumber(text);
     BigDecimal number = isNumber ? new BigDecimal(text) : ValueOrder.parseEpochSeconds(text);
     if (number == null && TextNotations.isTimeOrQuantity(text)) {
-      throw createError(
-          "'%s' has numbers or dates whose notation does not tell their order; write them as 1234.5 or 2027-01-31 14:05"
-              .formatted(columnName));
+      throw createNotationError(columnName);
     }
     String form = isNumber ? "numbers" : number != null ? "dates" : "other text";
     String previousForm = formsByColumn.put(columnName, form);
@@ -153,20 +162,44 @@ public final class RowOrdering {
     return encodeBytes(value);
   }
 
-  /** Versions have the order of their bytes if each field has one length in all of them. */
+  /** An ISO 8601 timestamp sorts as its text in UTC, so that it has an order with other text. */
+  private byte[] encodeTypedText(String columnName, byte[] value) {
+    String text = new String(value, StandardCharsets.UTF_8).strip();
+    BigDecimal seconds = text.contains(":") ? ValueOrder.parseEpochSeconds(text) : null;
+    if (seconds != null) {
+      long nanos = seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue();
+      String utcText = SORTABLE_TIME.format(Instant.ofEpochSecond(seconds.longValue(), nanos));
+      return encodeBytes(utcText.getBytes(StandardCharsets.UTF_8));
+    }
+    if (DateNotations.isUnsortableTime(text)) {
+      throw createNotationError(columnName);
+    }
+    checkVersionPadding(columnName, text);
+    return encodeBytes(value);
+  }
+
+  private static KeymineException createNotationError(String columnName) {
+    return createError(
+        "'%s' has numbers or dates whose notation does not tell their order; write them as 1234.5 or 2027-01-31 14:05"
+            .formatted(columnName));
+  }
+
+  /** Versions have the order of their bytes if the label and each field's length are constant. */
   private void checkVersionPadding(String columnName, String text) {
     Matcher version = VERSION.matcher(text);
     if (!version.matches()) {
       return;
     }
+    String label = version.group("label");
     String[] fields = version.group("fields").split("\\.", -1);
     for (int i = 0; i < fields.length; i++) {
-      Integer previousDigitCount =
-          digitCountsByField.put(
-              new VersionField(columnName, version.group("label"), i), fields[i].length());
-      if (previousDigitCount != null && previousDigitCount != fields[i].length()) {
+      String format = label + fields[i].length();
+      String previousFormat =
+          formatsByField.put(
+              new VersionField(columnName, label.toLowerCase(Locale.ROOT), i), format);
+      if (previousFormat != null && !previousFormat.equals(format)) {
         throw createError(
-            "'%s' has version numbers of different lengths, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
+            "'%s' has version numbers of different lengths or letter cases, whose bytes do not tell their order; pad them with zeros, or write them as plain numbers"
                 .formatted(columnName));
       }
     }

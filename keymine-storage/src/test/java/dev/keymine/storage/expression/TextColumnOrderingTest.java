@@ -1,0 +1,74 @@
+package dev.keymine.storage.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keymine.storage.ShardReaders;
+import dev.keymine.storage.TestTables;
+import dev.keymine.storage.spi.InputOptions;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Orders a column whose declared type is text, as a data frame has for unparsed times. */
+class TextColumnOrderingTest {
+  private RowOrdering ordering;
+
+  @BeforeEach
+  void createOrdering(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("text.parquet");
+    TestTables.writeParquet(file, "SELECT 'a' updated", "");
+    ordering = new RowOrdering("updated", ShardReaders.inferSchema(file, InputOptions.DEFAULT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-07T11:00:00Z;2027-01-07T08:00:00-05:00",
+        "2027-10-31 02:30:00+02:00;2027-10-31 02:10:00+01:00",
+        "2027-01-07T10:00:00Z;2027-01-07T10:00:00.5Z;2027-01-07 10:00:01 UTC",
+        ";0001-01-01 00:00;2027-01-07;2027-01-07-2;2027-01-07 10:00;2027-01-08;9999-12-31 23:59;unknown",
+        "10;12 Main Street;12A;9;9,5;ORD-10;ORD-9;rev09;rev10",
+        "2027-01-07 10:00:00 INFO started;2027/01/07 09:30:05;20270107-0001;202702",
+        "2027-09-30 9:05;2027-09-30 10:05",
+        "09:30;10:00:00;36:00:00"
+      })
+  void ordersIsoTimesByInstantAndOtherTextAsBytes(String ascendingValues) {
+    assertThat(createKeys(ascendingValues)).isSortedAccordingTo(Arrays::compareUnsigned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9/30/2027 3:04:05 PM",
+        "30.09.2027",
+        "30SEP2027",
+        "Sep 30, 2027",
+        "2027-9-30",
+        "2027/09/30 9:05",
+        "2027-09-30 03:04 PM",
+        "2027-10-31 02:30 CEST",
+        "2027/10/31 02:30:00+02:00",
+        "9:05",
+        "03:04 PM",
+        "10 days 01:00:00",
+        "rev9;rev10",
+        "rev9a;rev10a",
+        "v1.9.0;v1.10.0-rc1",
+        "v1;V2"
+      })
+  void refusesTimesAndVersionsWhoseBytesHaveAnotherOrder(String values) {
+    assertThatThrownBy(() -> createKeys(values)).hasMessageStartingWith("keep_by: 'updated' has");
+  }
+
+  private List<byte[]> createKeys(String values) {
+    return Arrays.stream(values.split(";", -1))
+        .map(value -> ordering.createSortKey(List.of(value.getBytes(StandardCharsets.UTF_8))))
+        .toList();
+  }
+}
