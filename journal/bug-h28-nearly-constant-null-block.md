@@ -36,6 +36,9 @@ after 70 s, with 302 wide shuffles and 437 narrow checks. The change was removed
 
 **Not implemented.** Treating a nearly constant column as constant is not exact. Copying the exceptional rows to every reducer needs a new kind of scope beside the next night's.
 
+More tuples would not help the open case. The sample has about one heavy row for each of its 15,625 tuples, so it misses many, and a request holds under 1,000. Senders could instead drop the third
+row of any tuple that they meet. That is exact, but the driver would have to bound the number of distinct tuples from the sample, and an underestimate sends a reducer more rows than it can hold. This was not tried.
+
 **Tests.** `HeavyRowsTest.needsNoShuffleForEachSubsetOfColumnsThatAlsoHaveIndependentNulls` was an expected failure, and now takes 20 of at most 39 wide shuffles.
 `needsNoShuffleForEachSubsetOfNullColumnsBesideLowCardinalityColumns` is the expected failure of the open case.
 `matchesReferenceIfHeavyRowsAreNearlyConstant` requires over 20 parts on the path of H3. The fix takes over some of those and left 13, so the test has 300 more seeds, and 53 such parts.

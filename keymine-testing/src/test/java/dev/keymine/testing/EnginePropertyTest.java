@@ -161,6 +161,37 @@ class EnginePropertyTest {
     assertCounted("suspect_checks", 100);
   }
 
+  /** A limit of 0 replaces nearly every search of sampled conflicts, and the others only some. */
+  @Test
+  void matchesReferenceIfWitnessSearchesExceedTheirPlanningWorkLimit() {
+    SeedRunner.checkSeeds(
+        200,
+        root,
+        (random, directory) -> {
+          RandomTable table =
+              random.nextBoolean()
+                  ? createRareValueTable(random)
+                  : RandomTable.createNarrow(random, 200);
+          SearchConfig config =
+              SearchConfig.builder()
+                  .setWitnessPlanningWorkLimit(EngineScenario.chooseElement(random, 0L, 32L, 256L))
+                  .setSampleRowCount(EngineScenario.chooseElement(random, 1, 4, 16))
+                  .setMaxConflictCount(EngineScenario.chooseElement(random, 1, 4, 1024))
+                  .setMaxWaveBytes(EngineScenario.chooseElement(random, 256L, 1L << 30))
+                  .build();
+          int hashBits = EngineScenario.chooseElement(random, 2, 8, Long.SIZE);
+          checkJobs(
+              table,
+              new EngineScenario(
+                  random.nextInt(1, 4), 3, random.nextInt(4), hashBits, false, config),
+              List.of(drawJob(table, random)),
+              random,
+              directory);
+        });
+    // No witness budget is spent, so only the limit leaves a round unfinished.
+    assertCounted("capped_rounds", 20);
+  }
+
   /** Each column is random or, except in a few rows, constant or a function of the previous one. */
   private static RandomTable createRareValueTable(SplittableRandom random) {
     int columnCount = random.nextInt(6, 13);

@@ -5,6 +5,7 @@ import static dev.keymine.testing.FaultyCluster.createTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keymine.common.ErrorCode;
+import dev.keymine.common.Futures;
 import dev.keymine.common.KeymineException;
 import dev.keymine.engine.discovery.Checkpoint;
 import dev.keymine.engine.discovery.knowledge.FinishedRegions;
@@ -12,6 +13,8 @@ import dev.keymine.engine.discovery.knowledge.SearchSpace;
 import dev.keymine.engine.driver.SearchConfig;
 import dev.keymine.engine.job.JobOutcome;
 import dev.keymine.engine.result.ResultRequests;
+import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.lattice.ColumnSet;
 import dev.keymine.storage.spi.Snapshot;
 import dev.keymine.testing.FaultyCluster.Resources;
 import dev.keymine.testing.FaultyNetwork.Message;
@@ -20,6 +23,7 @@ import dev.keymine.testing.workload.Shape;
 import dev.keymine.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +113,40 @@ class OversizedSearchTest {
     assertThat(outcome.result().checkedLevel()).isEqualTo(6);
     // Any two columns of a triple determine the third.
     assertThat(EngineScenario.listItems(outcome.result())).hasSize(90);
+  }
+
+  /** The job resumes from a finished search, and its clock stands still until the listing. */
+  @Test
+  @ExpectedFailure(bug = "H41", message = "the checked level at the timeout")
+  void keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover() throws IOException {
+    RandomTable table = createTableOfTriples(20);
+    // The driver can unpack 57 of the 60 agree sets.
+    startCluster(table, new Resources(64 << 20, Long.MAX_VALUE, 2300));
+    saveCheckpoint(table, createUnmergedSpace(table.columnCount()), 60, PairRegion.UNLIMITED);
+    AtomicLong clockNanos = new AtomicLong();
+    cluster.network.setInterceptor(message -> {
+      if (message.request() instanceof ResultRequests.EnumerateRegion request
+          && request.region().maxSize() > 6) {
+        // The interim enumeration would start after 3 s.
+        Futures.sleep(Duration.ofSeconds(5));
+        clockNanos.set(Duration.ofDays(1).toNanos());
+      }
+      return cluster.network.deliverMessage(message);
+    });
+    SearchConfig config =
+        SearchConfig.builder()
+            .setMaxRegionItemCount(1000)
+            .setMaxUnpackedSetCount(8)
+            .setNanoClock(clockNanos::get)
+            .build();
+
+    JobOutcome outcome = cluster.runJob(DRIVER_ID, createTag("resumed", 2), snapshot, 1000, config);
+
+    assertThat(outcome.statistics().counters()).containsEntry("checkpoints_restored", 1L);
+    assertThat(outcome.formatPartialReason()).isEqualTo("timeout");
+    assertThat(outcome.result().checkedLevel())
+        .as("the checked level at the timeout")
+        .isGreaterThan(1);
   }
 
   @Test
@@ -209,6 +248,17 @@ class OversizedSearchTest {
                 DRIVER_ID,
                 FaultyCluster.getWorkerId(1),
                 new Checkpoint.Save(createTag("resumed", 1), checkpoint)));
+  }
+
+  private static SearchSpace createUnmergedSpace(int columnCount) {
+    ColumnSet empty = ColumnSet.empty(columnCount + 1);
+    List<int[]> classes = new ArrayList<>(List.of(new int[0]));
+    List<ColumnSet> closures = new ArrayList<>(List.of(empty));
+    for (int column = 0; column < columnCount; column++) {
+      classes.add(new int[] {column});
+      closures.add(empty.with(column + 1));
+    }
+    return new SearchSpace(classes, new double[columnCount + 1], closures, empty, new int[0]);
   }
 
   /** Returns whether all proper supersets of {@code set} share a bit that it lacks. */

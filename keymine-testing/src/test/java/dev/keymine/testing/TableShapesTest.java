@@ -10,6 +10,7 @@ import dev.keymine.testing.reference.ReferenceProfiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -80,14 +81,7 @@ class TableShapesTest {
   @ParameterizedTest
   @CsvSource({"0, 10000", "1, 100000"})
   void searchesTheWitnessesOfRareFlagsOnlyUpToMaxLhs(int maxLhs, long maxWork) throws IOException {
-    // Each flag is set on three rows, so the sampled pairs leave many flags possibly constant.
-    RandomTable table =
-        createTable(60_000, row -> new ArrayList<>(createRow(800, c -> c == 0 ? "" + row : "0")));
-    for (int column = 1; column < table.columnCount(); column++) {
-      for (int row : random.ints(3, 0, table.rows().size()).toArray()) {
-        table.rows().get(row).set(column, "1");
-      }
-    }
+    RandomTable table = createRareFlagTable(800);
 
     JobOutcome outcome = runJob(table, 1, /* nullsDistinct= */ false, maxLhs);
 
@@ -96,6 +90,22 @@ class TableShapesTest {
     assertThat(getCount(outcome, "suspect_checks")).isPositive();
     assertThat(outcome.result().checkedLevel()).isEqualTo(maxLhs);
     assertThat(getCount(outcome, "search_work")).isLessThan(maxWork);
+  }
+
+  @Test
+  void boundsTheWitnessSearchOfRareFlagsWithoutMaxLhs() throws IOException {
+    List<List<String>> rows = new ArrayList<>(createRareFlagTable(300).rows());
+    // Rows without a flag would give the maximal agree sets at once, so they come last.
+    rows.sort(Comparator.comparing(row -> !row.subList(1, row.size()).contains("1")));
+    List<String> expected = new ArrayList<>(List.of("UCC 0"));
+    IntStream.range(1, 300).forEach(column -> expected.add("FD 0->" + column));
+
+    JobOutcome outcome = runJob(new RandomTable(300, rows), 1, /* nullsDistinct= */ false);
+
+    assertThat(EngineScenario.listItems(outcome.result()))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(getCount(outcome, "capped_rounds")).isPositive();
+    assertThat(getCount(outcome, "search_work")).isLessThan(5_000_000);
   }
 
   @Test
@@ -159,6 +169,19 @@ class TableShapesTest {
                 .stream()
                 .map(Object::toString)
                 .toList());
+  }
+
+  /** Each flag is set on three rows, so the sampled pairs leave many flags possibly constant. */
+  private RandomTable createRareFlagTable(int columnCount) {
+    RandomTable table =
+        createTable(
+            60_000, row -> new ArrayList<>(createRow(columnCount, c -> c == 0 ? "" + row : "0")));
+    for (int column = 1; column < columnCount; column++) {
+      for (int row : random.ints(3, 0, table.rows().size()).toArray()) {
+        table.rows().get(row).set(column, "1");
+      }
+    }
+    return table;
   }
 
   private static List<String> createRow(int columnCount, IntFunction<String> createValue) {

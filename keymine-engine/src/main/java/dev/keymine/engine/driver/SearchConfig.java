@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
  * @param maxBatchSize the most candidates that are enumerated at once
  * @param maxRegionItemCount the most items of the result that a worker enumerates at once
  * @param witnessBudget the number of new agree sets at which a round of the search stops
+ * @param witnessPlanningWorkLimit the words of agree sets that a reducer's plans may scan for the
+ *     optional witnesses of one check of level 0 or 1
  * @param maxWaveBytes the most record bytes that a reducer holds for one wave
  * @param minHeavyRowCount a value with fewer rows is never heavy
  * @param maxConflictCount the most conflicting fingerprints of a narrow shuffle that are all
@@ -33,6 +35,7 @@ public record SearchConfig(
     int maxBatchSize,
     long maxRegionItemCount,
     int witnessBudget,
+    long witnessPlanningWorkLimit,
     long maxWaveBytes,
     long minHeavyRowCount,
     int maxConflictCount,
@@ -91,6 +94,7 @@ public record SearchConfig(
     private int maxBatchSize = 1 << 22;
     private long maxRegionItemCount = Long.MAX_VALUE;
     private int witnessBudget = 1 << 26;
+    private long witnessPlanningWorkLimit = 1L << 30;
 
     private long maxWaveBytes = 1L << 30;
     private long minHeavyRowCount = 1 << 14;
@@ -132,6 +136,11 @@ public record SearchConfig(
 
     public Builder setWitnessBudget(int witnessBudget) {
       this.witnessBudget = witnessBudget;
+      return this;
+    }
+
+    public Builder setWitnessPlanningWorkLimit(long witnessPlanningWorkLimit) {
+      this.witnessPlanningWorkLimit = witnessPlanningWorkLimit;
       return this;
     }
 
@@ -212,6 +221,7 @@ public record SearchConfig(
           maxBatchSize,
           maxRegionItemCount,
           witnessBudget,
+          witnessPlanningWorkLimit,
           maxWaveBytes,
           minHeavyRowCount,
           maxConflictCount,

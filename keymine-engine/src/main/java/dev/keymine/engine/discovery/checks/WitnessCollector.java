@@ -12,6 +12,7 @@ import dev.keymine.engine.shuffle.driver.Wave;
 import dev.keymine.engine.shuffle.protocol.StreamPlan;
 import dev.keymine.engine.validation.driver.FingerprintCheck;
 import dev.keymine.engine.validation.protocol.PairRegion;
+import dev.keymine.engine.validation.protocol.ValidateRows;
 import dev.keymine.lattice.ColumnSet;
 import dev.keymine.lattice.Item;
 import dev.keymine.lattice.ItemBlock;
@@ -107,14 +108,28 @@ final class WitnessCollector {
                 poolBytesPerThread / POOL_BYTES_PER_ROUND_THREAD, 1, MAX_CONCURRENT_ROUND_COUNT),
             stream -> {
               Item item = batch.get(stream).item;
+              boolean sampled =
+                  batch.get(stream).check.hasOverflowed()
+                      || wave.awaitReceipts().get(stream).truncated();
               return new WaveSearch(
                       session, state, wave, stream, streams.getWideColumns(item.lhs()))
-                  .trySearchPart(createPart(item));
+                  .trySearchPart(createPart(item), choosePlanningWorkLimit(sampled));
             });
     for (int stream = 0; stream < batch.size(); stream++) {
 
       truncated[stream] |= wave.awaitReceipts().get(stream).truncated() || !finished.get(stream);
     }
+  }
+
+  /**
+   * A {@code sampled} subset of the conflicting rows cannot decide an item, so the violations of
+   * its extensions are optional. On hundreds of nearly constant columns they take minutes to find,
+   * and must not delay levels 0 and 1.
+   */
+  private long choosePlanningWorkLimit(boolean sampled) {
+    return sampled && !state.hasReducedColumns()
+        ? session.config.witnessPlanningWorkLimit()
+        : ValidateRows.Task.UNLIMITED_PLANNING_WORK;
   }
 
   /**

@@ -67,6 +67,7 @@ public final class SearchState {
   public volatile FinishedRegions finished = FinishedRegions.LEVEL_ONE;
 
   private final ClusterSession session;
+  private final boolean reduced;
   private final int targetLevel;
   private final long memoryBytes;
   private final int maxListSize;
@@ -88,6 +89,7 @@ public final class SearchState {
   public SearchState(ClusterSession session, SearchSpace space, boolean reduced, long memoryBytes) {
     this.session = session;
     this.space = space;
+    this.reduced = reduced;
     this.memoryBytes = memoryBytes;
     targetLevel = computeTargetLevel(session);
     universe = space.getUniverse();
@@ -106,6 +108,11 @@ public final class SearchState {
     return maxLhs < 0 || maxLhs >= session.options.selectColumns(session.snapshot.schema()).length
         ? PairRegion.UNLIMITED
         : maxLhs;
+  }
+
+  /** Returns whether levels 0 and 1 are decided, and the columns are merged into classes. */
+  public boolean hasReducedColumns() {
+    return reduced;
   }
 
   /** Runs {@code task} while no other thread uses this state. */

@@ -67,7 +67,8 @@ public final class TaskSender {
   }
 
   /** Creates the task of {@code part}. A large one is sent to {@code workerIds} through trees. */
-  public SentTask sendTask(RegionPart part, StreamInput input, List<String> workerIds) {
+  public SentTask sendTask(
+      RegionPart part, StreamInput input, List<String> workerIds, long planningWorkLimit) {
     ValidateRows.Task task =
         new ValidateRows.Task(
             input,
@@ -78,6 +79,7 @@ public final class TaskSender {
             new long[sentColumns.words().length][0],
             state.cover.getRhs(),
             state.getWitnessBudget(workerIds.size(), repeatCount.get()),
+            planningWorkLimit,
             session.config.validation(),
             state.findDigestColumnIndexes(),
             state.pairScope != null && NewRows.hasFlag(input.layout())

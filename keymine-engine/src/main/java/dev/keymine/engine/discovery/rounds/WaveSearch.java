@@ -80,17 +80,24 @@ public final class WaveSearch {
             part,
             pending,
             monitor.monitorRound(
-                listWorkerIds(pending), () -> runRound(part, pending, isLastSlice)));
+                listWorkerIds(pending),
+                () ->
+                    runRound(
+                        part, pending, isLastSlice, ValidateRows.Task.UNLIMITED_PLANNING_WORK)));
       }
       start = end;
     }
   }
 
-  /** Searches {@code part} until a witness budget is spent, and returns whether it is finished. */
-  public boolean trySearchPart(RegionPart part) {
+  /**
+   * Searches {@code part} until a witness budget is spent or {@link
+   * ValidateRows.Task#planningWorkLimit} is exceeded, and returns whether it is finished.
+   */
+  public boolean trySearchPart(RegionPart part, long planningWorkLimit) {
     Map<Integer, boolean[]> pending = selectPartitions(0, MAX_PARTITION_COUNT);
     if (!pending.isEmpty()) {
-      addReplies(part, pending, runRound(part, pending, /* isLastSlice= */ false));
+      addReplies(
+          part, pending, runRound(part, pending, /* isLastSlice= */ false, planningWorkLimit));
     }
     return pending.isEmpty();
   }
@@ -115,9 +122,13 @@ public final class WaveSearch {
 
   /** Searches the {@code pending} partitions once. */
   private List<ValidateRows.Reply> runRound(
-      RegionPart part, Map<Integer, boolean[]> pending, boolean isLastSlice) {
+      RegionPart part,
+      Map<Integer, boolean[]> pending,
+      boolean isLastSlice,
+      long planningWorkLimit) {
     TaskSender.SentTask task =
-        tasks.sendTask(part, wave.getPart(0).getInput(streamIndex), listWorkerIds(pending));
+        tasks.sendTask(
+            part, wave.getPart(0).getInput(streamIndex), listWorkerIds(pending), planningWorkLimit);
     return wave.callReducers(
         List.copyOf(pending.keySet()),
         (index, rows) ->

@@ -41,6 +41,8 @@ public record ValidateRows(
    * @param agreeSets the known sets that refute something in the region, in word-major layout
    * @param coverRhs the right-hand sides for which the driver keeps agree sets
    * @param witnessBudget the number of distinct agree sets at which a reducer stops
+   * @param planningWorkLimit the words of agree sets that a reducer's plans may scan. Beyond that,
+   *     it reports only violations of the region's path, and finishes no partition.
    * @param digestColumnIndexes the sent table columns that the digests of witnesses cover, or null
    *     for no digests
    * @param lostSets null to search all pairs. Otherwise the records end in {@link
@@ -56,9 +58,12 @@ public record ValidateRows(
       long[][] agreeSets,
       ColumnSet coverRhs,
       int witnessBudget,
+      long planningWorkLimit,
       ValidationLimits limits,
       int @Nullable [] digestColumnIndexes,
       long @Nullable [][] lostSets) {
+    public static final long UNLIMITED_PLANNING_WORK = Long.MAX_VALUE;
+
     public Task withAgreeSets(long[][] sets) {
       return new Task(
           input,
@@ -69,6 +74,24 @@ public record ValidateRows(
           sets,
           coverRhs,
           witnessBudget,
+          planningWorkLimit,
+          limits,
+          digestColumnIndexes,
+          lostSets);
+    }
+
+    /** Returns the task for the region's path alone, which needs no planning of branches. */
+    public Task removeExtensions() {
+      return new Task(
+          input,
+          new PairRegion(region.path(), region.allowed(), region.excluded(), region.rhs(), 0),
+          route,
+          sentColumns,
+          closures,
+          agreeSets,
+          coverRhs,
+          witnessBudget,
+          UNLIMITED_PLANNING_WORK,
           limits,
           digestColumnIndexes,
           lostSets);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchPlanner {
   private final List<ColumnSet> closures;
   private final BooleanSupplier cancelled;
+  private final LongConsumer workCounter;
   private final int wordCount;
   private final long[] emptySet;
 
@@ -40,8 +42,10 @@ public final class BranchPlanner {
    *
    * @param closures by bit, the column and those that it is verified to determine
    * @param cancelled once it is true, long steps end early with more branches than needed
+   * @param workCounter receives the words of agree sets that each choice of branches scans at most
    */
-  BranchPlanner(List<ColumnSet> closures, BooleanSupplier cancelled) {
+  BranchPlanner(List<ColumnSet> closures, BooleanSupplier cancelled, LongConsumer workCounter) {
+    this.workCounter = workCounter;
     this.closures = closures;
     this.cancelled = cancelled;
     wordCount = closures.getFirst().words().length;
@@ -66,7 +70,7 @@ public final class BranchPlanner {
       long[][] sets, PairRegion region, int[] order, List<ColumnSet> closures, Compute compute) {
     Compute.TaskGroup tasks = compute.createGroup();
     List<Branch> branches = new ArrayList<>();
-    BranchPlanner planner = new BranchPlanner(closures, tasks::hasFailed);
+    BranchPlanner planner = new BranchPlanner(closures, tasks::hasFailed, _ -> {});
     tasks.submit(() ->
         branches.addAll(planner.planBranches(new SetBuffer(sets, sets[0].length), region, order)));
     tasks.await();
@@ -187,6 +191,7 @@ public final class BranchPlanner {
     long[] rhs = region.rhs().words();
     loadSets(sets, rhs);
     int[] columns = listUsableColumns(region, order);
+    workCounter.accept((long) columns.length * sets.size * wordCount);
     int count = 0;
     long[] open = new long[wordCount];
     for (int column : columns) {
@@ -240,7 +245,7 @@ public final class BranchPlanner {
 
   private boolean hasCandidateInPart(SetBuffer sets, PairRegion part, int[] order) {
     if (nested == null) {
-      nested = new BranchPlanner(closures, cancelled);
+      nested = new BranchPlanner(closures, cancelled, workCounter);
     }
     branchSets.size = 0;
     branchSets.addRefuting(sets, 0, sets.size, part);

@@ -61,7 +61,7 @@ final class PairChecker {
   PairChecker(RoundState round) {
     this.round = round;
     closures = round.task.closures();
-    planner = new BranchPlanner(closures, round::isCancelled);
+    planner = new BranchPlanner(closures, round::isCancelled, round::countPlanningWork);
     planCost = round.budget.limits().planCost();
     emptySet = new long[round.comparator.setWordCount];
     agreeSet = emptySet.clone();

@@ -88,6 +88,7 @@ public final class RegionRound {
         RoundBudget.create(
             task, rowCount, maxRowCount, memory.getCapacityBytes(), compute.getThreadCount());
 
+    long discardedWorkCount;
     memory.reserve(budget.totalBytes());
     try {
       RegionRound round = new RegionRound(task, partitions, budget, compute, stopped);
@@ -104,12 +105,21 @@ public final class RegionRound {
       round.tasks.submit(() -> round.queuePartitions(skipped, newEnds));
       round.tasks.await();
       // The witnesses of a stale task are many, and nearly all redundant.
-      return stopped.getAsBoolean()
-          ? createEmptyReply(task, skipped)
-          : round.createReply(skipped, compute);
+      if (stopped.getAsBoolean()) {
+        return createEmptyReply(task, skipped);
+      }
+      if (!round.state.hasExceededPlanningWorkLimit()) {
+        return round.createReply(skipped, compute);
+      }
+      discardedWorkCount = round.sumWorkCounts();
     } finally {
       memory.release(budget.totalBytes());
     }
+    // The cancelled round may have missed violations of the path, so a second one replaces it.
+    ValidateRows.Reply reply =
+        searchPartitions(task.removeExtensions(), partitions, skipped, memory, pooled, stopped);
+    return new ValidateRows.Reply(
+        reply.agreeSets(), skipped, reply.witnesses(), discardedWorkCount + reply.workCount());
   }
 
   private void queuePartitions(boolean[] skipped, int[] newEnds) {
@@ -210,10 +220,6 @@ public final class RegionRound {
     for (int i = 0; i < finished.length; i++) {
       finished[i] = cancelled ? skipped[i] : openWorkCounts[i] == 0;
     }
-    long workCount = 0;
-    for (GroupSearch search : idleSearches) {
-      workCount += search.getWorkCount();
-    }
 
     return new ValidateRows.Reply(
         PackedSets.packSets(
@@ -222,6 +228,10 @@ public final class RegionRound {
             compute),
         finished,
         state.witnessRows.build(),
-        workCount);
+        sumWorkCounts());
+  }
+
+  private synchronized long sumWorkCounts() {
+    return idleSearches.stream().mapToLong(GroupSearch::getWorkCount).sum();
   }
 }

@@ -45,6 +45,7 @@ final class RoundState {
   private final int[] partitionStarts;
 
   private final AtomicLong pendingPairCount = new AtomicLong();
+  private final AtomicLong planningWork = new AtomicLong();
   private volatile PlanTree tree;
   private volatile boolean overflowed;
 
@@ -88,6 +89,18 @@ final class RoundState {
    */
   boolean isCancelled() {
     return overflowed || cancelled.getAsBoolean();
+  }
+
+  /** Ends the round as an overflow does, once its plans exceed the task's limit. */
+  void countPlanningWork(long work) {
+    if (task.planningWorkLimit() != ValidateRows.Task.UNLIMITED_PLANNING_WORK
+        && planningWork.addAndGet(work) > task.planningWorkLimit()) {
+      overflowed = true;
+    }
+  }
+
+  boolean hasExceededPlanningWorkLimit() {
+    return planningWork.get() > task.planningWorkLimit();
   }
 
   PlanTree getTree() {

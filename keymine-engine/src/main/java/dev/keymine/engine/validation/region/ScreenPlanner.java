@@ -30,7 +30,7 @@ final class ScreenPlanner {
   ScreenPlanner(SetIndex index, RowComparator comparator, List<ColumnSet> closures) {
     this.index = index;
     this.comparator = comparator;
-    planner = new BranchPlanner(closures, () -> false);
+    planner = new BranchPlanner(closures, () -> false, _ -> {});
     sets = new SetBuffer(comparator.setWordCount);
   }
 

@@ -93,6 +93,7 @@ final class RandomStream {
         BranchPlanner.selectSets(sets, region),
         region.rhs(),
         witnessBudget,
+        ValidateRows.Task.UNLIMITED_PLANNING_WORK,
         limits,
         null,
         lostSets);
