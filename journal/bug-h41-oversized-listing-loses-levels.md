@@ -17,4 +17,4 @@ The same follows from a failure within the delay, and from a cover that is too l
 
 **Left.** A job that reaches its timeout during the listing of such a cover keeps only the levels that it had before.
 `OversizedSearchTest.keepsTheLowLevelsAtATimeoutInTheListingOfAPackedCover` is the expected failure, for a cover that is too large for the second listing to start. It has level 1, and level 6 on a larger driver.
-It resumes from a checkpoint, because a search on so small a driver ended with `result_too_large` in one of eight runs.
+It resumes from a checkpoint, because a search on so small a driver sometimes ends with `result_too_large`.

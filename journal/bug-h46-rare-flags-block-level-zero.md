@@ -22,7 +22,7 @@ But `deliversWholeLevelsIfTheCoverIsTooLargeForTheDriver` failed, with only leve
 **Symptom.** Such a job still had no level at its timeout. On four threads, 400 flags were enough.
 
 **Cause.** A reducer first compares each row with the first of its group. If that row has no flag, this gives nearly all maximal agree sets. Otherwise it can search a tree that is as deep as there are flags, and
-nearly all its time goes to plans, which `search_work` does not count. The order of the rows depends on the threads, so the same table took 580 units of work in one run and 929,956 in another.
+nearly all its time goes to plans, which `search_work` does not count. The order of the rows depends on the threads, so a table of 100 flags took 580 units of work in one run and 929,956 in another.
 
 **Fix.** A task has a `planningWorkLimit`. A reducer that exceeds it discards the round, searches the region's path alone, and finishes no partition. The driver sets the limit, 2^30 words of agree sets, only
 for checks of levels 0 and 1 whose conflicts have overflowed or whose rows are truncated.
