@@ -71,13 +71,29 @@ class ProfiledKeysTest {
       JsonNode job = api.getJson(searches.getFirst() + "?wait_millis=30000");
 
       assertThat(job.get("state").asText()).isEqualTo("failed");
-      assertThat(job.get("message").asText()).contains("snapshot 'rates'", "submit");
+      assertThat(job.get("message").asText()).contains("Repeat the profiles", "submit");
       api.awaitCompletion(searches.get(1));
-      api.awaitCompletion(searches.get(2));
+      assertThat(api.getJson(searches.get(2) + "?wait_millis=30000").get("state").asText())
+          .isEqualTo("failed");
       runJob(api, "rates", "{}");
       String search = runJob(api, "orders", "{'foreign_keys': {'tables': ['rates']}}");
       assertThat(api.getText(search + "/report?format=sql", api.getCluster().getAdminToken()))
           .contains("(\"zone\", \"band\")");
+    }
+  }
+
+  @Test
+  void failsSuchASearchAfterItsProfilesAreDeleted() throws Exception {
+    try (TestApi api = new ReleaseFixture("queued-foreign-keys").startCoordinator(directory)) {
+      List<String> jobPaths = api.listJobPaths();
+      for (String profile : jobPaths.subList(0, 3)) {
+        TestApi.requireBody(api.sendJson("DELETE", profile, "", api.getCluster().getAdminToken()));
+      }
+      api.getCluster().startWorker("worker-0");
+
+      JsonNode job = api.getJson(jobPaths.get(3) + "?wait_millis=30000");
+
+      assertThat(job.get("state").asText()).isEqualTo("failed");
     }
   }
 

@@ -1,10 +1,8 @@
 package dev.keymine.server.scheduler;
 
 import dev.keymine.api.JobOptions;
-import dev.keymine.api.JobType;
 import dev.keymine.api.PartialReason;
 import dev.keymine.api.RuleTask;
-import dev.keymine.api.join.SnapshotBinding;
 import dev.keymine.api.snapshot.SnapshotView;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
@@ -29,7 +27,6 @@ import dev.keymine.server.state.Command;
 import dev.keymine.server.state.JobExecution;
 import dev.keymine.server.state.JobRecord;
 import dev.keymine.server.state.JobSubmission;
-import dev.keymine.server.state.JobTable;
 import dev.keymine.server.state.StoredResult;
 import dev.keymine.server.state.TermLog;
 import dev.keymine.storage.spi.Snapshot;
@@ -159,29 +156,18 @@ public final class WorkerRequests {
 
   /**
    * Throws {@code CONFLICT} for a search for foreign keys whose keys a faulty release may have read
-   * from its profiles. The result would have the current version, and so no warning.
+   * from its profiles. The result would have the current version, and so no warning. The profiles
+   * may have been deleted since, so their absence proves nothing.
    */
-  private void checkProfiledKeys(JobSubmission submission) {
+  private static void checkProfiledKeys(JobSubmission submission) {
     RuleTask task = submission.options().task();
     RuleTask.Inclusions inclusions = task == null ? null : task.inclusions();
-    if (inclusions == null
-        || !inclusions.search().usesProfiles()
-        || !StoredResult.isFaultyVersion(submission.version())) {
-      return;
-    }
-    List<String> snapshotIds =
-        submission.listSnapshots().stream().map(SnapshotBinding::id).toList();
-    for (JobRecord job : state.readJobs(JobTable::listJobs)) {
-      StoredResult result = job.findFinalResult();
-      if (job.submission().options().getType() == JobType.PROFILE
-          && snapshotIds.contains(job.submission().snapshotId())
-          && result != null
-          && result.findFaultWarning() != null) {
-        throw new KeymineException(
-            ErrorCode.CONFLICT,
-            "A release with known faults queued this search with the keys of its profiles of snapshot '%s', so keys may be missing. Profile that snapshot and submit the search again, or pass --no-profile-keys"
-                .formatted(job.submission().snapshotName()));
-      }
+    if (inclusions != null
+        && inclusions.search().usesProfiles()
+        && StoredResult.isFaultyVersion(submission.version())) {
+      throw new KeymineException(
+          ErrorCode.CONFLICT,
+          "A release with known faults queued this search with the keys of its profiles, so keys may be missing. Repeat the profiles of its tables, if any, and submit the search again");
     }
   }
 
