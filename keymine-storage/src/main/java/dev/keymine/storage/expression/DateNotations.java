@@ -106,17 +106,21 @@ public final class DateNotations {
   public static @Nullable Predicate<String> createConflictTest(
       String columnName, String literal, IntPredicate operator, boolean isOrdering) {
     TimeOfDay timeOfDay = TimeOfDay.parseText(literal);
+    ClockFields boundFields = isOrdering ? ClockFields.parseText(literal) : null;
     if (timeOfDay != null) {
-      return value -> hasTimeOfDayConflict(value, timeOfDay, operator, isOrdering);
+      return value -> hasTimeOfDayConflict(value, timeOfDay, boundFields, operator, isOrdering);
     }
     String literalNotation = findNotation(literal, isOrdering);
     if (literalNotation == null) {
+      if (boundFields != null) {
+        return value -> hasFieldConflict(value, boundFields, operator);
+      }
       BigDecimal boundSeconds = UnitNotations.parseSeconds(literal);
       if (boundSeconds != null) {
         return value -> hasUnitConflict(value, literal, boundSeconds, operator, isOrdering);
       }
       if (isOrdering && NUMBER_WITH_UNIT.matcher(literal).lookingAt()) {
-        return value -> TimeOfDay.parseText(value) != null;
+        return DateNotations::isClockTime;
       }
       return DateColumnNames.hasDateWord(columnName)
           ? TwoDigitYears.createConflictTest(
@@ -157,6 +161,18 @@ public final class DateNotations {
         && (ValueOrder.isNumber(value) || TextNotations.isTimeOrQuantity(value));
   }
 
+  private static boolean isClockTime(String value) {
+    ClockFields fields = ClockFields.parseText(value);
+    return (fields != null && !fields.hasSuffix()) || TimeOfDay.parseText(value) != null;
+  }
+
+  private static boolean hasFieldConflict(String value, ClockFields bound, IntPredicate operator) {
+    ClockFields fields = ClockFields.parseText(value);
+    return fields != null
+        ? fields.hasOrderConflict(bound, operator)
+        : TimeOfDay.parseText(value) != null || UnitNotations.parseSeconds(value) != null;
+  }
+
   /** Under equality, labels such as {@code 1 day} and {@code 24 hours} are different text. */
   private static boolean hasUnitConflict(
       String value,
@@ -169,19 +185,22 @@ public final class DateNotations {
       return time != null && time.seconds().compareTo(boundSeconds) == 0;
     }
     BigDecimal seconds = UnitNotations.parseSeconds(value);
-    return TimeOfDay.parseText(value) != null
+    return isClockTime(value)
         || (seconds != null
             && differsAsText(operator, seconds.compareTo(boundSeconds), value, literal));
   }
 
   /** {@code sign} is that of {@code value} minus {@code literal} as times. */
-  private static boolean differsAsText(
-      IntPredicate operator, int sign, String value, String literal) {
+  static boolean differsAsText(IntPredicate operator, int sign, String value, String literal) {
     return operator.test(sign) != operator.test(value.compareTo(literal));
   }
 
   private static boolean hasTimeOfDayConflict(
-      String value, TimeOfDay bound, IntPredicate operator, boolean isOrdering) {
+      String value,
+      TimeOfDay bound,
+      @Nullable ClockFields boundFields,
+      IntPredicate operator,
+      boolean isOrdering) {
     if (bound.hasByteOrderWith(value)) {
       return false;
     }
@@ -191,6 +210,11 @@ public final class DateNotations {
       return seconds != null && seconds.compareTo(bound.seconds()) == 0;
     }
     if (time == null) {
+      ClockFields fields = ClockFields.parseText(value);
+      if (fields != null
+          && (boundFields == null || fields.hasOrderConflict(boundFields, operator))) {
+        return true;
+      }
       // 1015 and 9h30 may be times too, but the score 2:1 is not.
       return value.contains(":")
           ? DATE.matcher(value).lookingAt() || PERIOD_COUNT.matcher(value).lookingAt()

@@ -43,11 +43,14 @@ record TimeOfDay(
   /** The text after {@code 1:10.1} in a package version, such as {@code .2} or {@code ubuntu1}. */
   private static final Pattern VERSION_SUFFIX = Pattern.compile("[-+.~]|[a-z]+\\d");
 
-  /** As pandas, Python and PostgreSQL write it. The days and the time each have their own sign. */
+  /**
+   * As pandas, Python and PostgreSQL write it. The days and the time each have their own sign. Only
+   * after days are two fields known to be hours and minutes.
+   */
   private static final Pattern DURATION =
       Pattern.compile(
-          "(?:(?<days>-?\\d{1,9}) days?(?:,? (?=.)|\\z)|(?=-))"
-              + "(?:(?<sign>[+-])?(?<time>\\d{1,4}:[0-5]\\d:[0-5]\\d(?:\\.\\d{1,12})?))?",
+          "(?:(?<days>-?\\d{1,9}) days?(?:,? (?=.)|\\z)|(?=-\\d+:\\d+:))"
+              + "(?:(?<sign>[+-])?(?<time>\\d{1,4}:[0-5]\\d(?::[0-5]\\d(?:\\.\\d{1,12})?)?))?",
           Pattern.CASE_INSENSITIVE);
 
   static @Nullable TimeOfDay parseText(String text) {

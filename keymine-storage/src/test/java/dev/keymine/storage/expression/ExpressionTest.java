@@ -463,7 +463,7 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2 hours", "1.5h", "1 days 02:00"})
+  @ValueSource(strings = {"2 hours", "1.5h", "1 days 02h00"})
   void refusesToOrderDurationsByALiteralInOtherUnits(String literal) throws IOException {
     String where = "value > '" + literal + "'";
     assertThat(selectRows(writeColumn("0 kg;3 hours"), where)).containsExactly(1);
