@@ -167,6 +167,11 @@ public final class DateNotations {
   }
 
   private static boolean hasFieldConflict(String value, ClockFields bound, IntPredicate operator) {
+    if (value.length() == bound.text().length()
+        && !value.startsWith("-")
+        && startsWithFormatOf(value, bound.text())) {
+      return false;
+    }
     ClockFields fields = ClockFields.parseText(value);
     return fields != null
         ? fields.hasOrderConflict(bound, operator)
