@@ -20,6 +20,7 @@ No comparison was refused in eight notations of versions, addresses and ids.
 
 **Cost.** Ids and package versions of this form are refused where their numbers have another order than their text, as `10:14.3.1` with `> '2:14.3.1'` is.
 `--keep-by` refuses `2 days 12:00` in a text column, as it does `2 days 12:00:00`.
+`violations` on 1,000,000 values in the format of the literal took 1.4 s (1.3–1.5) against 1.4 s (1.4–1.4), as medians of three alternating runs on three shared cores; it took 3.2 s before such values skipped the parser.
 
 **What remains.** Two durations with months or other words before their fields, such as `10 mons 03:00:00` and `'2 mons 03:00:00'`, are ordered as text; `DurationConditionTest` has an expected failure.
 Equality with an unknown notation, as of `+02:00:00` and `'02:00:00'`, is that of their text.
