@@ -120,17 +120,22 @@ public final class BaselineSelector {
       return current;
     }
     List<Member> members = new ArrayList<>(series.members);
+    List<SeriesName> reportedNames = new ArrayList<>();
     for (OlderFailure failure : listOlderFailures(series)) {
-      Member lost = findLostBaseline(failure, series);
-      if (lost != null) {
-        members.add(lost);
-        approvals.add(failure.createApproval(lost.id()));
+      Member baseline = readBaseline(failure, series);
+      if (baseline != null && isLost(baseline, series)) {
+        members.add(baseline);
+        approvals.add(failure.createApproval(baseline.id()));
+      } else if (baseline != null && hasSameLimits(failure.createApproval(""))) {
+        reportedNames.add(SeriesName.parseName(baseline.name()));
       }
     }
     List<Member> earlier = listEarlierSnapshots(members, approvals, series);
     checkUnambiguous(series.members, earlier.isEmpty());
     checkRestored(earlier, approvals, series);
-    return earlier.isEmpty() ? null : selectSnapshot(earlier, approvals, series);
+    return earlier.isEmpty()
+        ? null
+        : selectStrictestSnapshot(earlier, approvals, series, reportedNames);
   }
 
   /**
@@ -208,11 +213,7 @@ public final class BaselineSelector {
     if (start < 0) {
       // New limits start from the latest pass. Release 0.3.0 did not record that start, so limits
       // that failed under it start before their last failure, at a version that did not fail them.
-      Set<String> failedNames =
-          series.olderFailures.stream()
-              .filter(failure -> hasSameLimits(failure.createApproval("")))
-              .map(OlderFailure::snapshotName)
-              .collect(Collectors.toSet());
+      Set<String> failedNames = collectFailedNames(series);
       int end =
           failedNames.stream()
               .map(SeriesName::parseName)
@@ -227,8 +228,117 @@ public final class BaselineSelector {
     return Math.max(start, findLastIndex(earlier, approvals, BaselineSelector::isAcceptance));
   }
 
+  /** Returns the names of the snapshots that broke this check's limits under release 0.3.0. */
+  private Set<String> collectFailedNames(Series series) {
+    return series.olderFailures.stream()
+        .filter(failure -> hasSameLimits(failure.createApproval("")))
+        .map(OlderFailure::snapshotName)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * The start of limits that have failed under release 0.3.0 can be ambiguous. Selects a baseline
+   * from each possible start, and returns the largest that the current snapshot fails. If it fails
+   * none, returns that of {@link #findStartIndex}.
+   *
+   * @param reportedNames the baselines in the reports of the last failures of these limits
+   */
+  private Member selectStrictestSnapshot(
+      List<Member> earlier,
+      List<Approval> approvals,
+      Series series,
+      List<SeriesName> reportedNames) {
+    List<Member> candidates =
+        listCandidates(earlier, findStartIndex(earlier, approvals, series), approvals, series);
+    Member selected = applyLimits(candidates);
+    return Stream.of(
+            Stream.of(selected),
+            listAlternativeBaselines(earlier, approvals, series, reportedNames).stream(),
+            Stream.ofNullable(findFailedBaseline(candidates.getFirst(), earlier, series)))
+        .flatMap(Function.identity())
+        .filter(baseline -> !rule.allowsChange(baseline.rowCount(), current.rowCount()))
+        .max(Comparator.comparingLong(Member::rowCount))
+        .orElse(selected);
+  }
+
+  /**
+   * Returns the snapshot against which {@code first} broke these limits under release 0.3.0, unless
+   * {@code first} has since passed them or been accepted.
+   */
+  private @Nullable Member findFailedBaseline(Member first, List<Member> earlier, Series series) {
+    if (series.approvals.stream()
+        .filter(approval -> approval.snapshotId().equals(first.id()))
+        .anyMatch(approval -> hasSameLimits(approval) || isAcceptance(approval))) {
+      return null;
+    }
+    Member baseline =
+        series.olderFailures.stream()
+            .filter(failure -> failure.snapshotName().equals(first.name()))
+            .filter(failure -> hasSameLimits(failure.createApproval("")))
+            .max(
+                Comparator.comparing((OlderFailure each) -> each.userName().equals(user.name()))
+                    .thenComparingLong(OlderFailure::finishTimeMillis)
+                    .thenComparing(OlderFailure::jobId))
+            .map(failure -> readBaseline(failure, series))
+            .orElse(null);
+    if (baseline == null) {
+      return null;
+    }
+    // With previous_snapshot, the report can name any snapshot.
+    SeriesName baselineName = SeriesName.parseName(baseline.name());
+    if (!baselineName.hasSameSeries(name) || baselineName.compareVersions(name) >= 0) {
+      return null;
+    }
+    return isLost(baseline, series)
+        ? baseline
+        : earlier.reversed().stream()
+            .filter(member -> member.name().equals(baseline.name()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns the baseline from each further possible start of limits that have no pass. */
+  private List<Member> listAlternativeBaselines(
+      List<Member> earlier,
+      List<Approval> approvals,
+      Series series,
+      List<SeriesName> reportedNames) {
+    if (findLastIndex(earlier, approvals, this::hasSameLimits) >= 0) {
+      return List.of();
+    }
+    int acceptanceIndex = findLastIndex(earlier, approvals, BaselineSelector::isAcceptance);
+    Function<List<Member>, Member> selectFromLastPass =
+        prefix -> {
+          int start = Math.max(findLastIndex(prefix, approvals, _ -> true), acceptanceIndex);
+          return applyLimits(listCandidates(earlier, start, approvals, series));
+        };
+    List<Member> baselines = new ArrayList<>();
+    reportedNames.stream()
+        .filter(name::hasSameSeries)
+        .map(reported ->
+            earlier.stream()
+                .takeWhile(each -> SeriesName.parseName(each.name()).compareVersions(reported) <= 0)
+                .toList())
+        .map(selectFromLastPass)
+        .forEach(baselines::add);
+    // Only for a loss: a baseline from before a growth would let a later loss pass.
+    collectFailedNames(series).stream()
+        .map(SeriesName::parseName)
+        .min(SeriesName::compareVersions)
+        .map(firstFailed -> earlier.subList(0, countEarlierVersions(earlier, firstFailed)))
+        .map(selectFromLastPass)
+        .filter(baseline -> baseline.rowCount() > current.rowCount())
+        .ifPresent(baselines::add);
+    return baselines;
+  }
+
   private Member selectSnapshot(List<Member> earlier, List<Approval> approvals, Series series) {
-    int start = findStartIndex(earlier, approvals, series);
+    return applyLimits(
+        listCandidates(earlier, findStartIndex(earlier, approvals, series), approvals, series));
+  }
+
+  private List<Member> listCandidates(
+      List<Member> earlier, int start, List<Approval> approvals, Series series) {
     Set<String> failedIds =
         series.outcomes.stream()
             .filter(Outcome::failed)
@@ -255,16 +365,20 @@ public final class BaselineSelector {
           earlier.stream()
               .filter(isApproved.or(member -> hasOnlyFailures || !failedIds.contains(member.id())));
     }
+    return candidates.toList();
+  }
+
+  private Member applyLimits(List<Member> candidates) {
     // A loss that only more lenient limits have passed must not become the baseline of these.
-    return candidates
+    return candidates.stream()
         .reduce((baseline, next) ->
             rule.allowsChange(baseline.rowCount(), next.rowCount()) ? next : baseline)
         .orElseThrow();
   }
 
   /**
-   * Throws {@code CONFLICT} if the checks of one of {@code earlier} may be in an unfinished
-   * restore. One that release 0.3.0 began does not block the submit.
+   * Throws {@code CONFLICT} if the checks of one of {@code earlier}, or of the current snapshot,
+   * may be in an unfinished restore. One that release 0.3.0 began does not block the submit.
    */
   private void checkRestored(List<Member> earlier, List<Approval> approvals, Series series) {
     String backupId = series.unfinishedRestoreId;
@@ -273,13 +387,14 @@ public final class BaselineSelector {
     }
     Set<String> checkedIds =
         series.outcomes.stream().map(Outcome::snapshotId).collect(Collectors.toSet());
-    if (earlier.stream()
+    // The report of a failed check of the current snapshot may be the only record of its baseline.
+    if (Stream.concat(earlier.stream(), Stream.of(current))
         .skip(Math.max(findStartIndex(earlier, approvals, series), 0))
         .filter(createApprovalFilter(approvals).negate())
         .anyMatch(member -> member.mayPrecedeUpgrade() && !checkedIds.contains(member.id()))) {
       throw new KeymineException(
           ErrorCode.CONFLICT,
-          ("row_count_change: the restore of backup %s is unfinished, so checks before '%s' may be"
+          ("row_count_change: the restore of backup %s is unfinished, so checks up to '%s' may be"
                   + " missing. Repeat 'backup restore', or pass --previous-snapshot or --previous-rows")
               .formatted(backupId, current.name()));
     }
@@ -429,18 +544,14 @@ public final class BaselineSelector {
   }
 
   /**
-   * Release 0.3.0 kept nothing of a deleted snapshot. Returns the one that {@code failure} compared
-   * with, unless {@code series} has that snapshot.
+   * Release 0.3.0 kept nothing of a deleted snapshot. Returns whether {@code series} lacks {@code
+   * baseline}, which a failure compared with.
    */
-  private @Nullable Member findLostBaseline(OlderFailure failure, Series series) {
-    Member baseline = readBaseline(failure, series);
-    return baseline != null
-            && series.members.stream()
-                .filter(member -> !member.isFromReport())
-                .map(Member::name)
-                .noneMatch(baseline.name()::equals)
-        ? baseline
-        : null;
+  private static boolean isLost(Member baseline, Series series) {
+    return series.members.stream()
+        .filter(member -> !member.isFromReport())
+        .map(Member::name)
+        .noneMatch(baseline.name()::equals);
   }
 
   private @Nullable Member readBaseline(OlderFailure failure, Series series) {

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deletion of checks, also of release 0.3.0, changes no later {@code row_count_change}. */
@@ -139,6 +140,114 @@ class CheckDeletionTest {
   }
 
   @Test
+  void keepsTheBaselineAfterGrowthWhenTheLossIsRepaired() {
+    createSnapshots(500, 500, 1_000, 1_000, 500, 1_000, 500);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("50%"), 0);
+    runOlderChecks(2, "20%");
+    series.runOlderCheck(new Check(OWNER, 3, bounded, Status.FAILED));
+    runOlderChecks(3, "20%");
+    runOlderChecks(4, "20%");
+    series.runOlderCheck(new Check(OWNER, 5, bounded, Status.FAILED));
+
+    assertThat(series.runCheck(new Check(OWNER, 6, bounded, Status.FAILED)))
+        .startsWith("PASSED against orders-v4");
+    assertThat(series.runCheck(new Check(OWNER, 7, bounded, Status.FAILED)))
+        .startsWith("FAILED against orders-v6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 500", "true, 500", "false, 100", "true, 100"})
+  void keepsALossThatFailedOtherLimitsBetweenTwoOlderFailures(
+      boolean deletesChecks, long sixthRowCount) {
+    createSnapshots(1_000, 1_000, 500, 500, 500, sixthRowCount, 500, 1_000);
+    series.runOlderCheck(Check.create(OWNER, 2, "60%"));
+    runOlderChecks(3, "60%", "10%");
+    runOlderChecks(4, "60%", "20%");
+    runOlderChecks(5, "60%", "10%");
+    deleteChecksIf(deletesChecks);
+
+    for (int version : List.of(6, 7)) {
+      assertThat(series.runCheck(Check.create(OWNER, version, "10%")))
+          .startsWith("FAILED against orders-v2");
+    }
+    assertThat(series.runCheck(Check.create(OWNER, 8, "10%"))).startsWith("PASSED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALossThatFailedOtherLimitsBeforeTheFirstOlderFailure(boolean deletesChecks) {
+    createSnapshots(1_000, 1_000, 500, 500, 500);
+    series.runOlderCheck(Check.create(OWNER, 2, "60%"));
+    runOlderChecks(3, "60%", "20%");
+    runOlderChecks(4, "60%", "10%");
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(Check.create(OWNER, 5, "10%")))
+        .startsWith("FAILED against orders-v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheFirstLossAfterAnOlderFailureThatComparedWithIt(boolean deletesChecks) {
+    createSnapshots(1_000, 1_000, 500, 500, 400, 500);
+    series.runOlderCheck(Check.create(OWNER, 2, "60%"));
+    runOlderChecks(3, "60%", "10%");
+    runOlderChecks(4, "60%");
+    runOlderChecks(5, "60%", "10%");
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(Check.create(OWNER, 6, "10%")))
+        .startsWith("FAILED against orders-v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAnOversizedSnapshotThatAnOlderFailureComparedWith(boolean deletesChecks) {
+    createSnapshots(1_000, 1_000, 2_000, 1_000, 1_000);
+    series.runOlderCheck(Check.create(OWNER, 2, "60%"));
+    series.runOlderCheck(Check.create(OWNER, 4, "10%"));
+    deleteChecksIf(deletesChecks);
+
+    assertThat(series.runCheck(Check.create(OWNER, 5, "10%")))
+        .startsWith("PASSED against orders-v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALossAgainstASnapshotThatFailedAnotherRule(boolean deletesChecks) {
+    createSnapshots(1_000, 500, 500, 500);
+    series.runOlderCheck(
+        new Check(OWNER, 1, SeriesSimulator.createContract("10%", 2_000), Status.FAILED));
+    series.runOlderCheck(
+        new Check(OWNER, 2, SeriesSimulator.createContract("10%", 0), Status.WARNED));
+    deleteChecksIf(deletesChecks);
+
+    for (int version : List.of(3, 4)) {
+      assertThat(series.runCheck(Check.create(OWNER, version, "10%")))
+          .startsWith("FAILED against orders-v1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsALossWhoseRepairBrokeTheOlderRule(boolean deletesChecks, boolean deletesSnapshot) {
+    createSnapshots(1_000, 250, 1_000, 250, 250);
+    Contract bounded = SeriesSimulator.createContract("10%", new ErrorLimit("50%"), 0);
+    series.runOlderCheck(new Check(OWNER, 2, bounded, Status.WARNED));
+    series.deleteOlderSnapshot(1);
+    series.runOlderCheck(new Check(OWNER, 3, bounded, Status.WARNED));
+    if (deletesSnapshot) {
+      series.deleteOlderSnapshot(2);
+    }
+    deleteChecksIf(deletesChecks);
+
+    for (int version : List.of(4, 5)) {
+      assertThat(series.runCheck(new Check(OWNER, version, bounded, Status.WARNED)))
+          .containsPattern("^WARNED against .*rowCount=1000");
+    }
+  }
+
+  @Test
   void countsAPassOfOtherLimitsAfterTheFirstOlderFailure() {
     createSnapshots(500, 100, 2_000, 1_000, 500);
     series.runOlderCheck(Check.create(OWNER, 2, "10%"));
@@ -192,6 +301,13 @@ class CheckDeletionTest {
   private void createSnapshots(long... rowCounts) {
     for (int i = 0; i < rowCounts.length; i++) {
       series.createSnapshot(i + 1, rowCounts[i]);
+    }
+  }
+
+  private void runOlderChecks(int version, String... maxDecreases) {
+    for (String maxDecrease : maxDecreases) {
+      series.runOlderCheck(Check.create(OWNER, version, maxDecrease));
+      series.advanceClock();
     }
   }
 

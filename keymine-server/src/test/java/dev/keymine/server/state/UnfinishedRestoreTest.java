@@ -28,7 +28,7 @@ class UnfinishedRestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesASeriesWhosePassMayNotBeRestored(boolean deletesSnapshot) {
-    createOlderSnapshots();
+    createSnapshotsAcrossUpgrade();
     series.runOlderCheck(Check.create(OWNER, 1, "10%").withPrevious(null, 500L));
     if (deletesSnapshot) {
       series.deleteSnapshot(2);
@@ -36,6 +36,32 @@ class UnfinishedRestoreTest {
     series.restartFromRaftSnapshot();
 
     assertThat(series.runCheck(THIRD_CHECK)).startsWith("CONFLICT").contains("backup-1");
+  }
+
+  /** Only the report of the missing check of version 3 has the row count of version 2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesASnapshotWhoseOwnCheckMayNotBeRestored(boolean deletesFirstSnapshot) {
+    createOlderSnapshots();
+    series.runOlderCheck(Check.create(OWNER, 1, "10%").withPrevious(null, 500L));
+    series.runOlderCheck(Check.create(OWNER, 2, "10%"));
+    series.deleteOlderSnapshot(2);
+    if (deletesFirstSnapshot) {
+      series.deleteOlderSnapshot(1);
+    }
+
+    assertThat(series.runCheck(THIRD_CHECK)).startsWith("CONFLICT").contains("backup-1");
+  }
+
+  @Test
+  void repeatsACheckThatIsRestored() {
+    createOlderSnapshots();
+    series.runOlderCheck(Check.create(OWNER, 2, "10%"));
+    series.runOlderCheck(THIRD_CHECK);
+    series.deleteOlderSnapshot(1);
+    series.deleteOlderSnapshot(2);
+
+    assertThat(series.runCheck(THIRD_CHECK)).startsWith("FAILED against orders-v2");
   }
 
   @Test
@@ -86,7 +112,7 @@ class UnfinishedRestoreTest {
   @Test
   @ExpectedFailure(bug = "W63", message = "PASSED against orders-v1")
   void refusesASeriesOfWhichOnlyAnotherCheckIsRestored() {
-    createOlderSnapshots();
+    createSnapshotsAcrossUpgrade();
     series.runOlderCheck(Check.create(OWNER, 1, "10%").withPrevious(null, 500L));
     series.runOlderCheck(Check.create(OWNER, 2, "10%").withPrevious(null, 5_000L));
 
@@ -100,6 +126,13 @@ class UnfinishedRestoreTest {
     series.createSnapshot(3, 500, CURRENT_SHAPES);
 
     assertThat(series.runCheck(THIRD_CHECK)).startsWith("CONFLICT");
+  }
+
+  /** No check of version 3 can be missing, so only an earlier version can cause a refusal. */
+  private void createSnapshotsAcrossUpgrade() {
+    series.createSnapshot(1, 500);
+    series.createSnapshot(2, 1_000);
+    series.createSnapshot(3, 500, CURRENT_SHAPES);
   }
 
   private void createOlderSnapshots() {
