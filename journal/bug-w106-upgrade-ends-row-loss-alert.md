@@ -18,3 +18,6 @@ broken the limits. The baseline of that failure is now tried too. None of the 20
 
 **Cost.** At most one more report is read for a submit. Of 20,000 simulated series, 108 changed. In their first changed check, 44 passes became alerts, two became refusals of a user who may not read the new baseline,
 and no alert became a pass. In one, a later check with new limits passed, since it started from an earlier pass.
+
+**Remainder.** Limits that 0.3.0 only reported as `SKIPPED` count as new, so they start from a loss that more lenient limits have passed. The deletion of such a check records no limits, so counting it
+would make a verdict depend on `prune`; no fix was tried. `CheckDeletionTest.keepsALossAfterAnOlderCheckThatSkippedTheRule` is expected to fail.

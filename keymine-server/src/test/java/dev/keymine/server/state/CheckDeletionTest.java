@@ -8,6 +8,7 @@ import dev.keymine.api.Contract;
 import dev.keymine.api.ErrorLimit;
 import dev.keymine.api.RuleVerdict.Status;
 import dev.keymine.server.state.SeriesSimulator.Check;
+import dev.keymine.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -245,6 +246,17 @@ class CheckDeletionTest {
       assertThat(series.runCheck(new Check(OWNER, version, bounded, Status.WARNED)))
           .containsPattern("^WARNED against .*rowCount=1000");
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W106", message = "PASSED against orders-v2")
+  void keepsALossAfterAnOlderCheckThatSkippedTheRule() {
+    createSnapshots(500, 250, 250);
+    runOlderChecks(1, "10%");
+    runOlderChecks(2, "60%", "20%");
+
+    assertThat(series.runCheck(Check.create(OWNER, 3, "10%")))
+        .startsWith("FAILED against orders-v1");
   }
 
   @Test
