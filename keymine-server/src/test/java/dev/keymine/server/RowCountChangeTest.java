@@ -461,6 +461,31 @@ class RowCountChangeTest {
   }
 
   @Test
+  void ignoresALoadThatARestoreHasUndone(@TempDir Path clusterDirectory) throws Exception {
+    TestApi original = api;
+    try (TestApi emptied = new TestApi(new TestCluster(clusterDirectory, 1, 1))) {
+      api = emptied;
+      String admin = api.getCluster().getAdminToken();
+      createSnapshot("undone-v1", 1000, admin);
+      String job = runCheck("undone-v1", CONTRACT, admin);
+      ByteArrayOutputStream backup = new ByteArrayOutputStream();
+      api.getCluster().getLeader().prepareBackup(User.ADMIN).writeContent(backup);
+      deleteObject(job);
+      deleteObject("/snapshots/undone-v1");
+      createSnapshot("undone-v1", 5, admin);
+      deleteObject("/snapshots/undone-v1");
+      TestApi.requireBody(api.sendBytes("POST", "/restore", backup.toByteArray(), admin));
+      deleteObject("/snapshots/undone-v1");
+      createSnapshot("undone-v2", 5, admin);
+
+      assertThat(describeCheck(runCheck("undone-v2", CONTRACT, admin)))
+          .isEqualTo("failed undone-v1");
+    } finally {
+      api = original;
+    }
+  }
+
+  @Test
   void omitsTheMetricsOfAFormerReader() throws Exception {
     createSnapshot("metered", 10);
     changeReaders("metered", "add");

@@ -170,7 +170,7 @@ public final class SeriesHistory {
       List<Outcome> outcomes,
       List<OlderFailure> olderFailures) {}
 
-  private final Map<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
+  private final SequencedMap<String, Member> deletedSnapshotsById = new LinkedHashMap<>();
   private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
   private final SequencedSet<Rejection> rejections = new LinkedHashSet<>();
   private final SequencedMap<List<String>, Outcome> outcomesByKey = new LinkedHashMap<>();
@@ -291,6 +291,10 @@ public final class SeriesHistory {
 
   void addDeletedSnapshot(Member snapshot) {
     Member replaced = deletedSnapshotsById.put(snapshot.id, snapshot);
+    if (!snapshot.isFromReport()) {
+      // A restored snapshot is deleted again, and so becomes the latest of its name.
+      deletedSnapshotsById.putLast(snapshot.id, snapshot);
+    }
     readerCount += countReaders(snapshot) - countReaders(replaced);
     if (readerCount > MAX_READER_COUNT) {
       dropOldestReaders();
