@@ -22,6 +22,7 @@ import dev.keymine.client.ApiRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
+import dev.keymine.report.format.TableName;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -189,7 +190,7 @@ public final class JobCommand {
       if (interim && JobText.hasInterimResult(job)) {
         query.printResult(
             new RemoteResult(client, jobId, /* interim= */ true),
-            job.getString("snapshot"),
+            TableName.formatUnqualified(job.getString("snapshot")),
             getEnvironment());
         return new JobReporter(getEnvironment()).reportInterimResult(job);
       }
@@ -207,7 +208,8 @@ public final class JobCommand {
           type == JobType.PROFILE
               ? new RemoteResult(client, jobId)
               : ReportResult.fetch(client, jobId);
-      query.printResult(result, job.getString("snapshot"), getEnvironment());
+      query.printResult(
+          result, TableName.formatUnqualified(job.getString("snapshot")), getEnvironment());
       return result instanceof ReportResult report ? report.getExitStatus() : ExitStatus.SUCCESS;
     }
   }

@@ -238,7 +238,11 @@ public final class ProfileCommand extends BaseCommand {
   private void printResult(ResultSource result) throws IOException {
     // The file comes first, because a closed pipe ends the command.
     output.saveResult(result);
-    output.printResult(result, getTableName(), ItemFilter.ALL, getEnvironment());
+    output.printResult(
+        result,
+        OutputOptions.deriveQuotedTableName(arguments.getPatterns().getFirst()),
+        ItemFilter.ALL,
+        getEnvironment());
   }
 
   private String getTableName() {

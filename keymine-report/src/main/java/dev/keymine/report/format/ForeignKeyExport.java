@@ -86,6 +86,13 @@ public record ForeignKeyExport(
     return columns.stream().anyMatch(name -> fieldPaths.containsKey(new Column(table, name)));
   }
 
+  /** A dbt model has no schema, so {@code eu.orders} and {@code us.orders} name one model. */
+  private boolean hasAmbiguousModel(String table) {
+    String model = TableName.parse(table).getSimpleName();
+    return tables.stream()
+        .anyMatch(other -> !other.equals(table) && ("." + other).endsWith("." + model));
+  }
+
   private String formatDbtExpression(String table, String name) {
     return DbtNames.formatPath(fieldPaths.getOrDefault(new Column(table, name), List.of(name)));
   }
@@ -108,6 +115,12 @@ public record ForeignKeyExport(
       if (reference.columns.size() > 1) {
         notes.append(
             "# Omitted, because relationships takes one column: " + reference.formatText() + "\n");
+      } else if (hasAmbiguousModel(reference.table)
+          || hasAmbiguousModel(reference.referencedTable)) {
+        notes.append(
+            "# Omitted, because two tables have the same model name: "
+                + reference.formatText()
+                + "\n");
       } else if (Stream.of(model, referencedModel, column, field).anyMatch(DbtExport::isUnsafe)
           || referencedModel.contains("'")) {
         notes.append(

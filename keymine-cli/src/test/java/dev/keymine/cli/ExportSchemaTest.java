@@ -1,0 +1,140 @@
+package dev.keymine.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keymine.cli.result.OutputOptions;
+import dev.keymine.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table names and column types that the exports assume of the target database. */
+class ExportSchemaTest {
+  private static final String CUSTOMERS = "SELECT range * 3 AS customer_id FROM range(1000)";
+  private static final String ORDERS =
+      "SELECT 'O' || range AS order_id, (range %% 1000 * 3)::%s AS customer_id FROM range(5000)";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "orders",
+        "orders.csv",
+        "orders.CSV.GZ",
+        "orders.unl.gz",
+        "orders.tbl.1",
+        "orders.csv.bak",
+        "orders.csv.kmr",
+        "orders.snappy.parquet",
+        "orders.c000.zstd.parquet",
+        "orders.2027-01-08.csv",
+        "orders.jan2027.csv",
+        "orders.v2.csv",
+        "orders.part-01.csv",
+        "orders.final.csv",
+        "orders.*.csv",
+        "orders.part*.csv",
+        "orders*.{csv,csv.gz}",
+        "orders/*.snappy.parquet",
+        "orders.parquet/**/*.parquet",
+        "s3://lake/orders/"
+      })
+  void omitsExtensionsDatesAndVersionsFromTheTableName(String path) {
+    assertThat(OutputOptions.deriveTableName(path)).isEqualTo("orders");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dbo.customers.csv, dbo.customers",
+    "dbo.customers.2027-01-08.csv.gz, dbo.customers",
+    "dbo.customers.snappy.parquet, dbo.customers",
+    "dbo.customers.*.csv, dbo.customers",
+    "dbo.customers/*.csv, dbo.customers",
+    "tpch.part.csv, tpch.part",
+    "Shop.Sales.Address2.csv, Shop.Sales.Address2"
+  })
+  void keepsEveryPartOfAQualifiedTableName(String path, String expected) {
+    assertThat(OutputOptions.deriveTableName(path)).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheQualifiedNameOfADirectory() throws IOException {
+    Path table = Files.createDirectory(directory.resolve("dbo.customers"));
+    assertThat(OutputOptions.deriveTableName(table.toString())).isEqualTo("dbo.customers");
+  }
+
+  @Test
+  void exportsTheSchemaAndTableOfAQualifiedFileName() throws SQLException {
+    Path customers = writeTable("dbo.customers.csv", CUSTOMERS);
+    Path orders = writeTable("dbo.orders.csv", ORDERS.formatted("int4"));
+    assertThat(runExport("profile", customers, "--format=sql"))
+        .contains("ALTER TABLE \"dbo\".\"customers\" ADD PRIMARY KEY");
+    assertThat(runExport("foreign-keys", orders, customers, "--format=sql"))
+        .contains(
+            "ALTER TABLE \"dbo\".\"orders\" ADD FOREIGN KEY (\"customer_id\") REFERENCES \"dbo\".\"customers\" (");
+    assertThat(runExport("foreign-keys", orders, customers, "--format=dbt"))
+        .contains("- name: \"orders\"", "ref('customers')");
+  }
+
+  @Test
+  void omitsADbtTestWhoseModelNameIsAmbiguous() throws SQLException {
+    Path customers = writeTable("customers.csv", CUSTOMERS);
+    Path orders = writeTable("orders.csv", ORDERS.formatted("int4"));
+    assertThat(
+            runExport(
+                "foreign-keys",
+                "eu.orders=" + orders,
+                "us.orders=" + writeTable("other.csv", "SELECT 'K' || range AS k FROM range(50)"),
+                customers,
+                "--format=dbt"))
+        .doesNotContain("relationships")
+        .contains("two tables have the same model name: eu.orders (customer_id) -> customers");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "X83", message = "not to contain")
+  void omitsAForeignKeyFromADoubleToAnInteger() throws SQLException {
+    assertThat(
+            runExport(
+                "foreign-keys",
+                writeTable("orders.parquet", ORDERS.formatted("float8")),
+                writeTable("customers.parquet", CUSTOMERS),
+                "--format=sql"))
+        .doesNotContain("ADD FOREIGN KEY");
+  }
+
+  /** PostgreSQL rounds a timestamp to microseconds. */
+  @Test
+  @ExpectedFailure(bug = "X85", message = "not to contain")
+  void omitsAKeyWhoseValuesDifferOnlyInNanoseconds() throws SQLException {
+    Path events =
+        writeTable(
+            "events.parquet",
+            "SELECT make_timestamp_ns(1800000000000000000 + range) AS event_time FROM range(500)");
+    assertThat(runExport("profile", events, "--format=sql")).doesNotContain("ADD PRIMARY KEY");
+  }
+
+  private Path writeTable(String fileName, String query) throws SQLException {
+    Path file = directory.resolve(fileName);
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (" + query + ") TO '" + file + "'");
+    }
+    return file;
+  }
+
+  private static String runExport(Object... arguments) {
+    return CommandResult.runCommand(Map.of(), arguments).assertSuccess();
+  }
+}
