@@ -22,7 +22,6 @@ import dev.keymine.client.ApiRequest;
 import dev.keymine.client.json.JsonObject;
 import dev.keymine.common.ErrorCode;
 import dev.keymine.common.KeymineException;
-import dev.keymine.report.format.TableName;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -190,7 +189,7 @@ public final class JobCommand {
       if (interim && JobText.hasInterimResult(job)) {
         query.printResult(
             new RemoteResult(client, jobId, /* interim= */ true),
-            TableName.formatUnqualified(job.getString("snapshot")),
+            job.getString("snapshot"),
             getEnvironment());
         return new JobReporter(getEnvironment()).reportInterimResult(job);
       }
@@ -208,8 +207,7 @@ public final class JobCommand {
           type == JobType.PROFILE
               ? new RemoteResult(client, jobId)
               : ReportResult.fetch(client, jobId);
-      query.printResult(
-          result, TableName.formatUnqualified(job.getString("snapshot")), getEnvironment());
+      query.printResult(result, job.getString("snapshot"), getEnvironment());
       return result instanceof ReportResult report ? report.getExitStatus() : ExitStatus.SUCCESS;
     }
   }

@@ -238,11 +238,7 @@ public final class ProfileCommand extends BaseCommand {
   private void printResult(ResultSource result) throws IOException {
     // The file comes first, because a closed pipe ends the command.
     output.saveResult(result);
-    output.printResult(
-        result,
-        OutputOptions.deriveQuotedTableName(arguments.getPatterns().getFirst()),
-        ItemFilter.ALL,
-        getEnvironment());
+    output.printResult(result, getTableName(), ItemFilter.ALL, getEnvironment());
   }
 
   private String getTableName() {

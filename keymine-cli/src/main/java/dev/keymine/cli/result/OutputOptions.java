@@ -10,34 +10,15 @@ import dev.keymine.report.format.TableName;
 import dev.keymine.report.model.ItemFilter;
 import dev.keymine.report.rank.Decomposition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options that choose the format of a result, and the file that it is saved in. */
 public final class OutputOptions extends OptionGroup {
-  private static final Pattern FILE_EXTENSION =
-      Pattern.compile("(?i)\\.[^.]*(?:\\.(?:gz|gzip|zst|zstd|bz2|xz|lz4))?\\z");
-
-  /** A part of a file name that states a format, codec, variant, date or shard number. */
-  private static final String NAME_SUFFIX =
-      "(?:csv|tsv|psv|txt|tbl|dat|parquet|parq|pq|delta|iceberg|kmr|result|profile"
-          + "|gz|gzip|zst|zstd|snappy|lz4|lz4raw|lz4hadoop|brotli|br|lzo|uncompressed"
-          + "|bak|backup|orig|old|new|copy|tmp|final|latest|current|full|raw|clean|sorted|sample"
-          + "|data|dump|export|out|dev|test|prod|utf|latin)(?!_?\\p{L})"
-          + "|(?:\\p{L}{1,2}|part|shard|chunk|batch|rev|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
-          + "[-_]?[\\d*?\\[{]";
-
-  private static final Pattern TABLE_NAME =
-      Pattern.compile("(?i)[^.*?\\[{]+(?:\\.(?!" + NAME_SUFFIX + ")\\p{L}[^.*?\\[{]*)*");
-
   private final OptionValue<String> format =
       declareOption(
           "--format",
@@ -94,7 +75,6 @@ public final class OutputOptions extends OptionGroup {
     }
   }
 
-  /** {@code defaultTableName} is the text of a {@link TableName}. */
   public void printResult(
       ResultSource result,
       String defaultTableName,
@@ -114,29 +94,15 @@ public final class OutputOptions extends OptionGroup {
     return output.find();
   }
 
-  /**
-   * Returns the name of {@code path} up to its first wildcard, extension or {@link #NAME_SUFFIX},
-   * as a default table name. Any remaining dot follows a catalog or schema.
-   */
+  /** Returns the name of {@code path} up to its first dot or wildcard, as a default table name. */
   public static String deriveTableName(String path) {
-    Path fullPath = Path.of(path);
-    for (Path part = fullPath; part != null; part = part.getParent()) {
-      String name = Objects.toString(part.getFileName(), "");
-      boolean isFile = part.equals(fullPath) && !Files.isDirectory(part);
-      Matcher tableName =
-          TABLE_NAME.matcher(isFile ? FILE_EXTENSION.matcher(name).replaceFirst("") : name);
-      if (tableName.lookingAt()) {
-        return tableName.group();
+    for (Path part = Path.of(path); part != null; part = part.getParent()) {
+      String name = Objects.toString(part.getFileName(), "").split("[.*?\\[{]", 2)[0];
+      if (!name.isEmpty()) {
+        return name;
       }
     }
     return FormatOptions.DEFAULT.tableName();
-  }
-
-  /** Returns {@link #deriveTableName} as the text of a {@link TableName}, with each part quoted. */
-  public static String deriveQuotedTableName(String path) {
-    return Stream.of(deriveTableName(path).split("\\.", -1))
-        .map(TableName::formatUnqualified)
-        .collect(Collectors.joining("."));
   }
 
   boolean hasFormat() {
@@ -166,7 +132,7 @@ public final class OutputOptions extends OptionGroup {
 
   private FormatOptions toFormatOptions(String defaultTableName, ItemFilter filter) {
     return new FormatOptions(
-        tableName.getOrDefault(defaultTableName),
+        tableName.getOrDefault(TableName.formatUnqualified(defaultTableName)),
         filter,
         getTop(),
         new Decomposition.Choices(
