@@ -46,6 +46,24 @@ class WideForeignKeySearchTest {
   }
 
   @Test
+  void completesIfTheCountsTakeMostOfThePool() throws IOException {
+    assertFindsTheEqualColumns(findInclusions(List.of(24L << 20), COLUMN_COUNT, 20));
+  }
+
+  @Test
+  void completesIfTheCountsExceedThePoolOfAnotherWorker() throws IOException {
+    assertFindsTheEqualColumns(
+        findInclusions(List.of(64L << 20, 12L << 20), COLUMN_COUNT, ROW_COUNT));
+  }
+
+  @Test
+  void refusesCountsThatDoNotFitBesideTheSumOfEarlierWaves() {
+    assertThatThrownBy(() -> findInclusions(List.of(24L << 20), COLUMN_COUNT, 2000))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+        .hasMessageContainingAll("maxMatchBytes", "fewer tables");
+  }
+
+  @Test
   void refusesCountsThatDoNotFit() {
     assertThatThrownBy(() -> findInclusions(12 << 20, COLUMN_COUNT))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
@@ -58,10 +76,15 @@ class WideForeignKeySearchTest {
         .containsExactlyInAnyOrder("[c0] in [c1]", "[c1] in [c0]");
   }
 
-  /** Columns 0 and 1 are equal. The first {@code overlappingCount} share all values but one. */
   private RuleOutcome findInclusions(long memoryBytes, int overlappingCount) throws IOException {
+    return findInclusions(List.of(memoryBytes), overlappingCount, ROW_COUNT);
+  }
+
+  /** Columns 0 and 1 are equal. The first {@code overlappingCount} share all values but one. */
+  private RuleOutcome findInclusions(List<Long> poolSizes, int overlappingCount, int rowCount)
+      throws IOException {
     StringBuilder text = new StringBuilder(formatRow(column -> "c" + column));
-    for (int row = 0; row < ROW_COUNT; row++) {
+    for (int row = 0; row < rowCount; row++) {
       int rowIndex = row;
       text.append(
           formatRow(column ->
@@ -70,12 +93,21 @@ class WideForeignKeySearchTest {
                   : "v" + rowIndex + "_" + Math.max(1, column)));
     }
     Path file = Files.writeString(directory.resolve("wide.csv"), text);
-    EngineConfig config =
-        new EngineConfig(
-            "worker-0", THREAD_COUNT, memoryBytes, directory.resolve("cache"), 1L << 30, false, 64);
+    List<EngineConfig> configs =
+        IntStream.range(0, poolSizes.size())
+            .mapToObj(i ->
+                new EngineConfig(
+                    "worker-" + i,
+                    THREAD_COUNT,
+                    poolSizes.get(i),
+                    directory.resolve("cache-" + i),
+                    1L << 30,
+                    false,
+                    64))
+            .toList();
     ForeignKeySearch search =
         new ForeignKeySearch(List.of(new ForeignKeySearch.Table("wide", "wide")), List.of(), false);
-    try (LocalEngine engine = new LocalEngine(List.of(config), memoryBytes, (_, own) -> own)) {
+    try (LocalEngine engine = new LocalEngine(configs, poolSizes.getFirst(), (_, own) -> own)) {
       return engine.runRuleJob(
           engine.createSnapshot("wide", List.of(file.toString()), EngineScenario.CSV_OPTIONS),
           JobOptions.DEFAULT.withTask(RuleTask.ofInclusions(search, new ErrorLimit("0"))),
