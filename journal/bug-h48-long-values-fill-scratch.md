@@ -15,4 +15,7 @@ The counts become one more record for each value, when the index is full or the 
 
 **Cost.** A self-join of 200,000 nearly distinct values of 400 bytes took 3.7 s (3.6-4.1) in one process, against 2.9 s (2.8-3.0) before. These are medians of three alternating runs on a shared machine.
 
+An independent tester measured a join of 2,000,000 rows with 20,000 repeated values of 300 bytes, on six threads: 8.4 s against 2.9 s before. With 3,000 bytes it took 2.8 s against 4.4 s.
+By the code, each comparison reads and verifies a page of 4 KiB under the lock of `ScratchFile`; that was not profiled. The threshold stays, because a higher one would bring the bug back for the values below it.
+
 **Limit.** An index has about 4,500 values on that worker, and ends when its thread turns to another shard. Beyond that, the scratch file still approaches the uncompressed size of the key columns.
