@@ -12,4 +12,6 @@
 
 **Test.** `PartitionFilterTest.refusesCodesThatResembleAYearAndItsFirstMonth` and three cases of `comparesOneNotationAsText` failed before the fix.
 
+The next tester found that `month >= '2570-9'` then omitted `2570-10`, a month of the Buddhist calendar. Two months are now always ordered as such; a new case failed before. Outside 1900 to 2099, `=` still needs the padding of the values.
+
 **Cost.** `account <> '2000'` is refused beside `account=2000-01`. As the manual states for times, `2000-1` still equals `2000-01`.

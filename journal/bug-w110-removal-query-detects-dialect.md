@@ -11,8 +11,6 @@ DuckDB's own row count fell by that of the listing, so the manual's check passed
 
 **Test.** The three cases of `ListingAntiJoinTest.readsTheRowsInTheDialectOfTheListing` run the query of the page, and failed before the fix.
 
-**Cost.** None.
-
 ## Four more differences between the readers
 
 **Found by** an independent tester of the fix, who ran the queries on about 70 layouts.
@@ -25,3 +23,6 @@ DuckDB's own row count fell by that of the listing, so the manual's check passed
 | A column `file_row` or `ordinality` replaced the position | The query's own names | Names that start with `keymine_` |
 
 Five new cases of `ListingAntiJoinTest` failed before. The queries still depend on a second reader, so the manual keeps its check of the row count.
+
+**Cost.** The next tester showed that `union_by_name` rounds `decimal(38,18)` beside `decimal(38,0)`, and 64-bit integers beside doubles; the old query did so only if the coarser type came first. No one type holds both, so the manual says to run such files alone.
+The key comparison needs `nullstr` under `--null-value`, or it removes too few rows, which the row count shows.

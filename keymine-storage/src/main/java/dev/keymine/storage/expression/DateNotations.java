@@ -72,30 +72,7 @@ public final class DateNotations {
   /** Starts a literal such as 2 hours, 1.5h or 9am. */
   private static final Pattern NUMBER_WITH_UNIT = Pattern.compile("-?\\d+(?:\\.\\d+)? ?[a-zA-Z]");
 
-  /** After a date: an hour of one digit, or a time with AM, PM or a zone other than UTC. */
-  private static final Pattern UNSORTABLE_TIME =
-      TextNotations.compilePattern(
-          "(?<![\\d:])\\d:\\d\\d",
-          ":\\d[\\d.]*+" + TimeOfDay.MERIDIEM,
-          ":\\d[\\d.]*+ ?(?:[+-]\\d\\d(?::?\\d\\d)?|(?-i:[A-Z]{2,3}T))\\z");
-
-  private static final Pattern PADDED_HOUR = Pattern.compile("\\d\\d:");
-
   private DateNotations() {}
-
-  /** Returns whether {@code text} is a date, time or duration in a notation without byte order. */
-  static boolean isUnsortableTime(String text) {
-    String notation = findNotation(text, /* includesPadding= */ true);
-    if (notation != null) {
-      return !isByteOrdered(notation)
-          || notation.contains("<n>")
-          || UNSORTABLE_TIME.matcher(text).find();
-    }
-    TimeOfDay time = TimeOfDay.parseText(text);
-    return time != null
-        && time.suffix().isEmpty()
-        && !(time.isByteOrdered() && PADDED_HOUR.matcher(text).lookingAt());
-  }
 
   /**
    * Returns the test for a value that must not be compared with {@code literal} as text, or null if
@@ -365,7 +342,7 @@ public final class DateNotations {
   }
 
   /** Returns the date that starts {@code text} with a placeholder for each field, or null. */
-  private static @Nullable String findNotation(String text, boolean includesPadding) {
+  static @Nullable String findNotation(String text, boolean includesPadding) {
     Matcher date = DATE.matcher(text);
     if (!date.lookingAt()) {
       return null;
@@ -381,7 +358,7 @@ public final class DateNotations {
             });
   }
 
-  private static boolean isByteOrdered(String notation) {
+  static boolean isByteOrdered(String notation) {
     return notation.startsWith("<year>") && !notation.contains("<month>");
   }
 

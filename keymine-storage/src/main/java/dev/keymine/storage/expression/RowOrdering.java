@@ -9,9 +9,6 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,12 +38,9 @@ public final class RowOrdering {
   private static final Pattern VERSION =
       Pattern.compile(
           "(?<label>(?:v|ver|version|rev|revision|release|build)\\.?[ _-]?)(?<fields>\\d++(?:\\.\\d++){0,5}+)"
-              // A random code can start like v9, but not like v1.9.
-              + "(?:[a-z]|(?<=\\.\\d{1,9}).*+)?",
+              // A random code can start like v9 or be V9A, but is unlike v1.9 and rev9a.
+              + "(?:(?<=[a-z]{2}[ _.-]{0,2}\\d{1,9})(?-i:[a-z])|(?<=\\.\\d{1,9}).*+)?",
           Pattern.CASE_INSENSITIVE);
-
-  private static final DateTimeFormatter SORTABLE_TIME =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS").withZone(ZoneOffset.UTC);
 
   private final TableSchema schema;
   private final List<Term> terms = new ArrayList<>();
@@ -166,16 +160,20 @@ public final class RowOrdering {
   private byte[] encodeTypedText(String columnName, byte[] value) {
     String text = new String(value, StandardCharsets.UTF_8).strip();
     BigDecimal seconds = text.contains(":") ? ValueOrder.parseEpochSeconds(text) : null;
-    if (seconds != null) {
-      long nanos = seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue();
-      String utcText = SORTABLE_TIME.format(Instant.ofEpochSecond(seconds.longValue(), nanos));
-      return encodeBytes(utcText.getBytes(StandardCharsets.UTF_8));
+    if (seconds == null && TextTimes.isUnsortable(text)) {
+      throw createNotationError(columnName);
     }
-    if (DateNotations.isUnsortableTime(text)) {
+    String format = seconds == null ? TextTimes.findFormat(text) : "ISO 8601";
+    if (format != null && !format.equals(formsByColumn.computeIfAbsent(columnName, _ -> format))) {
       throw createNotationError(columnName);
     }
     checkVersionPadding(columnName, text);
-    return encodeBytes(value);
+    String sortableText =
+        seconds == null ? TextTimes.replaceSeparator(text) : TextTimes.formatSortable(seconds);
+    return encodeBytes(
+        seconds == null && sortableText.equals(text)
+            ? value
+            : sortableText.getBytes(StandardCharsets.UTF_8));
   }
 
   private static KeymineException createNotationError(String columnName) {

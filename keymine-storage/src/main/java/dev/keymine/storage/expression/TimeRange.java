@@ -71,10 +71,12 @@ public record TimeRange(OffsetDateTime start, ChronoUnit unit) {
 
   /**
    * Returns whether this and {@code other} are codes such as 4000 and 4000-01: they start with one
-   * number that is no likely year, and at least one has no day.
+   * number that is no likely year, and at least one has no day. If {@code isOrdering}, two months
+   * are no codes, since 2570-9 precedes 2570-10 in either reading.
    */
-  public boolean isCodeBeside(TimeRange other) {
+  public boolean isCodeBeside(TimeRange other, boolean isOrdering) {
     return start.getYear() == other.start.getYear()
+        && !(isOrdering && unit == other.unit)
         && !(hasDay() && other.hasDay())
         && !Integer.toString(start.getYear()).matches(DateNotations.YEAR);
   }

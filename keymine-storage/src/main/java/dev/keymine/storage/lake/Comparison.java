@@ -68,7 +68,7 @@ record Comparison(String columnName, IntPredicate operator, String literal, Stri
       boolean ordersDate = range != null && isOrdering() && range.hasDay();
       return ordersDate ? acceptsPeriod(text) : acceptsAsText(text);
     }
-    if (range.isCodeBeside(bound)) {
+    if (range.isCodeBeside(bound, isOrdering())) {
       return acceptsTyped("text", text);
     }
     boolean acceptsTime = acceptsPeriod(text);
