@@ -24,5 +24,5 @@ DuckDB's own row count fell by that of the listing, so the manual's check passed
 
 Five new cases of `ListingAntiJoinTest` failed before. The queries still depend on a second reader, so the manual keeps its check of the row count.
 
-**Cost.** The next tester showed that `union_by_name` rounds `decimal(38,18)` beside `decimal(38,0)`, and 64-bit integers beside doubles; the old query did so only if the coarser type came first. No one type holds both, so the manual says to run such files alone.
+**Cost.** The next tester showed that `union_by_name` rounds `decimal(38,18)` beside `decimal(38,0)`, and 64-bit integers beside doubles; the old query did so only if the coarser type came first. No one type holds both, so the manual says to run such files alone, and `keepsALargeIntegerBesideAFileOfDoubles` is an expected failure.
 The key comparison needs `nullstr` under `--null-value`, or it removes too few rows, which the row count shows.

@@ -2,6 +2,7 @@ package dev.keymine.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keymine.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -98,17 +99,30 @@ class ListingAntiJoinTest {
 
   @Test
   void keepsTheValuesOfParquetFilesWithWiderTypes() throws Exception {
+    assertThat(listRemainingWeights("7", "0.4::DOUBLE")).containsExactlyInAnyOrder("7.0", "0.4");
+  }
+
+  /** No type of DuckDB has the values of both files. */
+  @Test
+  @ExpectedFailure(bug = "W110", message = "9007199254740993")
+  void keepsALargeIntegerBesideAFileOfDoubles() throws Exception {
+    assertThat(listRemainingWeights("9007199254740993", "0.4::DOUBLE"))
+        .contains("9007199254740993");
+  }
+
+  /** Each weight is an SQL expression, and is in its own file. */
+  private List<@Nullable String> listRemainingWeights(String firstWeight, String secondWeight)
+      throws Exception {
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute(
           """
-          COPY (SELECT 1 AS id, 7 AS weight) TO '%1$s/a.parquet';
-          COPY (FROM (VALUES (1, 8::DOUBLE), (2, 0.4)) t(id, weight)) TO '%1$s/b.parquet'
+          COPY (SELECT 1 AS id, %2$s AS weight) TO '%1$s/a.parquet';
+          COPY (SELECT unnest([1, 2]) AS id, %3$s AS weight) TO '%1$s/b.parquet'
           """
-              .formatted(createPartition()));
+              .formatted(createPartition(), firstWeight, secondWeight));
     }
-    assertThat(listRemainingValues("-- DuckDB, for Parquet files", "weight"))
-        .containsExactlyInAnyOrder("7.0", "0.4");
+    return listRemainingValues("-- DuckDB, for Parquet files", "weight");
   }
 
   /** The files are in a partition directory, so that their batches are projected. */
